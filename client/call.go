@@ -41,6 +41,8 @@ type Answer struct {
 	Waits []*api.ServiceWait
 	// FromTranscript is set if the SDK answered, in a repair, without asking a gateway.
 	FromTranscript bool
+	// FailureCounts is set if the call has failed in a way that may follow from what a resource holds.
+	FailureCounts bool
 }
 
 // Placeholder returns what stands for the result of a held call. It is empty for any other answer.
@@ -260,6 +262,7 @@ func (r *run) unseenBy(s *stream) []*api.MadeCall {
 
 func (c *call) result() (Answer, error) {
 	a := Answer{Kind: c.answer.Kind, Value: json.RawMessage(c.answer.ValueJson), Index: int(c.index), FromTranscript: c.recalled}
+	a.FailureCounts = c.answer.FailureCounts
 	if !a.FromTranscript {
 		a.Waits = c.answer.Waits
 	}

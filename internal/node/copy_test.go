@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"net/http"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"sluice/api"
 	"sluice/internal/node"
 	"sluice/internal/replica"
 	"sluice/internal/replica/core"
@@ -34,6 +36,9 @@ func TestACopyUnderAnotherNameTakesNoWorkUntilItHasAConfiguration(t *testing.T) 
 	staging.curl("Begin", begin).fails(http.StatusForbidden, "CODE_UNSPECIFIED", "config apply")
 	staging = staging.restoredAs("staging") // whose backup still has the original's services
 	staging.curl("Begin", begin).fails(http.StatusForbidden, "CODE_UNSPECIFIED", "config apply")
+	if told := staging.line().ask(&api.Request{Body: &api.Request_Register{Register: &api.Register{}}}); !strings.Contains(told.GetError().GetMessage(), "config apply") {
+		t.Errorf("a worker, whose declarations would make another version, is told %v", told)
+	}
 	staging.curl("GetOutcome", "{'workflow':'real'}").has("state", "COMMITTED")
 
 	must(t, staging.apply(false))

@@ -87,10 +87,10 @@ func (s *server) admit(ctx context.Context, method, authorization string) (conte
 // lacksTokens reports whether other gateways have been given tokens since this one joined without.
 func (s *server) lacksTokens() bool { return s.Tokens == nil && s.gateway.View.Status().GetHasTokens() }
 
-// suitsACopy reports whether a method may be called while the cluster is inert.
+// suitsACopy reports whether a method may be called while the cluster is inert. A stream then takes only heartbeats.
 func suitsACopy(method string) bool {
 	viewer := auth.Caller{Role: auth.Viewer}
-	return viewer.May(method) || method == "Configure" || method == "AddHome" || method == "Upgrade"
+	return viewer.May(method) || method == "Work" || method == "Configure" || method == "AddHome" || method == "Upgrade"
 }
 
 // clusterHeader lets a caller without a stream name its cluster. If its list of gateways had another's, an id could commit in both.

@@ -162,6 +162,10 @@ func (st *stream) serve(request *api.Request) {
 		st.respond(&api.Response{Id: request.Id}, err)
 		return
 	}
+	if why := st.gateway.Inert(); why != nil && request.GetHeartbeat() == nil {
+		st.respond(&api.Response{Id: request.Id}, api.Errorf(api.Error_INVALID, "%v", why))
+		return
+	}
 	st.translate(request)
 	id := request.Id
 	switch body := request.Body.(type) {

@@ -31,10 +31,12 @@ type Call struct {
 	name          callName          // valid while named: see Attempt.name
 	named         bool
 
-	told    tag           // what the workflow was told, once it has been
-	done    chan struct{} // nil from then on
-	waits   []*api.ServiceWait
-	failure *api.Error // if its answer could not be had
+	told tag // what the workflow was told, once it has been
+	// toldEarlier is what earlier copies of the call were told. The caller may have heard any of them: see copies.go.
+	toldEarlier []tag
+	done        chan struct{} // nil once it has been told
+	waits       []*api.ServiceWait
+	failure     *api.Error // if its answer could not be had
 	// metOutage says that its latest read failed for a reason that may pass, which includes a submitted workflow's read that raised.
 	metOutage  bool
 	answeredAt int   // rechecks.answers when it got the answer that it has, or 0 if the client answered
@@ -76,10 +78,12 @@ func (t *Attempt) accept(r *api.CallRequest) (*Call, *api.Error) {
 		return nil, api.Errorf(api.Error_INVALID, "a call without a run is the next call, which is %d and not %d. "+
 			"To send a call again, give both its run and its index", index, r.Index)
 	}
+	toldEarlier := t.toldAt(index)
 	c, err := t.place(index, request{r.Tool, r.ArgumentsJson, r.UnsetJson}, 0)
 	if err != nil {
 		return nil, err
 	}
+	c.toldEarlier = toldEarlier
 	return c, t.complete(int(index))
 }
 
@@ -155,7 +159,7 @@ func (t *Attempt) place(index uint32, asked request, told tag) (*Call, *api.Erro
 	tools := t.runner.View.Catalog()
 	t.bind(c, tools)
 	c.abridge(tools.Runtime.MaxArguments)
-	if old := t.calls[index]; old != nil && old.stands() && old.asked != c.asked && old.asked != asked {
+	if old := t.calls[index]; old != nil && old.toldSomething() && old.asked != c.asked && old.asked != asked {
 		return nil, api.Errorf(api.Error_INVALID, "call %d of run %d was another call, which this one would drop. "+
 			"Give a new call the next index", index, t.run)
 	}
@@ -297,6 +301,7 @@ func (t *Attempt) Answer(ctx context.Context, c *Call) (*api.CallResponse, error
 	t.noteAnswer(c, answer, true)
 	t.tell(c, tag(answer.Tag))
 	answer.Receipt, answer.Waits = t.receipt(c), c.waits
+	answer.FailureCounts = answer.Kind == api.Answer_FAILED && c.toldSomething()
 	return &api.CallResponse{Answer: answer}, nil
 }
 

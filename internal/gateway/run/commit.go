@@ -168,6 +168,9 @@ func (t *Attempt) answerAgain(ctx context.Context, told []tag) (*api.Repair, err
 	repair := &api.Repair{Answers: make([]*api.Answer, len(t.calls))}
 	var unknown []*Call
 	for i, c := range t.calls {
+		if c.copiesDisagree(told[i]) {
+			repair.Changes = append(repair.Changes, c.change(nil))
+		}
 		if told[i].kind() == failedTag {
 			if told[i] == invalidTag && c.invalid == nil { // the configuration has changed
 				repair.Changes = append(repair.Changes, c.change(nil))

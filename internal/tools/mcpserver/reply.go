@@ -149,11 +149,11 @@ func wentStale(h handle, was call, kept, after []call) reply {
 	fmt.Fprintf(&text, "NOT committed: something that this workflow saw has changed.\nBefore, %v %s. Now it %s.\n", was, was.told(), now.told())
 	text.WriteString("That new answer stands, as do your calls before it: do not repeat them.\n")
 	for _, c := range after {
-		if c.failed() {
+		if c.toldNothing() {
 			continue
 		}
 		if r.Dropped == nil {
-			text.WriteString("These came after it, and have been dropped. Make again those that you still want, adjusted to the new answer; nothing will happen twice:\n")
+			text.WriteString("These came after it, and have been dropped, so their answers no longer count. Make again those that you still want, adjusted to the new answer; nothing will happen twice:\n")
 		}
 		r.Dropped = append(r.Dropped, listed{Tool: c.tool.offeredAs, Arguments: c.arguments, Status: c.status()})
 		fmt.Fprintf(&text, "- %v\n", c)

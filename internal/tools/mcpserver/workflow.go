@@ -103,6 +103,9 @@ func (w *workflow) ask(r *request) reply {
 			}
 			return w.ending
 		case <-r.ctx.Done():
+			if r.do == doCall && queue != nil && w.committingSince.Load() == nil { // as in serve, the model cannot know what the call did
+				w.ask(&request{ctx: context.WithoutCancel(r.ctx), do: doAbort, reason: "a call was cancelled"})
+			}
 			return unknown(w.spec.ID, "the request was cancelled")
 		}
 	}
@@ -242,7 +245,7 @@ func (w *workflow) make(ctx context.Context, tx *client.Tx, c call) (call, error
 	return c, nil
 }
 
-// gap takes the place of a call that failed, so that placeholders keep their numbers.
+// gap takes the place of a call whose failure said nothing of any resource, so that placeholders keep their numbers.
 // The call itself must not be made again: the model was told that it changed nothing,
 // and may have made up for it since. No tool has this name.
 var gap = call{tool: catalogTool{Tool: &api.Tool{Name: "(failed)"}}}
@@ -254,7 +257,7 @@ func (w *workflow) repair(ctx context.Context, tx *client.Tx) (same bool, err er
 	last := w.calls
 	w.calls = nil
 	for i, was := range last {
-		if was.failed() {
+		if was.toldNothing() {
 			was = gap
 		}
 		now, err := w.make(ctx, tx, was)
@@ -271,6 +274,11 @@ func (w *workflow) repair(ctx context.Context, tx *client.Tx) (same bool, err er
 }
 
 func (c call) failed() bool { return c.answer.Kind == api.Answer_FAILED }
+
+// toldNothing reports whether a call has failed, and the model can have learned nothing from that.
+func (c call) toldNothing() bool {
+	return c.failed() && !c.answer.FailureCounts && !c.answer.FromTranscript
+}
 
 // toldSameAs compares all that the model was told, of which a refusal's reason is often the most.
 func (c call) toldSameAs(other call) bool {

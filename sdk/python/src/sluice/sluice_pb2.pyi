@@ -447,7 +447,7 @@ class CallResponse(_message.Message):
     def __init__(self, answer: _Optional[_Union[Answer, _Mapping]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ...) -> None: ...
 
 class Answer(_message.Message):
-    __slots__ = ("kind", "value_json", "error", "tag", "order_independent", "receipt", "waits", "status", "lost", "tool_kind", "collection", "headroom")
+    __slots__ = ("kind", "value_json", "error", "tag", "order_independent", "receipt", "failure_counts", "waits", "status", "lost", "tool_kind", "collection", "headroom")
     class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         KIND_UNSPECIFIED: _ClassVar[Answer.Kind]
@@ -474,6 +474,7 @@ class Answer(_message.Message):
     TAG_FIELD_NUMBER: _ClassVar[int]
     ORDER_INDEPENDENT_FIELD_NUMBER: _ClassVar[int]
     RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    FAILURE_COUNTS_FIELD_NUMBER: _ClassVar[int]
     WAITS_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     LOST_FIELD_NUMBER: _ClassVar[int]
@@ -486,13 +487,14 @@ class Answer(_message.Message):
     tag: int
     order_independent: bool
     receipt: bytes
+    failure_counts: bool
     waits: _containers.RepeatedCompositeFieldContainer[ServiceWait]
     status: int
     lost: str
     tool_kind: Answer.ToolKind
     collection: str
     headroom: _containers.RepeatedCompositeFieldContainer[Headroom]
-    def __init__(self, kind: _Optional[_Union[Answer.Kind, str]] = ..., value_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., tag: _Optional[int] = ..., order_independent: bool = ..., receipt: _Optional[bytes] = ..., waits: _Optional[_Iterable[_Union[ServiceWait, _Mapping]]] = ..., status: _Optional[int] = ..., lost: _Optional[str] = ..., tool_kind: _Optional[_Union[Answer.ToolKind, str]] = ..., collection: _Optional[str] = ..., headroom: _Optional[_Iterable[_Union[Headroom, _Mapping]]] = ...) -> None: ...
+    def __init__(self, kind: _Optional[_Union[Answer.Kind, str]] = ..., value_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., tag: _Optional[int] = ..., order_independent: bool = ..., receipt: _Optional[bytes] = ..., failure_counts: bool = ..., waits: _Optional[_Iterable[_Union[ServiceWait, _Mapping]]] = ..., status: _Optional[int] = ..., lost: _Optional[str] = ..., tool_kind: _Optional[_Union[Answer.ToolKind, str]] = ..., collection: _Optional[str] = ..., headroom: _Optional[_Iterable[_Union[Headroom, _Mapping]]] = ...) -> None: ...
 
 class Headroom(_message.Message):
     __slots__ = ("tool", "max_amount", "tag")
