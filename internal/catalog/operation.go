@@ -217,3 +217,11 @@ func (n *number) bind(arguments []byte) (*int64, error) {
 	}
 	return &value, nil
 }
+
+// CountedField returns the field that a check or an add works on, and "" for any other tool.
+func (t *Tool) CountedField() string {
+	if t.op == nil {
+		return ""
+	}
+	return t.op.field
+}

@@ -107,6 +107,11 @@ func (s *SQLTable) check(key string, value []byte) error {
 	return checkStorable(value)
 }
 
+// OmitsColumns reports whether a row's value lacks one of the columns. The table may be nil.
+func (s *SQLTable) OmitsColumns(value []byte) bool {
+	return s != nil && slices.ContainsFunc(s.Columns, func(name string) bool { return !gjson.GetBytes(value, gjson.Escape(name)).Exists() })
+}
+
 // checkStorable takes compact JSON, in which U+0000 has one spelling.
 func checkStorable(value []byte) error {
 	if strings.Contains(strings.ReplaceAll(string(value), `\\`, ""), `\u0000`) {

@@ -150,7 +150,12 @@ type Step struct {
 	// Searched is set if that read is a search of this collection that follows the run's own writes. Result's value is then
 	// the search.Digest of what the run was told, and the intent is refused if the earlier steps make the search find anything else.
 	Searched *catalog.Records
+	// InPlace says the same of a SQL read, whose Result is what the run was told.
+	InPlace bool
 }
+
+// ReadsCommitted reports whether the step repeats a read or a search on the committed state, before the intent's writes.
+func (s *Step) ReadsCommitted() bool { return s.Result != nil && s.Searched == nil && !s.InPlace }
 
 // Writes reports whether the step changes its service.
 func (s *Step) Writes() bool {

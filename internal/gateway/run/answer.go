@@ -66,7 +66,7 @@ type opaqueRead struct {
 // evaluate derives a call's answer from the facts, and from what the earlier calls were told.
 func (t *Attempt) evaluate(c *Call) (*api.Answer, need) {
 	if c.invalid != nil {
-		return c.failed(c.invalid), needNothing
+		return failed(c.invalid), needNothing
 	}
 	if err := cmp.Or(t.checkDecider(c), t.checkRechecks(c), t.checkSnapshots(c)); err != nil {
 		return failed(err), needNothing
@@ -118,6 +118,9 @@ func (t *Attempt) evaluateRecord(c *Call) (*api.Answer, need) {
 			return nil, needRehearsal
 		case isRefused && c.Expects():
 			return refused(c.Tool.Records.Document(value), "%s is refused: %s is not as expected", c.Tool.Name, b.Resource), needNothing
+		case isRefused && !record.HasNumber(value, c.Op.Field):
+			return unfit(api.Errorf(api.Error_INVALID, "%s needs a 64-bit integer, and %s of %s is none: keep amounts as integers, such as cents, "+
+				"or change them with a get and a put", c.Tool.Name, cmp.Or(c.Op.Field, "the value"), b.Resource)), needNothing
 		case isRefused:
 			return refused([]byte("false"), "%s on %s is refused: the value is out of bounds", c.Tool.Name, b.Resource), needNothing
 		case c.Op.Kind == wire.Op_GET:
@@ -260,14 +263,6 @@ func refused(value []byte, format string, args ...any) *api.Answer {
 
 func failed(err *api.Error) *api.Answer {
 	return &api.Answer{Kind: api.Answer_FAILED, Error: err, Tag: uint64(failedTag)}
-}
-
-func (c *Call) failed(err *api.Error) *api.Answer {
-	answer := failed(err)
-	if c.invalid != nil {
-		answer.Tag = uint64(invalidTag)
-	}
-	return answer
 }
 
 func tagged(kind api.Answer_Kind, bits tag, value []byte) *api.Answer {

@@ -41,6 +41,8 @@ type Call struct {
 	answeredUs int64 // by the log's clock
 	// refusedByService says that an entry's answer is the service's own refusal, and does not follow from the balance.
 	refusedByService bool
+	unfit            bool       // see unfit.go
+	vetted           *wire.Step // the write as its decider last let it pass
 	// Only in an attempt with details: the answer that the workflow was told, and the last that it was reviewed with.
 	shown, latest *api.Answer
 }
@@ -276,10 +278,7 @@ func (t *Attempt) Answer(ctx context.Context, c *Call) (*api.CallResponse, error
 	var failure *api.Error
 	switch {
 	case errors.As(err, &failure):
-		answer, c.failure = c.failed(failure), failure
-		if _, isReadFailure := errors.AsType[readFailure](err); isReadFailure {
-			answer.Tag = uint64(readFailureTag)
-		}
+		answer, c.failure = t.tagAnswer(c, failed(failure), err), failure
 	case err != nil:
 		failure = unavailable(err)
 	}
@@ -313,7 +312,7 @@ func (t *Attempt) make(ctx context.Context, c *Call) (*api.Answer, error) {
 		}
 	}
 	if c.Instant() {
-		return t.resolveAndVet(ctx, c)
+		return t.resolveAndVet(ctx, c, true)
 	}
 	if err := t.awaitLanes(ctx, c); err != nil {
 		return nil, err
@@ -338,15 +337,7 @@ func (t *Attempt) makeLatched(ctx context.Context, c *Call, mode latchMode) (*ap
 	if err := t.makeGood(ctx, c); err != nil {
 		return nil, err
 	}
-	return t.resolveAndVet(ctx, c)
-}
-
-func (t *Attempt) resolveAndVet(ctx context.Context, c *Call) (*api.Answer, error) {
-	answer, err := t.resolve(ctx, c, true)
-	if err == nil && answer.Error == nil {
-		err = t.vet(ctx, c)
-	}
-	return answer, err
+	return t.resolveAndVet(ctx, c, true)
 }
 
 // hasCalled reports whether the run has a reversible call at a service, and so is not new work for it.

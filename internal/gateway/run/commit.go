@@ -112,7 +112,7 @@ func (t *Attempt) checkCount(r *api.CommitRequest) *api.Error {
 	}
 	known := len(t.calls)
 	for _, c := range t.calls {
-		if r.Run == 0 && c != nil && c.told.kind() == failedTag {
+		if r.Run == 0 && c != nil && (c.told.kind() == failedTag || c.unfit) {
 			known-- // its caller got an error, and cannot tell that from a request that was turned away
 		}
 	}

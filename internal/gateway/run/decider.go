@@ -15,7 +15,6 @@ import (
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/catalog/template"
-	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/loops"
 	"sluice/internal/txn/overlap"
@@ -155,35 +154,6 @@ func (t *Attempt) loadDecided(ctx context.Context, c *Call) error {
 	return err
 }
 
-// vet fails a write that its decider's types rule out, while the model can still correct it.
-func (t *Attempt) vet(ctx context.Context, c *Call) error {
-	if decided := c.Tool.Tier == catalog.Bufferable && c.Tool.Decider() != ""; !decided && !c.Tool.IsIrreversibleStatement() {
-		return nil
-	}
-	step := &wire.Step{Op: c.Op}
-	if c.Op == nil {
-		step.Payload = t.payload(c)
-	} else if b := t.bases[c.Resources[0]]; b != nil {
-		step.Resource, step.Before = b.Resource, t.valueBefore(c, b)
-	} else {
-		step.Resource = c.Resources[0]
-	}
-	var err *api.Error
-	var hindrance driver.Hindrance
-	t.unlocked(func() {
-		if err = t.runner.Relay.Vet(ctx, c.Tool, step); err == nil {
-			hindrance = t.runner.Relay.Hindrance(ctx, c.Tool, step)
-		}
-	})
-	switch {
-	case ctx.Err() != nil:
-		return unavailable(ctx.Err())
-	case err != nil:
-		return err
-	}
-	return t.noteHindrance(c, hindrance)
-}
-
 // checkRechecks fails a reversible call that could change the answer of an earlier SQL read. The call is in
 // the database before the commit, so the read could not be checked there, and the call might overwrite
 // what another program has written since the read.
@@ -239,7 +209,7 @@ func (t *Attempt) addDecider(seal *wire.Seal) (calls []*Call) {
 
 // deciderCalls returns the calls that are a decider's steps.
 // Opaque reads and the listings of searches come first, because they saw none of the run's buffered writes.
-// A search that follows a write comes a second time, in its place.
+// One that follows a write comes a second time, in its place.
 func (t *Attempt) deciderCalls() (calls []*Call) {
 	var reads []*Call
 	for _, c := range t.calls {
@@ -249,7 +219,7 @@ func (t *Attempt) deciderCalls() (calls []*Call) {
 			calls = append(calls, c)
 		case c.Tool.Rechecked:
 			reads = append(reads, c)
-			if t.searchesAfterAWrite(c) {
+			if t.readsAfterAWrite(c) {
 				calls = append(calls, c)
 			}
 		}
@@ -260,13 +230,32 @@ func (t *Attempt) deciderCalls() (calls []*Call) {
 func (t *Attempt) steps(seal *wire.Seal, calls []*Call) *wire.Steps {
 	var steps wire.Steps
 	for i, c := range calls {
-		if c.Search != nil && slices.Contains(calls[:i], c) {
-			steps.Steps = append(steps.Steps, t.searchInPlace(c))
+		if c.Op == nil && slices.Contains(calls[:i], c) {
+			steps.Steps = append(steps.Steps, t.stepInPlace(seal, c))
 		} else {
 			steps.Steps = append(steps.Steps, t.step(seal, c))
 		}
 	}
 	return &steps
+}
+
+// readsAfterAWrite reports whether c is a search or a SQL read that follows one of its run's writes in the same database.
+// Any write counts, whatever its resources, since only the lane knows what its triggers and foreign keys do.
+func (t *Attempt) readsAfterAWrite(c *Call) bool {
+	return c.Tool.Rechecked && c.Tool.Service.HasLane &&
+		slices.ContainsFunc(t.calls[:c.index], func(earlier *Call) bool { return earlier.writesToDeciderOf(c) && !earlier.Tool.OnlyNotifies() })
+}
+
+// stepInPlace has the database make such a read after those writes, and compare its result with the run's answer. Otherwise:
+//
+//	the run deletes an order, whose lines go with it     it sums the lines, which are still there, and mails that sum
+func (t *Attempt) stepInPlace(seal *wire.Seal, c *Call) *wire.Step {
+	if c.Search != nil {
+		return t.searchInPlace(c)
+	}
+	step := t.step(seal, c)
+	step.InPlace = true
+	return step
 }
 
 // nameDecider has the service of the steps' calls decide a seal, if there are any steps.
@@ -303,8 +292,13 @@ func (t *Attempt) step(seal *wire.Seal, c *Call) *wire.Step {
 	before := t.valueBefore(c, t.bases[step.Resource])
 	_, isInteger := record.Number(before, c.Op.Field)
 	switch {
-	case c.Op.Kind == wire.Op_GET, c.Expects():
+	case step.Op.Kind == wire.Op_GET, c.Expects():
 		step.Exact, step.Before = true, before
+	case c.Op.Kind == wire.Op_PUT && c.Tool.Records.Table.OmitsColumns(c.Op.Value) && !t.followsAPut(c):
+		step.Exact, step.Before = true, before // on another row it might have been unfit
+		if len(before) > 0 {
+			readExactly(seal, step.Resource)
+		}
 	case !replaces(c.Op):
 		if !isInteger || strings.Contains(c.Op.Field, ".") || t.restsOnAbsence(step.Op, before) {
 			step.Exact, step.Before = true, before

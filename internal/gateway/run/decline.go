@@ -104,12 +104,12 @@ func (t *Attempt) addDeclineDecider(seal *wire.Seal) (calls []*Call) {
 }
 
 // addRehearsal has a database make a declining run's writes too, if an answer was given after one of them. The database
-// may round 1.005 to 1.01, so the run may have read what no serial order gives. The steps end with a check that no value
-// passes. The database therefore rolls them all back, and a verdict that names that step says that all the others held.
+// may round 1.005 to 1.01, so the run may have read what no serial order gives. The steps end with one that is always
+// stale. The database therefore rolls them all back, and a verdict that names that step says that all the others held.
 func (t *Attempt) addRehearsal(seal *wire.Seal) []*Call {
 	calls := t.deciderCalls()
 	answered := func(c *Call) bool {
-		return c.Op != nil && (c.Tool.Tier == catalog.Read || c.Op.Min != nil || c.Op.Max != nil || c.Expects() || !c.stands()) || t.searchesAfterAWrite(c)
+		return c.Op != nil && (c.Tool.Tier == catalog.Read || c.Op.Min != nil || c.Op.Max != nil || c.Expects() || !c.stands()) || t.readsAfterAWrite(c)
 	}
 	for len(calls) > 0 && !answered(calls[len(calls)-1]) {
 		calls = calls[:len(calls)-1]
@@ -125,14 +125,18 @@ func (t *Attempt) addRehearsal(seal *wire.Seal) []*Call {
 		return nil
 	}
 	steps := t.steps(seal, calls)
-	if last.Search != nil { // which has no record for the check
-		last = calls[slices.IndexFunc(calls, func(c *Call) bool { return c.Op != nil })]
-	}
-	never := &wire.Op{Kind: wire.Op_CHECK, Field: last.Op.Field, Min: new(int64(1)), Max: new(int64(0))}
-	steps.Steps = append(steps.Steps, &wire.Step{Resource: last.Resources[0], Op: never})
+	steps.Steps = append(steps.Steps, t.staleStep(seal, last))
 	t.nameDecider(seal, calls, steps)
 	seal.Decider.Stop = uint32(len(steps.Steps))
 	return calls
+}
+
+// staleStep returns a step like c's that is always stale: a check that no value passes, or a read with a result that none has.
+func (t *Attempt) staleStep(seal *wire.Seal, c *Call) *wire.Step {
+	if c.Op == nil {
+		return &wire.Step{Payload: t.step(seal, c).Payload, Result: &wire.Result{Kind: wire.Result_DONE, Value: []byte("false")}}
+	}
+	return &wire.Step{Resource: c.Resources[0], Op: &wire.Op{Kind: wire.Op_CHECK, Field: c.Op.Field, Min: new(int64(1)), Max: new(int64(0))}}
 }
 
 func (t *Attempt) firstUse(resource string) *Call {

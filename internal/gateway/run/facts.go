@@ -29,7 +29,7 @@ func (t *Attempt) resolve(ctx context.Context, c *Call, mayLogCall bool) (*api.A
 			if c.invalid == nil {
 				answer.Collection = c.Tool.Collection()
 			}
-			return t.tagValue(answer), nil
+			return t.tagAnswer(c, answer, nil), nil
 		case needBase:
 			err = t.load(ctx, c)
 		case needConfirmedBase:
@@ -54,7 +54,11 @@ func (t *Attempt) resolve(ctx context.Context, c *Call, mayLogCall bool) (*api.A
 			return nil, err
 		}
 	}
-	return nil, api.Errorf(api.Error_OVERLOADED, "%s gave up on %q after %d rounds", c.Tool.Name, c.Resources, loops.MaxFactRounds)
+	return nil, c.tooManyRounds()
+}
+
+func (c *Call) tooManyRounds() error {
+	return api.Errorf(api.Error_OVERLOADED, "%s gave up on %q after %d rounds", c.Tool.Name, c.Resources, loops.MaxFactRounds)
 }
 
 // load asks the leader for a record, since it may have commits that the service has not seen.
@@ -158,7 +162,7 @@ func (t *Attempt) callService(ctx context.Context, c *Call, request func() ([]*a
 	// declines, and so is repaired if the read raised because of a stale answer.
 	failure.Retryable = failure.Retryable || failure.GetRaised() && t.id.Grant != 0
 	c.metOutage = failure.Retryable
-	if outage || len(c.Resources) == 0 || t.runner.goesOnFromFailedReads() {
+	if outage {
 		return failure
 	}
 	return readFailure{failure}

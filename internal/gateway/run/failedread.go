@@ -14,14 +14,14 @@ import (
 // Nothing can validate a failure, since "no order" and "no connection" are both exceptions, with any words. So a run may
 // catch such a failure, but cannot go on from it (I33). It makes no further reversible call, asks nobody, and does not commit.
 
-// readFailure is a service's own failure of a read that names resources: the read raised, or its answer cannot be used.
+// readFailure is a service's own failure of a read: the read raised, or its answer cannot be used.
 // An outage is none, since it says nothing of what the service holds.
 type readFailure struct{ reason *api.Error }
 
 func (f readFailure) Error() string { return f.reason.Error() }
 func (f readFailure) Unwrap() error { return f.reason }
 
-// readFailureTag stands for a readFailure in the worker's transcript, so the rule survives a change of gateway.
+// readFailureTag stands for a failure that bars the commit in the worker's transcript, so the rule survives a change of gateway.
 const readFailureTag = failedTag | 2<<2
 
 // afterFailedRead says why a run cannot go on from some of its calls, or returns nil.

@@ -1,6 +1,7 @@
 package run_test
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -140,4 +141,21 @@ func TestAWorkflowThatGivesUpAfterThreeFailedReadsEndsInOneRun(t *testing.T) {
 		}
 		a.wantDecline("profile")
 	})
+}
+
+func TestNoRunCommitsAfterASearchHasFoundTooMuch(t *testing.T) {
+	for _, ownWrites := range []bool{false, true} {
+		onOrdersRig(t, func(r *rig) {
+			a := r.begin("a")
+			for key := range 50 {
+				if large := strings.Repeat("x", 50_000); ownWrites {
+					a.put(strconv.Itoa(key), large)
+				} else {
+					r.commitOrders(strconv.Itoa(key), strconv.Itoa(key)+"="+large)
+				}
+			}
+			r.want("the search", a.find("{}"), "FAILED TOO_LARGE")
+			r.want("the end", a.commit(), wentOnFromFailedRead)
+		})
+	}
 }

@@ -114,12 +114,12 @@ func (t *Attempt) underminesLaterCall(c *Call) bool {
 
 // tagValue adds an answer's value to its tag, which so far has only its kind.
 func (t *Attempt) tagValue(answer *api.Answer) *api.Answer {
-	if answer.Tag != 0 && (answer.Kind == api.Answer_OK || answer.Kind == api.Answer_REFUSED) {
+	if answer.Tag != 0 && answer.Kind != api.Answer_HELD {
 		told := []byte(answer.ValueJson)
 		if answer.Status != nil {
 			told = binary.BigEndian.AppendUint32(told, *answer.Status)
 		}
-		if answer.Kind == api.Answer_REFUSED {
+		if answer.Error != nil {
 			// A workflow may act on the reason, as in "only 3 left". No JSON has a zero byte.
 			told = append(append(told, 0), answer.Error.GetMessage()...)
 		}

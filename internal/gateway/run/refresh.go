@@ -178,7 +178,7 @@ func (t *Attempt) opsOn(resource string) (ops []*wire.Op) {
 }
 
 func (c *Call) opAsTold() *wire.Op {
-	if c.Expects() && !c.stands() {
+	if c.unfit || c.Expects() && !c.stands() {
 		return &wire.Op{Kind: wire.Op_GET} // which is all that it did
 	}
 	return &wire.Op{Kind: c.Op.Kind, Field: c.Op.Field, Value: c.Op.Value, Delta: c.Op.Delta, Min: c.Op.Min, Max: c.Op.Max, Refused: !c.stands()}

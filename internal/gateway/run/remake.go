@@ -34,7 +34,7 @@ func (t *Attempt) withdrawLostCalls(seal *wire.Seal, stale *wire.Stale) (event, 
 // unchanged says that all earlier calls still have the answers that the workflow was told.
 func (t *Attempt) resolveAgain(ctx context.Context, c *Call, unchanged bool) (*api.Answer, error) {
 	remake := unchanged && c.reversible != nil && (t.ending.phase == remaking || t.answerWasNotLogged(c))
-	answer, err := t.resolve(ctx, c, remake)
+	answer, err := t.resolveAndVet(ctx, c, remake)
 	var failure *api.Error
 	if remake && t.outcome == nil && errors.As(err, &failure) && failure.Code != api.Error_UNAVAILABLE {
 		// A call that fails is the workflow's to handle, and need not cost the attempt its yes.

@@ -240,7 +240,7 @@ func (t *Attempt) listInDatabase(ctx context.Context, c *Call, query *wire.Searc
 		return err
 	}
 	if l.result.Kind != wire.Result_DONE {
-		return api.Errorf(api.Error_SERVICE_FAILED, "%s failed: %s", c.Tool.Name, l.result.Reason)
+		return readFailure{api.Errorf(api.Error_SERVICE_FAILED, "%s failed: %s", c.Tool.Name, l.result.Reason)}
 	}
 	rows := gjson.GetBytes(l.result.Value, "rows")
 	if !rows.IsArray() {
@@ -302,14 +302,6 @@ func indexKeys(records *catalog.Records, a *wire.Access) (keys []string) {
 func (t *Attempt) searchStep(c *Call) *wire.Step {
 	l := t.view(c).listing
 	return &wire.Step{Payload: encode(&wire.Payload{Tool: l.scan.Tool.Name, Arguments: l.scan.Arguments}), Result: l.result}
-}
-
-// searchesAfterAWrite reports whether c is a search in PostgreSQL that follows one of its run's writes of a record there.
-// A write to any collection counts, since only the lane knows what that table's triggers do.
-func (t *Attempt) searchesAfterAWrite(c *Call) bool {
-	return c.Search != nil && slices.ContainsFunc(t.calls[:c.index], func(earlier *Call) bool {
-		return earlier.writesToDeciderOf(c) && earlier.Op != nil
-	})
 }
 
 // searchInPlace has PostgreSQL make a search after the run's earlier writes, and compare what it finds with the run's answer. Otherwise:

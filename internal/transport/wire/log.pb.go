@@ -6916,6 +6916,7 @@ type Step struct {
 	// The collection of a search that stands in its place among the writes. The value of its result
 	// is the search.Digest of what the run was told. An earlier step has the same search's committed records.
 	Searched      string `protobuf:"bytes,7,opt,name=searched,proto3" json:"searched,omitempty"`
+	InPlace       bool   `protobuf:"varint,7000,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"` // a SQL read that stands in its place among the writes. An earlier step has the same read
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7004,6 +7005,13 @@ func (x *Step) GetSearched() string {
 		return x.Searched
 	}
 	return ""
+}
+
+func (x *Step) GetInPlace() bool {
+	if x != nil {
+		return x.InPlace
+	}
+	return false
 }
 
 // Verdict is a deciding service's answer to one intent.
@@ -11982,7 +11990,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06probed\x18\xaa\v \x01(\bR\x06probed\"b\n" +
 	"\x05Steps\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.sluice.wire.StepR\x05steps\x120\n" +
-	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\"\x91\x02\n" +
+	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\"\xad\x02\n" +
 	"\x04Step\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x1f\n" +
 	"\x02op\x18\x02 \x01(\v2\x0f.sluice.wire.OpR\x02op\x12\x16\n" +
@@ -11992,7 +12000,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\x0e2\x18.sluice.wire.ReservationR\vreservation\x12\x18\n" +
 	"\apayload\x18\x05 \x01(\fR\apayload\x12+\n" +
 	"\x06result\x18\x06 \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1a\n" +
-	"\bsearched\x18\a \x01(\tR\bsearched\"\x87\x03\n" +
+	"\bsearched\x18\a \x01(\tR\bsearched\x12\x1a\n" +
+	"\bin_place\x18\xd86 \x01(\bR\ainPlace\"\x87\x03\n" +
 	"\aVerdict\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Verdict.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +

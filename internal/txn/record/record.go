@@ -144,6 +144,12 @@ func Number(value []byte, field string) (n int64, ok bool) {
 	return n, err == nil
 }
 
+// HasNumber reports whether a check or an add finds an integer in a field of value, or may take it for 0.
+func HasNumber(value []byte, field string) bool {
+	_, ok := Number(value, field)
+	return ok
+}
+
 // hasRoomFor reports whether a missing field can be set without replacing something on the way to it.
 func hasRoomFor(object, field string) bool {
 	for i, c := range field {

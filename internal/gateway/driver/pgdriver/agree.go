@@ -252,7 +252,7 @@ func (p *part) mayBeStale(i int, before uint32) bool {
 	return false
 }
 
-func isUnlockedRead(step driver.Step) bool { return step.Result != nil && step.Searched == nil }
+func isUnlockedRead(step driver.Step) bool { return step.ReadsCommitted() }
 
 // confirmable returns how many of the chosen intents can share a transaction, for the reason of stepper.readCommitted.
 func (p *part) confirmable(chosen []int) int {

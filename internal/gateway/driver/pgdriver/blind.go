@@ -23,7 +23,13 @@ func (d *Driver) FitsAnyRecord(step *driver.Step) bool {
 			return false
 		}
 	}
-	return d.writePlainlyFits(step) // as an insert, which has every check that an update has
+	put, _ := t.splitValue(step.Op.Value)
+	for i, member := range put {
+		if t.columns[i].isResetBy(member) { // see checkOmitted
+			return false
+		}
+	}
+	return d.writePlainlyFits(step) // as an insert, which has every other check that an update has
 }
 
 // isPlainKey reports whether the table is sure to take a key, and to spell it in the same way.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
 
 	"sluice/internal/catalog"
 )
@@ -61,28 +62,33 @@ func checkUsable(ctx context.Context, conn *pgconn.PgConn) error {
 	return misfitf("%s", obstacle)
 }
 
-// writableSQL is true if the role may write to the table $1 in any way.
-const writableSQL = `SELECT has_any_column_privilege($1::text, 'INSERT, UPDATE')`
-
 // checkTable reads a row that cannot exist, which needs the privilege to read every configured column.
 func (d *Driver) checkTable(ctx context.Context, conn *pgconn.PgConn, c *catalog.Catalog, records *catalog.Records) error {
 	t, err := d.describeTable(ctx, conn, records)
 	if err != nil {
 		return err
 	}
-	var writable string
-	_, err = exchange(ctx, conn,
-		query{sql: "SELECT " + t.values + " FROM " + t.Qualified + " t WHERE " + t.hasKey, params: make([][]byte, len(t.key))},
-		query{sql: writableSQL, params: texts(t.name), onRow: scan(&writable)})
-	if err != nil || writable == "t" {
+	_, err = exchange(ctx, conn, query{sql: "SELECT " + t.values + " FROM " + t.Qualified + " t WHERE " + t.hasKey, params: make([][]byte, len(t.key))})
+	if err != nil {
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.Tools)) {
-		if tool := c.Tools[name]; tool.Records == records && tool.Tier != catalog.Read {
-			return misfitf("tools.%s writes to %s, but the role has neither INSERT nor UPDATE on it", name, t.name)
+		tool := c.Tools[name]
+		if i := slices.Index(records.Table.Columns, tool.CountedField()); tool.Records == records && i >= 0 && !t.columns[i].mayHoldIntegers() {
+			return misfitf("tools.%s needs an integer, but the column %s has the type %s; keep the amount in an integer column, as cents, "+
+				"or change it with a get and a put, or with a SQL statement", name, t.columns[i].quoted, t.columns[i].Declared)
 		}
 	}
 	return nil
+}
+
+// mayHoldIntegers reports whether the column's JSON can be an integer. That of a numeric(14,2) always has a fraction.
+func (c *column) mayHoldIntegers() bool {
+	const header, scaleBits, negative = 4, 0x7ff, 0x400
+	if scale := (c.Modifier - header) & scaleBits; c.OID == pgtype.NumericOID {
+		return c.Modifier < 0 || scale == 0 || scale&negative != 0
+	}
+	return c.integerBits() > 0 || c.holdsJSON() || c.OID == pgtype.Float4OID || c.OID == pgtype.Float8OID
 }
 
 // checkPromising says nothing of a table that checkTable could not describe.

@@ -11,14 +11,16 @@ import (
 //
 //	a column has [0:1]={1.50,2.00}     a worker reads [1.50,2.00], changes another column, and puts back [1.5,2.0]
 //	                                   the array starts at 1, and a JSON null in a jsonb[] becomes NULL
+//
+// The same goes for any column of a row that the run has read, or its 10.50 would become 10.5. A document is all one column, which the run means to write.
 func (u *usage) keepRespelled(from, to value) value {
 	if from == nil || to == nil {
 		return to
 	}
 	kept := slices.Clone(to)
 	for i, c := range u.columns {
-		hasParts := c.Category == "A" || c.Category == "C"
-		if hasParts && from[i] != to[i] && from[i] != "" && to[i] != "" && jsonvalue.EqualFunc(from[i], to[i], sameWithSign) {
+		keeps := c.Category == "A" || c.Category == "C" || u.wasRead && !u.records.Documents
+		if keeps && from[i] != to[i] && from[i] != "" && to[i] != "" && jsonvalue.EqualFunc(from[i], to[i], sameWithSign) {
 			kept[i] = from[i]
 		}
 	}

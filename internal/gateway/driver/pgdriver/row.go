@@ -70,10 +70,7 @@ const (
 
 // lock returns the lock that an intent takes when it reads the record.
 func (u *usage) lock() string {
-	switch {
-	case !u.MayLockRows:
-		return noLock
-	case u.writes:
+	if u.writes {
 		return writeLock
 	}
 	return readLock

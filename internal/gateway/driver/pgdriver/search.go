@@ -3,6 +3,7 @@ package pgdriver
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -16,7 +17,7 @@ import (
 
 // A gateway answers a search from the committed records, with the run's writes laid over them as they were written. A trigger,
 // a rule, a foreign key's action or a policy can make the true answer another. So a search that follows a write has two steps.
-// The first comes before all writes, and is stale if the committed records have changed. The second is here.
+// The first comes before all writes, and is stale if the committed records have changed. The second is here. The same goes for a SQL read.
 
 var errSearchMissed = misfitf("a search did not see what the database makes of the workflow's earlier writes, as through a trigger; " +
 	"search before those writes or in a later workflow, or read the records by their keys")
@@ -46,6 +47,22 @@ func (s *stepper) searchInPlace(ctx context.Context, step *driver.Step) error {
 	return nil
 }
 
+var errReadMissed = misfitf("a SQL read did not see the workflow's earlier writes, which are held until the commit; " +
+	"read before those writes or in a later workflow, or read the records by their keys")
+
+// readInPlace makes a SQL read after the intent's earlier steps, and fails unless that gives what the run was told.
+func (s *stepper) readInPlace(ctx context.Context, step *driver.Step) error {
+	err := s.repeatRead(ctx, step)
+	if errors.Is(err, errStale) {
+		return fmt.Errorf("%s: %w", step.Call.Tool.Name, errReadMissed)
+	}
+	return err
+}
+
+func missedOwnWrites(err error) bool {
+	return errors.Is(err, errSearchMissed) || errors.Is(err, errReadMissed)
+}
+
 // wrotePlainly reports whether the steps so far have written only to plain tables, and so have done just what they say.
 func (s *stepper) wrotePlainly() bool {
 	for i, u := range s.uses[:s.step] {
@@ -56,7 +73,7 @@ func (s *stepper) wrotePlainly() bool {
 	return true
 }
 
-// doubtsMiss reports whether an intent must be applied again before its own writes are blamed for errSearchMissed.
+// doubtsMiss reports whether an intent must be applied again before its own writes are blamed for a miss.
 //
 // A search locks nothing, so another program may have changed its records between the two steps. Then the next try is stale
 // at the first step, and the run is repaired. The tries after that, while there is time, are for a program that has undone its change.

@@ -158,7 +158,7 @@ func (s *stepper) timeLeft() time.Duration {
 // none of the intent's own. Nor would it see those of earlier intents, so this one is the first of its transaction.
 func (s *stepper) readCommitted(ctx context.Context) error {
 	for i := range s.Steps {
-		if s.Steps[i].Result == nil || s.Steps[i].Searched != nil {
+		if !s.Steps[i].ReadsCommitted() {
 			continue
 		}
 		s.step = i
@@ -184,7 +184,7 @@ func (s *stepper) repeatReadApart(ctx context.Context, step *driver.Step) error 
 }
 
 // mayLeaveASetting reports whether the read that is being applied could define a setting for a later step. No rollback would
-// undo that, and the later step would find an empty value, not an undefined one. The user's reads come before all of an intent's writes.
+// undo that, and the later step would find an empty value, not an undefined one. Such a read comes before all of an intent's writes.
 func (s *stepper) mayLeaveASetting(read *driver.Step) bool {
 	return s.mayDefineASetting(s.attempt) && !read.Call.Tool.Unlisted && s.step < len(s.Steps)-1
 }
@@ -366,6 +366,8 @@ func (s *stepper) apply(ctx context.Context, step *driver.Step, u *usage) error 
 	switch {
 	case step.Searched != nil:
 		return s.searchInPlace(ctx, step)
+	case step.InPlace:
+		return s.readInPlace(ctx, step)
 	case step.Result != nil && s.mayLeaveASetting(step):
 		return s.repeatReadApart(ctx, step)
 	case step.Result != nil:

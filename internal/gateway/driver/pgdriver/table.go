@@ -73,7 +73,6 @@ const describeSQL = `SELECT json_build_object(
 	'SteadyChecks', ` + steadyChecksSQL + `,
 	'MayLockRows', has_any_column_privilege(c.oid, 'UPDATE'),
 	'MayLockTable', has_table_privilege(c.oid, 'UPDATE, DELETE'),
-	'MayDelete', has_table_privilege(c.oid, 'DELETE'),
 	'Unique', EXISTS (SELECT FROM pg_index i WHERE indrelid = c.oid AND indisunique AND indisvalid AND indpred IS NULL
 		AND (indkey::int2[])[0:indnkeyatts - 1] OPERATOR(pg_catalog.<@) ARRAY(SELECT attnum FROM pg_attribute
 			WHERE attrelid = c.oid AND attname IN (SELECT json_array_elements_text($2::json)))),
@@ -99,16 +98,16 @@ const describeSQL = `SELECT json_build_object(
 // table is what the database said about a collection's table. It never changes, and may be out of date:
 // a transaction that relies on it compares Fingerprint before it commits.
 type table struct {
-	Fingerprint                          string
-	Qualified                            string // its name in statements, which a workflow's own search path must not lead elsewhere
-	Ordinary, Unique                     bool
-	Unlogged                             string // the table itself or one of its partitions, if a crash would empty it
-	Rules, RowSecurity, Triggers         bool
-	Cascades                             bool // see cascadesSQL
-	Plain, Clocked, SteadyChecks         bool // see plain.go
-	MayLockRows, MayLockTable, MayDelete bool
-	Alias                                string // another collection that has some of the same rows
-	All                                  []*column
+	Fingerprint                  string
+	Qualified                    string // its name in statements, which a workflow's own search path must not lead elsewhere
+	Ordinary, Unique             bool
+	Unlogged                     string // the table itself or one of its partitions, if a crash would empty it
+	Rules, RowSecurity, Triggers bool
+	Cascades                     bool // see cascadesSQL
+	Plain, Clocked, SteadyChecks bool // see plain.go
+	MayLockRows, MayLockTable    bool
+	Alias                        string // another collection that has some of the same rows
+	All                          []*column
 	// TypeParts has the types of each composite type's attributes, by name. What a domain or an array is made of has the name "".
 	// The table's own columns are under 0.
 	TypeParts map[uint32]map[string]uint32
@@ -270,8 +269,9 @@ func (t *table) checkSafe() error {
 			"use one collection that lists all the columns", t.Alias, t.name)
 	case !t.Unique:
 		return misfitf("%s needs a primary key or a unique index on %v", t.name, t.records.Table.Key)
-	case t.MayDelete && !t.MayLockRows:
-		return misfitf("the role may delete rows of %s but not lock them; grant it UPDATE on at least one column", t.name)
+	case !t.MayLockRows:
+		return misfitf("the role may not lock rows of %s, so another program could change one between its check and the commit; "+
+			"grant the role UPDATE on at least one column", t.name)
 	}
 	for _, c := range t.key {
 		if c.spelling("") == "" {

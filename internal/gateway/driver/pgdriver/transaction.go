@@ -413,7 +413,7 @@ func (t *transaction) fail(a *attempt, step int, err error) error {
 		return err
 	case errors.Is(err, errLockFirst):
 		a.keepsTurn = true
-	case errors.Is(err, errSearchMissed) && t.doubtsMiss(a):
+	case missedOwnWrites(err) && t.doubtsMiss(a):
 		a.missed++
 		a.keepsTurn = true
 	case cause == causeServer:

@@ -28,7 +28,7 @@ func (s *stepper) firstSightings() sightings {
 	}
 	listed := map[string]bool{}
 	for _, step := range s.Steps {
-		if step.Result != nil && step.Searched == nil && step.Call.Tool.Unlisted {
+		if step.ReadsCommitted() && step.Call.Tool.Unlisted {
 			collection, _, _ := strings.Cut(step.Call.Tool.Name, ".")
 			for _, key := range gjson.GetBytes(step.Result.Value, "rows.#.key").Array() {
 				listed[collection+"/"+key.Str] = true

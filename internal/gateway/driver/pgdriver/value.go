@@ -89,6 +89,7 @@ type usage struct {
 	row
 	firstStep int
 	writes    bool
+	wasRead   bool // by the run, before it wrote to the record
 	// unknown marks the columns that were added to the configuration after the run had read the record.
 	// The run neither saw them nor meant to reset them. It is nil if there are none.
 	unknown []bool
@@ -98,6 +99,7 @@ func (u *usage) knows(column int) bool { return u.unknown == nil || !u.unknown[c
 
 // saw notes the value that the run was given before it had written to the record.
 func (u *usage) saw(before value) {
+	u.wasRead = true
 	if !slices.Contains(before, "") {
 		return
 	}

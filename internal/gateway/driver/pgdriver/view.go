@@ -105,6 +105,9 @@ func (v *view) read(ctx context.Context, deadline time.Time, request func(contex
 	if err == nil {
 		answer, err = request(ctx, session)
 	}
+	if err == nil {
+		err = checkRelations(ctx, session)
+	}
 	if err != nil {
 		return v.driver.failed(driver.Failed, err)
 	}

@@ -1,0 +1,43 @@
+package pgdriver
+
+import (
+	"context"
+	"errors"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// PostgreSQL finds a statement's tables in the present catalog, whatever its transaction's snapshot. So a snapshot
+// sees none of the rows of a table that has since been truncated and refilled, or rewritten by ALTER COLUMN TYPE. It also
+// reads whichever table now has a name, and the present partitions. A view therefore answers only from relations that are
+// the same in both catalogs. A query of pg_class shows the snapshot's, and the functions below show the present one.
+
+var errRewritten = errors.New("a table has been rewritten or replaced since the snapshot was taken")
+
+// sameRelationsSQL is true if that holds of all the user's relations among `used`.
+const sameRelationsSQL = ` SELECT NOT EXISTS (SELECT FROM used LEFT JOIN pg_class c USING (oid) WHERE used.oid >= 16384 AND (
+		c.relfilenode = coalesce(pg_relation_filenode(c.oid), 0)
+		AND (SELECT ARRAY[nspname::text, c.relname::text] FROM pg_namespace WHERE oid = c.relnamespace) =
+			(pg_identify_object_as_address('pg_class'::regclass, c.oid, 0)).object_names
+		AND c.relispartition = coalesce(pg_partition_root(c.oid) <> c.oid, false)
+		AND (c.relkind <> 'p' OR NOT EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid
+			AND c.oid NOT IN (SELECT pg_partition_ancestors(inhrelid))))
+	) IS NOT TRUE)`
+
+const (
+	lockedRelationsSQL = `WITH used (oid) AS (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation')`
+	allRelationsSQL    = `WITH used AS (SELECT oid FROM pg_class WHERE relpersistence <> 't')`
+)
+
+// checkRelations follows a view's read. One that was refused may have lost its locks, so any relation may be the cause.
+func checkRelations(ctx context.Context, session *pgconn.PgConn) error {
+	var same string
+	queries := []query{{sql: lockedRelationsSQL + sameRelationsSQL, onRow: scan(&same)}}
+	if session.TxStatus() == 'E' {
+		queries = []query{{sql: "ROLLBACK TO reading"}, {sql: allRelationsSQL + sameRelationsSQL, onRow: scan(&same)}}
+	}
+	if _, err := exchange(ctx, session, queries...); err != nil || same == "t" {
+		return err
+	}
+	return errRewritten
+}
