@@ -322,6 +322,8 @@ func (t *Attempt) await(request func() (*wire.Reply, error)) (reply *wire.Reply,
 	case reply.Outcome != nil:
 		t.outcome = reply.Outcome
 		return nil, errDecided
+	case reply.Error.GetCode() == api.Error_TOO_LARGE: // see listEmbedded
+		return reply, reply.Error
 	case reply.Error != nil:
 		return nil, reply.Error
 	}

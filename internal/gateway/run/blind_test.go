@@ -84,7 +84,7 @@ func TestABlindRunLoadsARecordOnWhichTooMuchIsDeferred(t *testing.T) {
 	})
 }
 
-func TestABlindAddIsRefusedOnceItsRunHasLoadedAnUnfitValue(t *testing.T) {
+func TestABlindAddFailsOnceItsRunHasLoadedAnUnfitValue(t *testing.T) {
 	onBlindRig(t, func(r *rig, release func()) {
 		release()
 		r.items["1"] = []byte(`"many"`)
@@ -92,7 +92,7 @@ func TestABlindAddIsRefusedOnceItsRunHasLoadedAnUnfitValue(t *testing.T) {
 		r.want("the add", a.call("add", 1, 1), "null")
 		r.want("the read", a.call("get", 1, 0), `"many"`)
 		r.want("the commit", a.commit(), "REPAIR")
-		r.want("the add in the repair", a.call("add", 1, 1), "REFUSED")
+		r.want("the add in the repair", a.call("add", 1, 1), "FAILED INVALID")
 	})
 }
 
@@ -105,7 +105,7 @@ func TestAnAddReadsItsRecordUnlessThatIsDeclaredToBeAnInteger(t *testing.T) {
 	onRigWith(t, config, func(r *rig) {
 		r.items["1"] = []byte(`"many"`)
 		a := r.begin("a")
-		r.want("the add", a.call("add", 1, 5), "REFUSED")
+		r.want("the add", a.call("add", 1, 5), "FAILED INVALID")
 		a.commit()
 		r.pass(time.Second)
 		r.want("parked", len(r.parked()), 0)

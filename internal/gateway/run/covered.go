@@ -69,7 +69,7 @@ func (t *Attempt) isCovered(resource string) bool {
 // hasRead reports whether a call has put a record's value in the run's footprint.
 func (t *Attempt) hasRead(c *Call, resource string) bool {
 	switch {
-	case !c.counts():
+	case !c.counts(), c.unfit:
 		return false
 	case c.Search != nil:
 		key, inCollection := strings.CutPrefix(resource, c.Search.Collection+"/")

@@ -260,7 +260,7 @@ func (t *Attempt) takeFreshFacts(ctx context.Context, e *ending) error {
 		t.logsReads = true
 	}
 	for _, i := range reply.Stale.Searches {
-		delete(t.listings, nameOfListing(seal.Searches[i]))
+		t.forgetListings(func(s *wire.Search) bool { return nameOfListing(s) == nameOfListing(seal.Searches[i]) })
 	}
 	return nil
 }

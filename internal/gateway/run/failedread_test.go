@@ -143,19 +143,20 @@ func TestAWorkflowThatGivesUpAfterThreeFailedReadsEndsInOneRun(t *testing.T) {
 	})
 }
 
-func TestNoRunCommitsAfterASearchHasFoundTooMuch(t *testing.T) {
-	for _, ownWrites := range []bool{false, true} {
+func TestASearchThatHasFoundTooMuchIsValidated(t *testing.T) {
+	for name, shrink := range map[string]func(*agent, string){
+		"deleted":   func(b *agent, key string) { b.startCallWith("orders.delete", `{"key":"`+key+`"}`).result() },
+		"shortened": func(b *agent, key string) { b.put(key, "x") },
+	} {
 		onOrdersRig(t, func(r *rig) {
-			a := r.begin("a")
-			for key := range 50 {
-				if large := strings.Repeat("x", 50_000); ownWrites {
-					a.put(strconv.Itoa(key), large)
-				} else {
-					r.commitOrders(strconv.Itoa(key), strconv.Itoa(key)+"="+large)
-				}
+			a, b := r.begin("a"), r.begin("b")
+			for key := range 25 {
+				r.commitOrders(strconv.Itoa(key), strconv.Itoa(key)+"="+strings.Repeat("x", 50_000))
+				shrink(b, strconv.Itoa(key))
 			}
 			r.want("the search", a.find("{}"), "FAILED TOO_LARGE")
-			r.want("the end", a.commit(), wentOnFromFailedRead)
+			r.want("b", b.commit(), "COMMITTED")
+			r.want("a, after the records were "+name, a.commit(), "REPAIR")
 		})
 	}
 }

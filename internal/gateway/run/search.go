@@ -31,6 +31,7 @@ const indexPollEvery = 100 * time.Millisecond
 // listing is the committed records that a search found.
 type listing struct {
 	*wire.Search
+	tooLarge *api.Error // unless nil, Search has been cut to the first records, which are too large already
 	// From PostgreSQL:
 	scan      *catalog.Call
 	result    *wire.Result
@@ -70,6 +71,20 @@ func (t *Attempt) view(c *Call) searchView {
 	v.query.Limit += uint32(len(v.written))
 	v.listing = t.listings[nameOfListing(v.query)]
 	return v
+}
+
+// hasShrunk reports whether a listing was cut short at records that are no longer too large, and so must be made again.
+func (t *Attempt) hasShrunk(l *listing) bool {
+	if l.tooLarge == nil {
+		return false
+	}
+	size := 0
+	for _, key := range l.Keys {
+		if b := t.bases[l.Collection+"/"+key]; b != nil {
+			size += len(b.Value)
+		}
+	}
+	return size <= search.MaxBytes
 }
 
 func replaces(op *wire.Op) bool { return op.Kind == wire.Op_PUT || op.Kind == wire.Op_DELETE }
@@ -126,8 +141,11 @@ func (t *Attempt) evaluateSearch(c *Call) (*api.Answer, need) {
 			"search before that call, or read the records by their keys", c.Tool.Name, statement.index, statement.Tool.Name)), needNothing
 	}
 	v := t.view(c)
-	if v.listing == nil || len(t.missingBases(v)) > 0 {
+	if v.listing == nil || t.hasShrunk(v.listing) || len(t.missingBases(v)) > 0 {
 		return nil, needListing
+	}
+	if v.listing.tooLarge != nil {
+		return unfit(v.listing.tooLarge), needNothing
 	}
 	result := []byte{'['}
 	t.eachFound(c, v, func(key string, document []byte) {
@@ -135,7 +153,7 @@ func (t *Attempt) evaluateSearch(c *Call) (*api.Answer, need) {
 		result = fmt.Appendf(result, `,"value":%s},`, document)
 	})
 	if len(result) > 2*search.MaxBytes {
-		return failed(api.Errorf(api.Error_TOO_LARGE, "%s finds %d bytes: ask for fewer records at a time", c.Tool.Name, len(result))), needNothing
+		return unfit(api.Errorf(api.Error_TOO_LARGE, "%s finds %d bytes: ask for fewer records at a time", c.Tool.Name, len(result))), needNothing
 	}
 	return ok(append(bytes.TrimSuffix(result, []byte(",")), ']')), needNothing
 }
@@ -167,7 +185,7 @@ func (t *Attempt) eachFound(c *Call, v searchView, visit func(key string, docume
 func (t *Attempt) list(ctx context.Context, c *Call) error {
 	v := t.view(c)
 	switch {
-	case v.listing != nil:
+	case v.listing != nil && !t.hasShrunk(v.listing):
 		return t.loadEmbedded(ctx, t.missingBases(v))
 	case v.Embedded():
 		return t.listEmbedded(ctx, v.query)
@@ -192,7 +210,7 @@ func (t *Attempt) listEmbedded(ctx context.Context, query *wire.Search) error {
 		}
 		reply, err = t.log(ctx, &wire.Command{Body: &wire.Command_Query{Query: question()}}) // so that its deadline ends the wait
 	}
-	if err != nil {
+	if err != nil && len(reply.GetBases()) == 0 {
 		return err
 	}
 	for _, b := range reply.Bases {
@@ -201,7 +219,10 @@ func (t *Attempt) listEmbedded(ctx context.Context, query *wire.Search) error {
 			t.bases[b.Resource] = &base{Base: b}
 		}
 	}
-	t.keepListing(&listing{Search: query})
+	t.keepListing(&listing{Search: query, tooLarge: reply.Error})
+	if reply.Error != nil { // it is kept under the limit that was asked for
+		query.Limit = uint32(len(query.Keys))
+	}
 	return nil
 }
 

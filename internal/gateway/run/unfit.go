@@ -11,8 +11,8 @@ import (
 	"sluice/internal/txn/loops"
 )
 
-// A call is **unfit** if it fails because of what its record holds: an add cannot create its row, or finds no integer.
-// The workflow gets an error, and the footprint gets a read of that record. Otherwise:
+// A call is **unfit** if it fails because of what records hold: an add cannot create its row or finds no integer, or a search finds too much.
+// The workflow gets an error, and the footprint gets a read of those records. Otherwise:
 //
 //	A's credit fails, since Ann has no account     B opens her account with 500, and commits
 //	A catches that, and opens it with 30           the 500 are lost

@@ -182,7 +182,7 @@ func (s *Store) keys(q *wire.Search) (keys []string, ready bool) {
 	return keys, true
 }
 
-// Search answers a query with the records that it finds.
+// Search answers a query with the records that it finds. If those are too large, the reply has an error, and the first records that show it.
 func (s *Store) Search(q *wire.Search) *wire.Reply {
 	keys, ready := s.keys(q)
 	if !ready {
@@ -194,7 +194,8 @@ func (s *Store) Search(q *wire.Search) *wire.Reply {
 		base := &wire.Base{Resource: resource, Value: s.Get(resource), Position: s.log.Position}
 		reply.Bases, size = append(reply.Bases, base), size+len(base.Value)
 		if size > search.MaxBytes {
-			return cluster.Failure(api.Error_TOO_LARGE, "a search of %s finds over %d bytes: ask for fewer records at a time", q.Collection, search.MaxBytes)
+			reply.Error = api.Errorf(api.Error_TOO_LARGE, "a search of %s finds over %d bytes: ask for fewer records at a time", q.Collection, search.MaxBytes)
+			break
 		}
 	}
 	return reply

@@ -62,22 +62,39 @@ func checkUsable(ctx context.Context, conn *pgconn.PgConn) error {
 	return misfitf("%s", obstacle)
 }
 
+// writableSQL is true if the role may write to the table $1 in any way.
+const writableSQL = `SELECT has_any_column_privilege($1::text, 'INSERT, UPDATE')`
+
 // checkTable reads a row that cannot exist, which needs the privilege to read every configured column.
 func (d *Driver) checkTable(ctx context.Context, conn *pgconn.PgConn, c *catalog.Catalog, records *catalog.Records) error {
 	t, err := d.describeTable(ctx, conn, records)
 	if err != nil {
 		return err
 	}
-	_, err = exchange(ctx, conn, query{sql: "SELECT " + t.values + " FROM " + t.Qualified + " t WHERE " + t.hasKey, params: make([][]byte, len(t.key))})
+	var writable string
+	_, err = exchange(ctx, conn,
+		query{sql: "SELECT " + t.values + " FROM " + t.Qualified + " t WHERE " + t.hasKey, params: make([][]byte, len(t.key))},
+		query{sql: writableSQL, params: texts(t.name), onRow: scan(&writable)})
 	if err != nil {
 		return err
 	}
+	reads := false
 	for _, name := range slices.Sorted(maps.Keys(c.Tools)) {
 		tool := c.Tools[name]
-		if i := slices.Index(records.Table.Columns, tool.CountedField()); tool.Records == records && i >= 0 && !t.columns[i].mayHoldIntegers() {
+		if tool.Records != records {
+			continue
+		}
+		reads = reads || tool.Tier == catalog.Read
+		if tool.Tier != catalog.Read && writable != "t" {
+			return misfitf("tools.%s writes to %s, but the role has neither INSERT nor UPDATE on it", name, t.name)
+		}
+		if i := slices.Index(records.Table.Columns, tool.CountedField()); i >= 0 && !t.columns[i].mayHoldIntegers() {
 			return misfitf("tools.%s needs an integer, but the column %s has the type %s; keep the amount in an integer column, as cents, "+
 				"or change it with a get and a put, or with a SQL statement", name, t.columns[i].quoted, t.columns[i].Declared)
 		}
+	}
+	if reads {
+		return t.checkLocks()
 	}
 	return nil
 }

@@ -140,8 +140,8 @@ func foldingOf(ctx context.Context, conn *pgconn.PgConn, t *table) (_ *folding, 
 
 // narrow rules out what the table's own description shows not to fold.
 func (f *folding) narrow(t *table) {
-	f.reads = !t.RowSecurity && !f.Overloaded
-	f.Writes = f.Writes && !t.Rules
+	f.reads = t.MayLockRows && !t.RowSecurity && !f.Overloaded
+	f.Writes = f.Writes && !t.Rules && t.MayLockRows
 	for _, c := range t.All {
 		if t.isConfigured(c) {
 			f.reads = f.reads && !c.Domain && (c.OID < firstUserOID || c.Category == "E")

@@ -70,7 +70,10 @@ const (
 
 // lock returns the lock that an intent takes when it reads the record.
 func (u *usage) lock() string {
-	if u.writes {
+	switch {
+	case !u.MayLockRows:
+		return noLock
+	case u.writes:
 		return writeLock
 	}
 	return readLock

@@ -271,6 +271,8 @@ func plainRole(l *lab) {
 	l.start(stockSchema+`CREATE TABLE prices (k text PRIMARY KEY, n int); INSERT INTO prices VALUES ('a', 1);
 		CREATE TABLE journal (k text PRIMARY KEY, n int)`, stockConfig, collection("prices", "n"), collection("journal", "n"))
 	l.asRole("GRANT SELECT ON stock, prices, journal TO who; GRANT UPDATE (n) ON stock TO who; GRANT INSERT ON journal TO who")
+	l.wantIn(l.one("refused", l.get("prices/a"), l.add("stock/a", 1)).Reason, "may not lock rows")
+	l.db.Run(l, "GRANT UPDATE (k) ON prices TO "+l.db.Text(l, "SELECT current_database()"))
 	l.one("accepted", l.get("prices/a"), l.add("stock/a", 1), l.put("stock/b", `{"n":1}`), l.put("journal/1", `{"n":1}`))
 	l.wantIn(l.one("refused", l.add("prices/a", 1)).Reason, "permission denied")
 	if mistakes := l.driver.Check(l.Context(), l.catalog); len(mistakes) > 0 {

@@ -95,7 +95,16 @@ func (s *stepper) readFirst(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.read(ctx, s.distinct...)
+	if err := s.read(ctx, s.distinct...); err != nil {
+		return err
+	}
+	for _, u := range s.distinct {
+		if !u.MayLockRows && s.records[u].value != nil && s.Pass.Kind != wire.Pass_RELEASE {
+			s.step = u.firstStep
+			return u.checkLocks()
+		}
+	}
+	return nil
 }
 
 func (s *stepper) applyAll(ctx context.Context) error {

@@ -73,6 +73,7 @@ const describeSQL = `SELECT json_build_object(
 	'SteadyChecks', ` + steadyChecksSQL + `,
 	'MayLockRows', has_any_column_privilege(c.oid, 'UPDATE'),
 	'MayLockTable', has_table_privilege(c.oid, 'UPDATE, DELETE'),
+	'MayDelete', has_table_privilege(c.oid, 'DELETE'),
 	'Unique', EXISTS (SELECT FROM pg_index i WHERE indrelid = c.oid AND indisunique AND indisvalid AND indpred IS NULL
 		AND (indkey::int2[])[0:indnkeyatts - 1] OPERATOR(pg_catalog.<@) ARRAY(SELECT attnum FROM pg_attribute
 			WHERE attrelid = c.oid AND attname IN (SELECT json_array_elements_text($2::json)))),
@@ -84,6 +85,7 @@ const describeSQL = `SELECT json_build_object(
 			'Base', ` + typeSchemaSQL + ` || format_type(b.oid, -1), 'BaseName', b.typname, 'OID', b.oid::int8, 'Modifier', base.modifier,
 			'Schema', b.typnamespace::regnamespace::text, 'Category', b.typcategory, 'NotNull', a.attnotnull,
 			'HasDefault', a.atthasdef OR a.attidentity <> '' OR a.atttypid <> b.oid,
+			'DefaultsToNull', NOT a.atthasdef AND (SELECT typdefault IS NULL FROM pg_type WHERE oid = a.atttypid),
 			'Generated', a.attgenerated <> '', 'Identity', a.attidentity <> '',
 			'Deterministic', coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = a.attcollation), true))
 		ORDER BY a.attnum)
@@ -98,16 +100,16 @@ const describeSQL = `SELECT json_build_object(
 // table is what the database said about a collection's table. It never changes, and may be out of date:
 // a transaction that relies on it compares Fingerprint before it commits.
 type table struct {
-	Fingerprint                  string
-	Qualified                    string // its name in statements, which a workflow's own search path must not lead elsewhere
-	Ordinary, Unique             bool
-	Unlogged                     string // the table itself or one of its partitions, if a crash would empty it
-	Rules, RowSecurity, Triggers bool
-	Cascades                     bool // see cascadesSQL
-	Plain, Clocked, SteadyChecks bool // see plain.go
-	MayLockRows, MayLockTable    bool
-	Alias                        string // another collection that has some of the same rows
-	All                          []*column
+	Fingerprint                          string
+	Qualified                            string // its name in statements, which a workflow's own search path must not lead elsewhere
+	Ordinary, Unique                     bool
+	Unlogged                             string // the table itself or one of its partitions, if a crash would empty it
+	Rules, RowSecurity, Triggers         bool
+	Cascades                             bool // see cascadesSQL
+	Plain, Clocked, SteadyChecks         bool // see plain.go
+	MayLockRows, MayLockTable, MayDelete bool
+	Alias                                string // another collection that has some of the same rows
+	All                                  []*column
 	// TypeParts has the types of each composite type's attributes, by name. What a domain or an array is made of has the name "".
 	// The table's own columns are under 0.
 	TypeParts map[uint32]map[string]uint32
@@ -137,6 +139,7 @@ type column struct {
 	OID                      uint32
 	Modifier                 int
 
+	DefaultsToNull                           bool // HasDefault is true of any domain
 	NotNull, HasDefault, Generated, Identity bool
 	Deterministic                            bool // its collation takes only equal bytes as equal
 
@@ -269,9 +272,8 @@ func (t *table) checkSafe() error {
 			"use one collection that lists all the columns", t.Alias, t.name)
 	case !t.Unique:
 		return misfitf("%s needs a primary key or a unique index on %v", t.name, t.records.Table.Key)
-	case !t.MayLockRows:
-		return misfitf("the role may not lock rows of %s, so another program could change one between its check and the commit; "+
-			"grant the role UPDATE on at least one column", t.name)
+	case t.MayDelete && !t.MayLockRows:
+		return misfitf("the role may delete rows of %s but not lock them; grant it UPDATE on at least one column", t.name)
 	}
 	for _, c := range t.key {
 		if c.spelling("") == "" {
@@ -281,6 +283,15 @@ func (t *table) checkSafe() error {
 		}
 	}
 	return nil
+}
+
+// checkLocks refuses to rely on an existing row that the role cannot lock. Such a role may still insert rows, as into a journal.
+func (t *table) checkLocks() error {
+	if t.MayLockRows {
+		return nil
+	}
+	return misfitf("the role may not lock rows of %s, so another program could change one between its check and the commit; "+
+		"grant it UPDATE on at least one column", t.name)
 }
 
 // spelling returns an expression for the one spelling in which a key is accepted, given any other.

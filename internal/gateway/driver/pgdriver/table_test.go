@@ -206,3 +206,25 @@ func rehearsed(l *lab) {
 	finds(`{"n":60}`, l.put("stock/a", `{"n":10}`))
 	l.want("SELECT string_agg(k || n, ' ') FROM stock", "b50")
 }
+
+func TestCheckNamesAColumnOrARoleThatAToolCannotUse(t *testing.T) {
+	const covers = "[tools.covers]\nrecords = 'stock'\nop = 'check'\nkey = 'a'\nfield = 'n'\nmin = 1\n"
+	check := func(l *lab) string { return strings.Join(l.driver.Check(l.Context(), l.catalog), "\n") }
+	runAll(t, map[string]func(*lab){
+		"a fraction": func(l *lab) {
+			l.start("CREATE TABLE stock (k text PRIMARY KEY, n numeric(14,2))", stockConfig, covers)
+			l.wantIn(check(l), `the column "n" has the type numeric(14,2)`)
+			for _, fit := range []string{"numeric(14,0)", "numeric(14,-1)", "numeric"} {
+				l.db.Run(l, "ALTER TABLE stock ALTER n TYPE "+fit)
+				if mistakes := check(l); mistakes != "" {
+					l.Errorf("%s: %s", fit, mistakes)
+				}
+			}
+		},
+		"only SELECT": func(l *lab) {
+			l.start(stockSchema, stockConfig, covers)
+			l.asRole("GRANT SELECT ON stock TO who")
+			l.wantIn(check(l), "may not lock rows")
+		},
+	})
+}

@@ -145,7 +145,7 @@ func (t *table) checkNulls(step *driver.Step, after value, inserts bool) error {
 // checkOmitted refuses a put that would reset a column of an existing row by leaving it out, as a model may do with all that it does not mean to change.
 func (t *table) checkOmitted(step *driver.Step, before, after value) error {
 	for i, held := range before {
-		if c := t.columns[i]; c.isResetBy(after[i]) && held != "" && (held != "null" || c.HasDefault) {
+		if c := t.columns[i]; c.isResetBy(after[i]) && held != "" && (held != "null" || !c.DefaultsToNull) {
 			return misfitf("%s/%s exists, and this value would reset its member %q: give every member, with the value that it is to have",
 				t.records.Name, step.Key, c.Name)
 		}
