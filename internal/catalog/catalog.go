@@ -219,7 +219,9 @@ type Tool struct {
 	LateUndo LateUndo
 	// UndoLeavesTrace says that the service still shows a reversible tool's call after its undo. It is true if the tool does not say.
 	UndoLeavesTrace bool
-	statesTrace     bool
+	// NeverReturnsUndone says that the service makes anew every such call that it accepts, and never answers with one that was undone.
+	NeverReturnsUndone bool
+	statesTrace        bool
 	// CommutesWith is sorted, and lists a tool if either of the two declares the other.
 	CommutesWith []string
 	// Ordered says that a held tool's effects go out after all earlier ones on their resources.

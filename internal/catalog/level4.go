@@ -5,6 +5,11 @@ var serviceKeysOfLevel5 = []string{}
 
 // findKeysOfLevel5 lists the keys that level 4 lacks.
 func (c *Catalog) findKeysOfLevel5(file *table) {
+	file.each("tools", func(_ string, t *table) {
+		if t.has("never_returns_undone") {
+			c.noteKeyOf(5, t.field("never_returns_undone"))
+		}
+	})
 	file.each("services", func(_ string, t *table) {
 		for _, key := range serviceKeysOfLevel5 {
 			if t.has(key) {

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 
@@ -61,25 +60,4 @@ func (c *Call) CheckHold(hold []byte) error {
 		return fmt.Errorf("tool %s cannot use its hold's result: %w", c.Tool.Name, err)
 	}
 	return nil
-}
-
-// DescribeUndo returns the paths that a reversible call's undo takes from its result, and a digest of the
-// arguments by which it names the call. Those do not include {@arguments}, which is any request's default body.
-func (c *Call) DescribeUndo() (rest uint64, resultPaths []string) {
-	values := []any{c.Tool.Name}
-	for _, hole := range c.Tool.Undo.holes {
-		switch parts := hole.Parts(); hole.Name {
-		case "@key", "@undo_key", "@arguments", "@amount":
-		case "@result":
-			resultPaths = append(resultPaths, cmp.Or(strings.Join(parts[1:], "."), "@this"))
-		case "@record":
-			values = append(values, c.Resources)
-		default:
-			values = append(values, gjson.GetBytes(c.Arguments, strings.Join(parts, ".")).Raw)
-		}
-	}
-	if len(resultPaths) == 0 {
-		return 0, nil
-	}
-	return digest(values...), resultPaths
 }

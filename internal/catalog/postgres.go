@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"sluice/internal/catalog/sqltext"
 	"sluice/internal/catalog/template"
 	"sluice/internal/transport/wire"
 )
@@ -31,7 +32,8 @@ type SQLTable struct {
 // Statement is one SQL statement. Its text is never a template, so no argument can become SQL.
 type Statement struct {
 	SQL     string
-	MinRows int // it is refused if it touches or returns fewer
+	Text    sqltext.Text // its tokens
+	MinRows int          // it is refused if it touches or returns fewer
 	params  *template.JSON
 }
 
@@ -135,6 +137,7 @@ func parseStatement(t *table, in scope) *Statement {
 	}
 	return &Statement{
 		SQL:     t.text("sql", ""),
+		Text:    sqltext.Scan(t.text("sql", "")),
 		MinRows: t.integer("min_rows", 0, 0, 1<<30),
 		params:  t.document("params", []any{}, in),
 	}

@@ -158,6 +158,7 @@ func parseReversible(tool *Tool, t *table, runtime ...string) {
 	tool.Request = tool.parseRequest(t, "request", runtime...)
 	tool.Undo = tool.parseRequest(t, "undo", append(runtime, "@result", "@undo_key")...)
 	tool.UndoLeavesTrace, tool.statesTrace = get(t, "undo_leaves_trace", true, "true or false"), t.has("undo_leaves_trace")
+	tool.NeverReturnsUndone = t.flag("never_returns_undone")
 }
 
 // parseRequest reads the table under key in the terms of the tool's driver.

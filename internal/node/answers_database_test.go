@@ -3,6 +3,7 @@
 package node_test
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
@@ -144,6 +145,50 @@ share = { service = "db", tier = "read", resources = ["part"], isolation = "clai
 			db.Run(t, change)
 			s.call(tool, "{}").has("answer.value.rows.0.n", "1")
 			s.commit().has("outcome.state", "COMMITTED")
+		}
+	}
+}
+
+const walletStatements = `
+cents = { service = "db", tier = "read", resources = ["wallet/{id}"], request = { sql = "SELECT cents FROM wallets WHERE id = $1", params = ["{id}"] } }
+set_cents = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE wallets SET cents = 110 WHERE id = $1", params = ["{id}"] } }
+add_cents = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE wallets SET cents = cents + 10 WHERE id = $1", params = ["{id}"] } }
+`
+
+// No commit here passes on what its snapshot has covered.
+func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
+	_, c := startWithWallets(t, walletStatements)
+	for i, story := range []struct {
+		snapshot, ownRead, write, id string
+		commits                      bool
+	}{
+		{"get_wallet", "", "put_wallet", "bob", false},
+		{"get_wallet", "", "set_cents", "bob", false},
+		{"cents", "", "set_cents", "bob", false},
+		{"cents", "", "put_wallet", "bob", false},
+		{"cents", "", "put_wallet", "new", true},
+		{"cents", "", "add_cents", "bob", true},
+		{"get_wallet", "", "open_wallet", "ann", true},
+		{"cents", "cents", "set_cents", "bob", true},
+		{"cents", "get_wallet", "put_wallet", "bob", true},
+		{"get_wallet", "get_wallet", "set_cents", "bob", true},
+		{"get_wallet", "cents", "set_cents", "bob", true},
+	} {
+		t.Log(story)
+		name, id := "w"+strconv.Itoa(i), "{'id':'"+story.id+"'"
+		w := c.begin(name)
+		s := c.snapshot("of-"+name, "'caller':'"+name+"','caller_attempt':1,")
+		s.call(story.snapshot, id+"}")
+		s.commit().has("outcome.state", "COMMITTED")
+		if story.ownRead != "" {
+			w.call(story.ownRead, id+"}")
+		}
+		w.call(story.write, id+",'row':{'cents':110,'currency':'EUR','tier':null,'rate':null}}")
+		if story.commits {
+			w.commit().has("outcome.state", "COMMITTED")
+		} else {
+			w.commit().has("repair.answers.0.kind", "FAILED")
+			w.send("Abort", "")
 		}
 	}
 }

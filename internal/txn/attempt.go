@@ -75,6 +75,7 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 		if quiet := body.Query.GetQuiet(); quiet.GetEndsClaims() {
 			m.claims.DropQuiet(t, quiet.Resources)
 		}
+		m.coverForRead(t, body.Query.GetQuiet())
 		return m.Query(body.Query)
 	case *wire.Command_KeepAlive:
 		t.Absent = body.KeepAlive.Absent && !t.MultiGateway
@@ -255,6 +256,7 @@ func (m *Machine) end(t *attempts.Attempt, outcome *api.Outcome) {
 	t.Decided = true
 	reply := m.blank()
 	reply.Outcome = outcome
+	m.endCovers(t, outcome)
 	m.endWaits(t, reply)
 	earlierUndo := t.LastUndo
 	m.undoAll(t)

@@ -50,6 +50,8 @@ func (m *Machine) callFinished(e *wire.Effect, result *wire.Result) {
 	}
 	if t := m.attempts.BornAt(e.Links.Attempt); t != nil && t.PendingCall(e.Id) != nil {
 		m.answered(t.PendingCall(e.Id), result, at)
+	} else {
+		m.traces.Answered(e.Workflow, e.Id, result)
 	}
 }
 

@@ -61,7 +61,7 @@ func (m *Machine) inadmissible(t *attempts.Attempt, seal *wire.Seal) *api.Error 
 	if (seal.Decider.GetKind() == wire.Decider_CALL || seal.Decider.GetCallMs() != 0) && intents.DecidingCall(seal) == nil {
 		return api.Errorf(api.Error_INVALID, "workflow %q names a deciding call that it did not make", t.Id.Workflow)
 	}
-	if err := cmp.Or(m.checkUnlistedAnswers(t, seal), m.traces.CheckAnswers(t.Id.Workflow, seal.Told)); err != nil {
+	if err := cmp.Or(m.checkUnlistedAnswers(t, seal), m.traces.CheckAnswers(cmp.Or(seal.Caller, t.Id).Workflow, seal.Told)); err != nil {
 		return err
 	}
 	if err := m.shed(t, seal.Decider); err != nil {

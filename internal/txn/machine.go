@@ -10,6 +10,7 @@ import (
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/claims"
 	"sluice/internal/txn/cluster"
+	"sluice/internal/txn/covers"
 	"sluice/internal/txn/dispatch"
 	"sluice/internal/txn/embedded"
 	"sluice/internal/txn/intents"
@@ -44,6 +45,7 @@ type Machine struct {
 	accounts     *accounts.Table
 	approvals    *approvals.Table
 	traces       *traces.Table
+	covers       *covers.Table
 	intents      *intents.Table
 	tail         *losses.Tail
 	losses       *losses.Table
@@ -111,6 +113,7 @@ func Load(store table.Store) *Machine {
 	m.dispatch = dispatch.Load(set, owner{m})
 	m.outbox = m.dispatch.Outbox
 	m.traces = traces.Load(set, m.log, m.dispatch.Archive())
+	m.covers = covers.Load(set, m.log)
 	m.accounts = accounts.Load(set, m.log, owner{m}, accounts.Parts{
 		Resources: m.resources, Attempts: m.attempts, Claims: m.claims, Outbox: m.outbox,
 	})
@@ -288,6 +291,7 @@ func (m *Machine) passTime() {
 		}
 		if m.log.SweptUs/traces.SweepEveryUs != m.log.ClockUs/traces.SweepEveryUs {
 			m.sweepTraces()
+			m.covers.Sweep(m.isBeingTried)
 			m.approvals.SweepExpired()
 		}
 		m.tendTurns(m.log.ClockUs - m.log.SweptUs)

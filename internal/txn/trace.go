@@ -41,13 +41,14 @@ func (m *Machine) endTraces(t *attempts.Attempt, decision *api.Outcome) {
 	}
 }
 
+func (m *Machine) isBeingTried(workflow string) bool {
+	return len(m.attempts.Branches(workflow)) > 0 || m.submissions.Get(workflow) != nil
+}
+
 func (m *Machine) sweepTraces() {
-	isOpen := func(workflow string) bool {
-		return len(m.attempts.Branches(workflow)) > 0 || m.submissions.Get(workflow) != nil
-	}
 	if m.tracesTouchAll() {
-		m.traces.Forget(isOpen)
+		m.traces.Forget(m.isBeingTried)
 	} else {
-		m.traces.Sweep(isOpen)
+		m.traces.Sweep(m.isBeingTried)
 	}
 }

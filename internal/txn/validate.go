@@ -25,6 +25,9 @@ func (m *Machine) validate(t *attempts.Attempt, seal *wire.Seal) (repair *wire.R
 	if m.approvals.Stale(t, seal, stale) {
 		valid = false
 	}
+	if m.restsOnASnapshot(t, seal, stale) {
+		valid = false
+	}
 	bases := m.scratch.bases[:0]
 	for _, a := range seal.Records {
 		if a.Base == nil {

@@ -12,6 +12,7 @@ import (
 // tellWatchers takes a seal whose changes are about to be made. Packages traces and accounts watch answers that it may change,
 // and package approvals watches resources that rest.
 func (m *Machine) tellWatchers(t *attempts.Attempt, seal *wire.Seal) {
+	m.tellCovers(t, seal)
 	if !m.traces.KnowsAnswers() && !m.accounts.Watches() && !m.approvals.AnyResting() {
 		return
 	}

@@ -30,7 +30,8 @@ type Attempt struct {
 	restedUs atomic.Int64 // likewise, the time that it has waited for a resource to rest, as last heard
 	timers   lateTimers
 
-	snapshot *snapshot // nil unless it is one
+	snapshot            *snapshot // nil unless it is one
+	changedSinceCovered []string  // the covered resources on which another workflow may have committed
 
 	// mu is held except while waiting for the leader, a service or another call.
 	mu              sync.Mutex
@@ -58,7 +59,7 @@ type Attempt struct {
 	ending          ending
 	lostRace        lostRace
 	sealed          bool
-	covered         []string       // by the snapshots of the last run that was committed, in order
+	covered         []string       // by its snapshots, as far as is known here, in order
 	submissions     []*wire.Submit // those of the run that is being committed
 	approved        string         // the digest of the last seal that was sent back after a yes
 	races           bool           // it is a submitted workflow's branch, so only the log can tell whether a backlog refuses it

@@ -220,6 +220,7 @@ func (c *Call) change(answer *api.Answer) *api.Change {
 // footprint returns the seal of a run that has just passed its review, and the names of the seal's opaque reads.
 func (t *Attempt) footprint() (seal *wire.Seal, opaqueReads []callName) {
 	seal = &wire.Seal{Ask: t.approval(), Submissions: t.submissions, Tools: t.tools(), Snapshot: t.snapshot != nil}
+	t.addCovers(seal)
 	if t.sawOneMoment() {
 		return seal, nil
 	}
@@ -249,7 +250,7 @@ func (t *Attempt) footprint() (seal *wire.Seal, opaqueReads []callName) {
 	t.putPurchasesFirst(seal.Held)
 	t.addSearches(seal)
 	if !t.runner.tracesTouchAll() {
-		seal.Told = t.told(t.calls)
+		seal.Told = t.toldAtTheEnd(t.calls)
 	}
 	return seal, opaqueReads
 }

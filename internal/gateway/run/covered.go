@@ -9,6 +9,7 @@ import (
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/frontier"
 	"sluice/internal/txn/overlap"
+	"sluice/internal/txn/search"
 )
 
 // What a snapshot has read is in no footprint of its caller's. So the caller may not write it back (I52). Otherwise:
@@ -21,8 +22,59 @@ func (t *Attempt) takeCovered(r *api.CommitRequest) *api.Error {
 	if t.snapshot != nil && (len(r.Submissions) > 0 || r.ResultJson != "" && r.ResultJson != "null") {
 		return api.Errorf(api.Error_INVALID, "a snapshot may only read: it submits no workflow, and keeps no result")
 	}
-	t.covered = slices.Sorted(slices.Values(r.Covered))
+	t.cover(r.Covered)
 	return nil
+}
+
+func (t *Attempt) cover(resources []string) {
+	t.covered = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.covered, resources))))
+}
+
+// tableOf stands among covered resources for the rows of a collection that a SQL read may have seen under other names.
+func tableOf(collection string) string { return "(table)/" + collection }
+
+// coveredBy returns what a read covers, if it is made in a snapshot.
+func coveredBy(read *catalog.Call) []string {
+	if read.Search != nil {
+		return []string{search.Range(read.Search)}
+	}
+	covered := slices.Clone(read.Resources)
+	for _, collection := range read.Tool.ReadCollections {
+		if !overlap.Any(read.Resources, []string{collection}) {
+			covered = append(covered, tableOf(collection))
+		}
+	}
+	return covered
+}
+
+// coveredBySnapshot returns, in order, what an attempt that is a snapshot has covered. Its caller may catch a read's failure.
+func (t *Attempt) coveredBySnapshot() []string {
+	covered := []string{}
+	for _, c := range t.calls {
+		if c.counts() || c.invalid == nil && c.told == readFailureTag {
+			covered = append(covered, coveredBy(c.Call)...)
+		}
+	}
+	slices.Sort(covered)
+	return slices.Compact(covered)
+}
+
+// addCovers has the log tell a snapshot's caller what that has covered, and check the caller's writes that only the log can judge.
+func (t *Attempt) addCovers(seal *wire.Seal) {
+	if !t.runner.logKeepsCovers() {
+		return
+	}
+	if caller := t.snapshotsCaller(); caller != nil {
+		latestUs := t.runner.View.ClockUs() + t.runner.View.Catalog().Runtime.MaxTimeout.Microseconds()
+		seal.Caller, seal.Covered = &wire.Attempt{Workflow: caller.Workflow, Attempt: caller.Attempt, DeadlineUs: latestUs}, t.coveredBySnapshot()
+		return
+	}
+	seal.Covered = t.covered
+	for _, c := range t.calls {
+		if c.stands() && c.writing() == unknownWrite {
+			seal.UnreadWrites = append(seal.UnreadWrites, t.unread(c, c.touches()...)...)
+		}
+	}
 }
 
 // checkSnapshots fails an overwrite that may rest on a snapshot, and a call that is a snapshot of what its run has changed.
@@ -37,40 +89,17 @@ func (t *Attempt) checkSnapshots(c *Call) *api.Error {
 				c.Tool.Name, i, earlier[i].Tool.Name)
 		}
 	}
-	if c.Op == nil || !replaces(c.Op) || c.Expects() {
-		return nil
-	}
-	resource := c.Resources[0]
-	covers := func(above string) bool { return frontier.Covers(above, resource) }
-	isCovering := func(e *Call) bool {
-		return e.apart != nil && e.counts() && slices.ContainsFunc(e.apart.Resources, covers)
-	}
-	if !t.isCovered(resource) && !slices.ContainsFunc(earlier, isCovering) {
-		return nil
-	}
-	if slices.ContainsFunc(earlier, func(e *Call) bool { return t.hasRead(e, resource) }) {
-		return nil
-	}
-	return api.Errorf(api.Error_INVALID, "%s would overwrite %s, which this workflow has seen only in a snapshot, and which may have changed since: "+
-		"get that record first, outside the snapshot", c.Tool.Name, resource)
+	return t.checkOverwrite(c)
 }
 
-func (t *Attempt) isCovered(resource string) bool {
-	_, found := slices.BinarySearch(t.covered, resource)
-	for above := range frontier.Above(resource) {
-		if found || len(t.covered) == 0 {
-			break
-		}
-		_, found = slices.BinarySearch(t.covered, above)
-	}
-	return found
-}
-
-// hasRead reports whether a call has put a record's value in the run's footprint.
+// hasRead reports whether a call has put a resource's value in the run's footprint.
 func (t *Attempt) hasRead(c *Call, resource string) bool {
 	switch {
 	case !c.counts(), c.unfit:
 		return false
+	case c.opaqueRead():
+		records, _ := t.runner.View.Catalog().RecordsOf(resource) // a sum may stay the same while its records change
+		return records == nil && slices.ContainsFunc(c.Resources, func(above string) bool { return frontier.Covers(above, resource) })
 	case c.Search != nil:
 		key, inCollection := strings.CutPrefix(resource, c.Search.Collection+"/")
 		found := t.view(c).listing

@@ -294,7 +294,7 @@ func (t *Attempt) step(seal *wire.Seal, c *Call) *wire.Step {
 	switch {
 	case step.Op.Kind == wire.Op_GET, c.Expects():
 		step.Exact, step.Before = true, before
-	case c.Op.Kind == wire.Op_PUT && c.Tool.Records.Table.OmitsColumns(c.Op.Value) && !t.followsAPut(c):
+	case c.Op.Kind == wire.Op_PUT && c.Tool.Records.Table.OmitsColumns(c.Op.Value) && !t.followsAPut(c), t.mayOnlyInsert(c):
 		step.Exact, step.Before = true, before // on another row it might have been unfit
 		if len(before) > 0 {
 			readExactly(seal, step.Resource)

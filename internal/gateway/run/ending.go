@@ -234,6 +234,8 @@ func (t *Attempt) sendSeal(ctx context.Context, e *ending) (_ event, err error) 
 func (t *Attempt) takeFreshFacts(ctx context.Context, e *ending) error {
 	seal, reply := e.seal, e.reply
 	t.noteStale(seal, reply.Stale)
+	t.cover(reply.Stale.Covered)
+	t.changedSinceCovered = append(t.changedSinceCovered, reply.Stale.Overtaken...)
 	if err := t.awaitConfiguration(ctx, reply.ConfigurationVersion); err != nil {
 		return err
 	}

@@ -3,14 +3,12 @@ package run
 import (
 	"context"
 	"encoding/json"
-	"slices"
 	"sync/atomic"
 
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/valid"
 	"sluice/internal/transport/wire"
-	"sluice/internal/txn/search"
 )
 
 // A snapshot is a workflow that only reads, and whose answers are input to another, its caller (I50). Only a run with no
@@ -115,15 +113,6 @@ func (t *Attempt) resultOf(r *api.CommitRequest) []byte {
 	if t.snapshot == nil {
 		return []byte(r.ResultJson)
 	}
-	covered := []string{}
-	for _, c := range t.calls {
-		if c.counts() && c.Search != nil {
-			covered = append(covered, search.Range(c.Search))
-		} else if c.counts() {
-			covered = append(covered, c.Resources...)
-		}
-	}
-	slices.Sort(covered)
-	list, _ := json.Marshal(slices.Compact(covered)) // strings always can be
+	list, _ := json.Marshal(t.coveredBySnapshot()) // strings always can be
 	return list
 }

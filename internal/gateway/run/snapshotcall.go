@@ -12,21 +12,25 @@ import (
 // readApart gets the answer of such a call.
 func (t *Attempt) readApart(ctx context.Context, c *Call) error {
 	read := &Call{Call: c.apart, index: c.index, digest: c.digest}
-	result, err := t.readCommitted(ctx, read)
+	kept := &wire.OpaqueRead{}
+	result, err := t.readCommitted(ctx, read, kept)
 	c.waits, c.metOutage = append(c.waits, read.waits...), read.metOutage
 	if err == nil {
-		t.keepOpaqueRead(t.name(c), &opaqueRead{OpaqueRead: &wire.OpaqueRead{}, result: result})
+		err = t.abortOnTrace(ctx, c, result)
+	}
+	if err == nil {
+		t.keepOpaqueRead(t.name(c), &opaqueRead{OpaqueRead: kept, result: result})
 	}
 	return err
 }
 
-func (t *Attempt) readCommitted(ctx context.Context, read *Call) (*wire.Result, error) {
+func (t *Attempt) readCommitted(ctx context.Context, read *Call, kept *wire.OpaqueRead) (*wire.Result, error) {
 	if tools := t.runner.View.Catalog(); tools.OnlyItsLaneChanges(read.Call) {
 		if result, err := t.readAtAMoment(ctx, read); err != nil || read.moment.serves(read, tools) {
 			return result, err
 		}
 	}
-	return t.readUndisturbed(ctx, read)
+	return t.readUndisturbed(ctx, read, kept)
 }
 
 // readAtAMoment waits for a moment that answers a database's read. No lane will make that again, so no other answer will do. Otherwise:
@@ -46,8 +50,8 @@ func (t *Attempt) readAtAMoment(ctx context.Context, read *Call) (_ *wire.Result
 }
 
 // readUndisturbed makes a read until its resources have been left alone meanwhile (I10). From the second time on it claims
-// them, but only until the service has answered. The attempt's deadline ends it.
-func (t *Attempt) readUndisturbed(ctx context.Context, read *Call) (*wire.Result, error) {
+// them, but only until the service has answered. The attempt's deadline ends it. kept gets the position at which the read was confirmed.
+func (t *Attempt) readUndisturbed(ctx context.Context, read *Call, kept *wire.OpaqueRead) (*wire.Result, error) {
 	if err := t.undoConflicting(read); err != nil {
 		return nil, err
 	}
@@ -66,9 +70,10 @@ func (t *Attempt) readUndisturbed(ctx context.Context, read *Call) (*wire.Result
 			return nil, err
 		}
 		query := t.quietQuery(&wire.OpaqueRead{Resources: read.Resources, Since: quiet.Position})
-		query.GetQuiet().EndsClaims = true
+		query.GetQuiet().EndsClaims, query.GetQuiet().Covers = true, t.runner.logKeepsCovers()
 		confirmed, err := t.log(ctx, &wire.Command{Body: &wire.Command_Query{Query: query}})
 		if err != nil || confirmed.Position != 0 {
+			kept.Since = confirmed.GetPosition()
 			return result, err
 		}
 		claimMs = uint32(max(1, 2*t.runner.Clock.Now().Sub(began).Milliseconds()))

@@ -37,5 +37,6 @@ func (c *Call) saysNothing(failure *api.Error, cause error) bool {
 	}
 	return failure.Retryable || // an outage, or a bound that is full
 		failure.Code == api.Error_INVALID || // the call's arguments, or its place among the run's calls
+		failure.Code == api.Error_EXTERNAL_WRITE || // the record waits for an operator, whatever it holds
 		c.reversible != nil // Sluice has turned the call down, or will undo it. Its service's no is a refusal
 }

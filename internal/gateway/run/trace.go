@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -20,9 +21,10 @@ func (t *Attempt) toldOf(c *Call) *wire.Told {
 	var told *wire.Told
 	switch {
 	case c.done != nil:
-	case c.opaqueRead() && len(c.Resources) > 0:
+	case t.snapshot != nil && !t.runner.View.Catalog().MayShowTrace(c.touches()):
+	case c.opaqueRead() && len(cmp.Or(c.apart, c.Call).Resources) > 0:
 		if read := t.opaqueReads[t.name(c)]; read != nil {
-			result, told = read.result, &wire.Told{Route: wire.ToolRoute(c.Tool.Name), Resources: c.Resources, Since: read.Since}
+			result, told = read.result, &wire.Told{Route: wire.ToolRoute(c.Tool.Name), Resources: cmp.Or(c.apart, c.Call).Resources, Since: read.Since}
 		}
 	case c.refusalIsOpaque():
 		p := t.pendingCall(c)
@@ -31,8 +33,13 @@ func (t *Attempt) toldOf(c *Call) *wire.Told {
 	if result == nil {
 		return nil
 	}
+	return t.withDigest(told, c, result)
+}
+
+// withDigest signs a snapshot's answer under its caller's id.
+func (t *Attempt) withDigest(told *wire.Told, c *Call, result *wire.Result) *wire.Told {
 	body := fmt.Appendf(t.withCallsBeneath(c), "%d %d %q %s", result.Kind, result.Status, result.Reason, result.Value)
-	digest := t.runner.sign(forTrace, t.id.Workflow, 0, body)
+	digest := t.runner.sign(forTrace, cmp.Or(t.snapshotsCaller(), t.id).Workflow, 0, body)
 	told.Digest = binary.BigEndian.Uint64(digest[:])
 	return told
 }
@@ -51,6 +58,26 @@ func (t *Attempt) told(calls []*Call) (all []*wire.Told) {
 	return all
 }
 
+// toldAtTheEnd leaves out the calls that are snapshots. Each was checked when it was answered, and a repair keeps that answer.
+func (t *Attempt) toldAtTheEnd(calls []*Call) []*wire.Told {
+	return t.told(slices.DeleteFunc(slices.Clone(calls), func(c *Call) bool { return c.apart != nil }))
+}
+
+// abortOnTrace ends the attempt if the result of a call that is a snapshot may show a trace.
+func (t *Attempt) abortOnTrace(ctx context.Context, c *Call, result *wire.Result) error {
+	if t.runner.tracesTouchAll() || !t.runner.View.Catalog().MayShowTrace(c.apart.Resources) {
+		return nil
+	}
+	told := t.withDigest(&wire.Told{Route: wire.ToolRoute(c.Tool.Name), Resources: c.apart.Resources}, c, result)
+	switch objection, err := t.checkForTraces(ctx, told); {
+	case err != nil:
+		return unavailable(err)
+	case objection != nil:
+		return cmp.Or(t.giveUp(ctx, objection), errDecided)
+	}
+	return nil
+}
+
 // describeTrace adds to a reversible call what its undo would leave, and the run's answers which that would touch.
 func (t *Attempt) describeTrace(c *Call, logCall *wire.LogCall) {
 	p, tool := logCall.PendingCall, c.reversible.Tool
@@ -60,7 +87,11 @@ func (t *Attempt) describeTrace(c *Call, logCall *wire.LogCall) {
 	}
 	p.DescribesTrace, p.LeavesTrace = true, tool.UndoLeavesTrace
 	if p.LeavesTrace {
-		p.UndoDigest, p.UndoPaths = c.reversible.DescribeUndo()
+		undo := c.reversible.DescribeUndo()
+		p.UndoDigest, p.UndoPaths = undo.Rest, undo.ResultPaths
+		if t.runner.logComparesUndos() {
+			p.UndoTarget = undo.Target
+		}
 		logCall.Beneath = slices.DeleteFunc(t.told(t.calls[:c.index]), func(told *wire.Told) bool {
 			return told.Route != wire.ToolRoute(tool.Name) && !overlap.Any(told.Resources, p.Resources)
 		})
@@ -69,10 +100,14 @@ func (t *Attempt) describeTrace(c *Call, logCall *wire.LogCall) {
 
 // pausesOnTrace returns the log's objection to the answers of a run that is about to pause, or nil.
 func (t *Attempt) pausesOnTrace(ctx context.Context) (objection *api.Error, err error) {
-	answers := t.told(t.calls[:t.placed()])
+	answers := t.toldAtTheEnd(t.calls[:t.placed()])
 	if len(answers) == 0 || t.runner.tracesTouchAll() {
 		return nil, nil
 	}
+	return t.checkForTraces(ctx, answers...)
+}
+
+func (t *Attempt) checkForTraces(ctx context.Context, answers ...*wire.Told) (objection *api.Error, err error) {
 	var reply *wire.Reply
 	t.unlocked(func() {
 		reply, err = t.runner.confirm(ctx, &wire.Query{Body: &wire.Query_Answers{Answers: &wire.Answers{Workflow: t.id.Workflow, Told: answers}}})

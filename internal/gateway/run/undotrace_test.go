@@ -21,6 +21,7 @@ type shop struct {
 	*company
 	declared   bool // its tool has undo_leaves_trace = true
 	silent     bool // its tool lacks that key
+	glances    bool // its read has isolation = "snapshot"
 	keepsTrace bool // a cancelled order is still found, and its number stays taken
 	rivalAfter int  // unless 0, another program opens the order after so many have been cancelled
 	open       bool
@@ -48,7 +49,8 @@ func (s *shop) Send(_ context.Context, _ time.Time, c *driver.Call) driver.Answe
 	return answer
 }
 
-var declaredInvoiceTools = regexp.MustCompile(`(add_fee = .*undo_leaves_trace = )false`).ReplaceAllString(invoiceTools, "${1}true")
+// The shop refuses a number that is taken, and otherwise opens a new order.
+var declaredInvoiceTools = regexp.MustCompile(`(add_fee = .*undo_leaves_trace = )false`).ReplaceAllString(invoiceTools, "${1}true, never_returns_undone = true")
 
 func (s *shop) serve(t *testing.T, story func(*rig)) {
 	tools := invoiceTools
@@ -56,6 +58,9 @@ func (s *shop) serve(t *testing.T, story func(*rig)) {
 		tools = declaredInvoiceTools
 	} else if s.silent {
 		tools = strings.Replace(declaredInvoiceTools, "undo_leaves_trace = true,", "", 1)
+	}
+	if s.glances {
+		tools = strings.Replace(tools, "paid = {", `paid = { isolation = "snapshot",`, 1)
 	}
 	onRig(t, tools, func(r *rig) {
 		s.company = r.company
@@ -390,6 +395,61 @@ func TestAWorkflowThatThinksForLongCommitsWithoutUndoingACallThatLeavesATrace(t 
 			if end := a.commit(); end != "COMMITTED" || s.cancelled != 0 {
 				r.Errorf("one that thinks %s gets %s, after %d undos", thinks, end, s.cancelled)
 			}
+		})
+	}
+}
+
+func orderTool(more string) string {
+	return `order = { service = "company", tier = "reversible", undo_leaves_trace = true, resources = ["po/{key}"], request.path = "/", ` + more + ` }`
+}
+
+// The service gives every order the same result.
+func TestACallIsKeptOnlyIfItsUndoIsKnownToDifferFromOneThatWasMade(t *testing.T) {
+	for _, c := range []struct{ undo, key, end string }{
+		{`undo.path = "/{key}/cancel"`, "ann", metTrace},
+		{`undo.path = "/{key}/cancel"`, "bob", "COMMITTED"},
+		{`undo.path = "/cancel"`, "ann", metTrace},
+		{`undo = { path = "/{key}/cancel", body = { units = "{n}" } }`, "ann", metTrace},
+		{`undo.path = "/{@key}/cancel"`, "ann", "COMMITTED"},
+		{`undo.path = "/{key}/cancel", never_returns_undone = true`, "ann", "COMMITTED"},
+	} {
+		onRig(t, orderTool(c.undo), func(r *rig) {
+			a := r.begin("a")
+			a.call("order", "ann", 1)
+			a.abort()
+			a = a.retry()
+			a.call("order", c.key, 2)
+			r.want(fmt.Sprint(c), a.commit(), c.end)
+		})
+	}
+}
+
+// supplier answers each order with the next of its ids, and waits for that.
+type supplier struct {
+	driver.Unsupported
+	ids chan string
+}
+
+func (s supplier) Send(_ context.Context, _ time.Time, c *driver.Call) driver.Answer {
+	if c.Undo {
+		return driver.Answer{Kind: driver.Done}
+	}
+	return driver.Answer{Kind: driver.Done, Value: []byte(<-s.ids)}
+}
+
+func TestACallThatIsAnsweredAfterItsAbortIsKnownByThatAnswer(t *testing.T) {
+	for _, c := range []struct{ more, id, end string }{{"", "1", metTrace}, {"", "2", "COMMITTED"}, {", never_returns_undone = true", "1", "COMMITTED"}} {
+		onRig(t, orderTool(`undo.path = "/{@result}/cancel"`+c.more), func(r *rig) {
+			s, a := supplier{ids: make(chan string, 1)}, r.begin("a")
+			r.gateway.Relay.Reconfigure(r.gateway.Catalog(), map[string]driver.Driver{"company": s})
+			a.startCall("order", "ann", 1)
+			a.abort()
+			s.ids <- "1"
+			r.pass(time.Second)
+			s.ids <- c.id
+			a = a.retry()
+			r.want("the second order", a.call("order", "ann", 1), c.id)
+			r.want(fmt.Sprint(c), a.commit(), c.end)
 		})
 	}
 }

@@ -583,8 +583,11 @@ var mutants = []mutant{
 	{name: "stale-answer-becomes-known", file: "internal/txn/trace.go", edits: []edit{
 		{"if !m.changedSince(t, told.Resources, told.Since) {", "if true {"},
 	}},
-	{name: "undone-call-is-kept", file: "internal/txn/traces/traces.go", edits: []edit{
-		{"case slices.Contains(row.GetUndos(), undo):", "case false:"},
+	{name: "undone-call-is-kept", file: "internal/txn/traces/undone.go", edits: []edit{
+		{"return a.Target == b.Target &&", "return false && a.Target == b.Target &&"},
+	}},
+	{name: "write-rests-on-a-snapshot", file: "internal/txn/validate.go", edits: []edit{
+		{"if m.restsOnASnapshot(t, seal, stale) {", "if false {"},
 	}},
 	{name: "failed-read-is-caught", file: "internal/gateway/run/facts.go", edits: []edit{
 		{"return readFailure{failure}", "return failure"},

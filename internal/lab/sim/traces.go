@@ -27,7 +27,10 @@ func (p *plan) drawTraces(seed uint64) {
 	p.Tools = append(p.Tools, "scan", "swap")
 }
 
-func (p tracesPlan) configure(c *catalog.Catalog) { c.Tools["swap"].UndoLeavesTrace = p.Shown > 0 }
+// configure declares what the board does: only its scans show an undone swap, and it makes each swap anew.
+func (p tracesPlan) configure(c *catalog.Catalog) {
+	c.Tools["swap"].UndoLeavesTrace, c.Tools["swap"].NeverReturnsUndone = p.Shown > 0, true
+}
 
 // leaveTrace takes a call that has just been undone.
 func (w *world) leaveTrace(c *call) {

@@ -65,6 +65,13 @@ func (tr *Table) Know(workflow string, answers []*wire.Told) {
 	})
 }
 
+// KnowFromSnapshot is Know for the answers of a workflow's snapshot. The log may not have heard of that workflow yet, so the row counts as in use now.
+func (tr *Table) KnowFromSnapshot(workflow string, answers []*wire.Told) {
+	if tr.Know(workflow, answers); len(answers) > 0 {
+		tr.rows.Edit(workflow).UndoneUs = tr.log.ClockUs
+	}
+}
+
 // Leave takes a call that leaves a trace, and is about to be undone.
 func (tr *Table) Leave(workflow string, c *wire.PendingCall) {
 	tr.change(workflow, func(row *wire.TraceRow) {
@@ -73,7 +80,9 @@ func (tr *Table) Leave(workflow string, c *wire.PendingCall) {
 		if len(row.Resources) > maxListed {
 			row.Resources = []string{""} // which overlaps all
 		}
-		if undo := undoOf(c); undo != 0 {
+		if c.UndoTarget != 0 {
+			row.Undone = cluster.KeepLast(row.Undone, wire.Copy(undoneOf(c)), maxListed)
+		} else if undo := undoOf(c); undo != 0 {
 			row.Undos = cluster.KeepLast(row.Undos, undo, maxListed)
 		}
 	})
@@ -100,20 +109,6 @@ func (tr *Table) CheckAnswers(workflow string, answers []*wire.Told) *api.Error 
 	for _, told := range answers {
 		if touches(row, told) && !knows(row, told) {
 			return mayHaveSeen(row, "and "+toolOf(told.Route)+" has since given an answer that may show the trace of that")
-		}
-	}
-	return nil
-}
-
-// CheckCall says why a run may not keep a call, or returns nil. Some services answer a duplicate with "done", and
-// with the order that has been cancelled. That shows if the new call has the very undo that has been made already.
-func (tr *Table) CheckCall(workflow string, c *wire.PendingCall) *api.Error {
-	if undo := undoOf(c); undo != 0 {
-		switch row := tr.get(workflow); {
-		case slices.Contains(row.GetUndos(), undo):
-			return mayHaveSeen(row, "and the service has answered a new call with the one that was undone")
-		case touchesAll(row):
-			return mayHaveSeen(row, "and the service may have answered a new call with the one that was undone")
 		}
 	}
 	return nil
@@ -176,13 +171,13 @@ func knows(row *wire.TraceRow, told *wire.Told) bool {
 	return slices.ContainsFunc(row.Known, func(known *wire.Told) bool { return known.Digest == told.Digest })
 }
 
-// undoOf returns a digest of a call's undo, or 0 unless that takes something from the call's result.
-func undoOf(c *wire.PendingCall) uint64 {
-	if len(c.UndoPaths) == 0 || len(c.Result.GetValue()) == 0 || c.Result.Kind != wire.Result_DONE {
+// digestOf returns a digest of rest and of what an accepted call's result has at some paths, or 0 if there is nothing to take.
+func digestOf(rest uint64, result *wire.Result, paths []string) uint64 {
+	if len(paths) == 0 || len(result.GetValue()) == 0 || result.Kind != wire.Result_DONE {
 		return 0
 	}
-	undo := binary.BigEndian.AppendUint64(nil, c.UndoDigest)
-	for _, value := range gjson.GetManyBytes(c.Result.Value, c.UndoPaths...) {
+	undo := binary.BigEndian.AppendUint64(nil, rest)
+	for _, value := range gjson.GetManyBytes(result.Value, paths...) {
 		undo = append(append(undo, value.Raw...), 0)
 	}
 	digest := sha256.Sum256(undo)
@@ -247,6 +242,6 @@ func (tr *Table) unindex(row *wire.TraceRow) {
 }
 
 func sizeOf(row *wire.TraceRow) int {
-	lists := wire.TraceRow{Routes: row.Routes, Resources: row.Resources, Undos: row.Undos, Known: row.Known}
-	return rowBytes*(1+len(row.Known)) + len(row.Workflow) + len(row.Tool) + lists.SizeVT()
+	lists := wire.TraceRow{Routes: row.Routes, Resources: row.Resources, Undos: row.Undos, Undone: row.Undone, Known: row.Known}
+	return rowBytes*(1+len(row.Known)+len(row.Undone)) + len(row.Workflow) + len(row.Tool) + lists.SizeVT()
 }
