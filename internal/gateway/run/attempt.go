@@ -60,6 +60,7 @@ type Attempt struct {
 	lostRace        lostRace
 	sealed          bool
 	covered         []string       // by its snapshots, as far as is known here, in order
+	unseen          []string       // as in the last run's commit, in order
 	submissions     []*wire.Submit // those of the run that is being committed
 	approved        string         // the digest of the last seal that was sent back after a yes
 	races           bool           // it is a submitted workflow's branch, so only the log can tell whether a backlog refuses it

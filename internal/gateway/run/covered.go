@@ -23,6 +23,7 @@ func (t *Attempt) takeCovered(r *api.CommitRequest) *api.Error {
 		return api.Errorf(api.Error_INVALID, "a snapshot may only read: it submits no workflow, and keeps no result")
 	}
 	t.cover(r.Covered)
+	t.unseen = slices.Sorted(slices.Values(r.Unseen))
 	return nil
 }
 
@@ -71,7 +72,7 @@ func (t *Attempt) addCovers(seal *wire.Seal) {
 	}
 	seal.Covered = t.covered
 	for _, c := range t.calls {
-		if c.stands() && c.writing() == unknownWrite {
+		if c.stands() && t.writing(c) == unknownWrite {
 			seal.UnreadWrites = append(seal.UnreadWrites, t.unread(c, c.touches()...)...)
 		}
 	}
@@ -95,7 +96,7 @@ func (t *Attempt) checkSnapshots(c *Call) *api.Error {
 // hasRead reports whether a call has put a resource's value in the run's footprint.
 func (t *Attempt) hasRead(c *Call, resource string) bool {
 	switch {
-	case !c.counts(), c.unfit:
+	case !c.counts(), c.unfit, t.hides(c, resource):
 		return false
 	case c.opaqueRead():
 		records, _ := t.runner.View.Catalog().RecordsOf(resource) // a sum may stay the same while its records change
@@ -106,4 +107,11 @@ func (t *Attempt) hasRead(c *Call, resource string) bool {
 		return inCollection && (found == nil || slices.Contains(found.Keys, key)) // the review has every listing, and decides
 	}
 	return c.Op != nil && c.Resources[0] == resource && (c.Op.Kind == wire.Op_GET || c.Expects())
+}
+
+// hides reports whether an SDK has kept from the program what a call has read of a record, as when it merges an update.
+func (t *Attempt) hides(c *Call, resource string) bool {
+	_, unseen := slices.BinarySearch(t.unseen, resource)
+	collection, _, _ := strings.Cut(resource, "/")
+	return unseen && strings.HasPrefix(c.Tool.Name, collection+".")
 }

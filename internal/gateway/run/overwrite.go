@@ -25,9 +25,9 @@ const (
 	unknownWrite
 )
 
-func (c *Call) writing() writing {
+func (t *Attempt) writing(c *Call) writing {
 	switch {
-	case c.Tool.Tier == catalog.Read, c.Op != nil && (!replaces(c.Op) || c.Expects()):
+	case c.Tool.Tier == catalog.Read, c.Op != nil && (!replaces(c.Op) || c.Expects() && !t.hides(c, c.Resources[0])):
 		return harmless
 	case c.Op != nil:
 		return overwrite
@@ -42,15 +42,15 @@ func (c *Call) writing() writing {
 }
 
 func (t *Attempt) checkOverwrite(c *Call) *api.Error {
-	if len(t.covered) == 0 && !slices.ContainsFunc(t.calls[:c.index], func(e *Call) bool { return e.apart != nil }) || c.writing() == harmless {
+	if len(t.covered) == 0 && !slices.ContainsFunc(t.calls[:c.index], func(e *Call) bool { return e.apart != nil }) || t.writing(c) == harmless {
 		return nil
 	}
 	for _, part := range t.unread(c, c.touches()...) {
-		if c.writing() == overwrite || slices.Contains(t.changedSinceCovered, part.Resources[0]) {
+		if t.writing(c) == overwrite || slices.Contains(t.changedSinceCovered, part.Resources[0]) {
 			return seenOnlyInASnapshot(c, part.Resources[0])
 		}
 	}
-	if c.Op != nil || c.writing() != overwrite {
+	if c.Op != nil || t.writing(c) != overwrite {
 		return nil
 	}
 	// A statement cannot have records among its resources, so it is known by the tables that it names.
@@ -124,6 +124,6 @@ func (t *Attempt) hasReadItsRow(c *Call, records *catalog.Records) bool {
 
 // mayOnlyInsert reports whether c overwrites a record in a table that a snapshot has read under other names. It is unfit if that record exists.
 func (t *Attempt) mayOnlyInsert(c *Call) bool {
-	return c.Tool.InLane() && c.writing() == overwrite && len(t.unread(c, tableOf(c.Tool.Records.Name))) > 0 &&
+	return c.Tool.InLane() && t.writing(c) == overwrite && len(t.unread(c, tableOf(c.Tool.Records.Name))) > 0 &&
 		!slices.ContainsFunc(t.calls[:c.index], func(e *Call) bool { return t.hasRead(e, c.Resources[0]) })
 }
