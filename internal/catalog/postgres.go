@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"sluice/internal/catalog/sqltext"
 	"sluice/internal/catalog/template"
 	"sluice/internal/transport/wire"
 )
@@ -31,7 +32,8 @@ type SQLTable struct {
 // Statement is one SQL statement. Its text is never a template, so no argument can become SQL.
 type Statement struct {
 	SQL     string
-	MinRows int // it is refused if it touches or returns fewer
+	Text    sqltext.Text // its tokens
+	MinRows int          // it is refused if it touches or returns fewer
 	params  *template.JSON
 }
 
@@ -107,6 +109,11 @@ func (s *SQLTable) check(key string, value []byte) error {
 	return checkStorable(value)
 }
 
+// OmitsColumns reports whether a row's value lacks one of the columns. The table may be nil.
+func (s *SQLTable) OmitsColumns(value []byte) bool {
+	return s != nil && slices.ContainsFunc(s.Columns, func(name string) bool { return !gjson.GetBytes(value, gjson.Escape(name)).Exists() })
+}
+
 // checkStorable takes compact JSON, in which U+0000 has one spelling.
 func checkStorable(value []byte) error {
 	if strings.Contains(strings.ReplaceAll(string(value), `\\`, ""), `\u0000`) {
@@ -130,6 +137,7 @@ func parseStatement(t *table, in scope) *Statement {
 	}
 	return &Statement{
 		SQL:     t.text("sql", ""),
+		Text:    sqltext.Scan(t.text("sql", "")),
 		MinRows: t.integer("min_rows", 0, 0, 1<<30),
 		params:  t.document("params", []any{}, in),
 	}

@@ -238,6 +238,8 @@ func (t *Attempt) sendSeal(ctx context.Context, e *ending) (_ event, err error) 
 func (t *Attempt) takeFreshFacts(ctx context.Context, e *ending) error {
 	seal, reply := e.seal, e.reply
 	t.noteStale(seal, reply.Stale)
+	t.cover(reply.Stale.Covered)
+	t.changedSinceCovered = append(t.changedSinceCovered, reply.Stale.Overtaken...)
 	if err := t.awaitConfiguration(ctx, reply.ConfigurationVersion); err != nil {
 		return err
 	}
@@ -264,7 +266,7 @@ func (t *Attempt) takeFreshFacts(ctx context.Context, e *ending) error {
 		t.logsReads = true
 	}
 	for _, i := range reply.Stale.Searches {
-		delete(t.listings, nameOfListing(seal.Searches[i]))
+		t.forgetListings(func(s *wire.Search) bool { return nameOfListing(s) == nameOfListing(seal.Searches[i]) })
 	}
 	return nil
 }

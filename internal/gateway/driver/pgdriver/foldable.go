@@ -140,7 +140,7 @@ func foldingOf(ctx context.Context, conn *pgconn.PgConn, t *table) (_ *folding, 
 
 // narrow rules out what the table's own description shows not to fold.
 func (f *folding) narrow(t *table) {
-	f.reads = !t.RowSecurity && !f.Overloaded
+	f.reads = t.MayLockRows && !t.RowSecurity && !f.Overloaded
 	f.Writes = f.Writes && !t.Rules && t.MayLockRows
 	for _, c := range t.All {
 		if t.isConfigured(c) {
