@@ -8,6 +8,8 @@ import (
 	"sluice/api"
 )
 
+const boundedTake = `take = { records = "item", key = "{key}", op = "add", amount = "n", negate = true, min = 0 }`
+
 // sendAt makes a numbered call as a unary caller does, with no word on what it was told before.
 func (a *agent) sendAt(r *rig, index uint32, tool string, key any, n int) (*api.Answer, error) {
 	c, err := a.attempt.Accept(&api.CallRequest{Run: 1, Index: index, Tool: tool, ArgumentsJson: arguments(key, n)})
@@ -23,7 +25,7 @@ func (a *agent) sendAt(r *rig, index uint32, tool string, key any, n int) (*api.
 
 func TestARunIsRepairedIfTwoCopiesOfACallGotDifferentAnswers(t *testing.T) {
 	for changes, want := range map[bool]string{false: "COMMITTED", true: "REPAIR"} {
-		onRig(t, "", func(r *rig) {
+		onRig(t, boundedTake, func(r *rig) {
 			r.committed("first", "put", "a", 10)
 			a := r.begin("a")
 			r.want("the read", a.call("get", "a", 0), "10")
@@ -41,7 +43,7 @@ func TestARunIsRepairedIfTwoCopiesOfACallGotDifferentAnswers(t *testing.T) {
 
 func TestNoCallTakesTheIndexOfARefusalOrOfAFailedRead(t *testing.T) {
 	for _, tool := range []string{"take", "profile"} {
-		onRig(t, "", func(r *rig) {
+		onRig(t, boundedTake, func(r *rig) {
 			r.raises = true
 			a := r.begin("a")
 			a.call(tool, "ann", 1000)
