@@ -3299,8 +3299,8 @@ type CallRequest struct {
 	//
 	// With a run and an index, a unary caller that has hung up may send the very same request again.
 	// If the first copy still waits, both get its answer. If not, it is answered anew, and a change
-	// is still made only once. If two copies get different answers, the commit gets a repair. Any other request for an index
-	// that is in flight is INVALID, and so is another call at the index of one that was answered, or whose failure counts.
+	// is still made only once. Any other request for an index that is in flight is INVALID, and so
+	// is another call at the index of one that succeeded.
 	Run   uint32 `protobuf:"varint,5,opt,name=run,proto3" json:"run,omitempty"`
 	Index uint32 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	// Answered calls of this run that the gateway has not seen on this stream.
@@ -3607,12 +3607,10 @@ type Answer struct {
 	Error     *Error                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"` // for REFUSED and FAILED
 	Tag       uint64                 `protobuf:"fixed64,4,opt,name=tag,proto3" json:"tag,omitempty"`   // 0 for every successful call of a blind tool
 	// An order-independent answer does not depend on what the run did before the call.
-	OrderIndependent bool   `protobuf:"varint,5,opt,name=order_independent,json=orderIndependent,proto3" json:"order_independent,omitempty"`
-	Receipt          []byte `protobuf:"bytes,6,opt,name=receipt,proto3" json:"receipt,omitempty"` // opaque; may be empty
-	// For FAILED: the failure may follow from what a resource holds. A run that acts on it must have the call, as it must a refused one.
-	FailureCounts bool           `protobuf:"varint,7900,opt,name=failure_counts,json=failureCounts,proto3" json:"failure_counts,omitempty"`
-	Waits         []*ServiceWait `protobuf:"bytes,7,rep,name=waits,proto3" json:"waits,omitempty"`            // the requests to a service that this call waited for
-	Status        *uint32        `protobuf:"varint,260,opt,name=status,proto3,oneof" json:"status,omitempty"` // for REFUSED: the HTTP status of a service's refusal, whose body is value_json
+	OrderIndependent bool           `protobuf:"varint,5,opt,name=order_independent,json=orderIndependent,proto3" json:"order_independent,omitempty"`
+	Receipt          []byte         `protobuf:"bytes,6,opt,name=receipt,proto3" json:"receipt,omitempty"`        // opaque; may be empty
+	Waits            []*ServiceWait `protobuf:"bytes,7,rep,name=waits,proto3" json:"waits,omitempty"`            // the requests to a service that this call waited for
+	Status           *uint32        `protobuf:"varint,260,opt,name=status,proto3,oneof" json:"status,omitempty"` // for REFUSED: the HTTP status of a service's refusal, whose body is value_json
 	// For OK: a hosted function has taken effect, but this is why its result is not known. The workflow must not go on.
 	Lost          string          `protobuf:"bytes,261,opt,name=lost,proto3" json:"lost,omitempty"`
 	ToolKind      Answer_ToolKind `protobuf:"varint,262,opt,name=tool_kind,json=toolKind,proto3,enum=sluice.v1.Answer_ToolKind" json:"tool_kind,omitempty"` // for OK and HELD
@@ -3692,13 +3690,6 @@ func (x *Answer) GetReceipt() []byte {
 		return x.Receipt
 	}
 	return nil
-}
-
-func (x *Answer) GetFailureCounts() bool {
-	if x != nil {
-		return x.FailureCounts
-	}
-	return false
 }
 
 func (x *Answer) GetWaits() []*ServiceWait {
@@ -8776,8 +8767,10 @@ type ResolveRequest struct {
 	ResultJson string                 `protobuf:"bytes,3,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"` // for DONE, if later effects reference it
 	// Parked.round, which is required. The request fails if the effect has been
 	// retried since, when what was found out about it may no longer be true.
-	Round         uint32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
-	By            string `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"` // who is asking, in their own words. The gateway puts the token's name in front
+	Round uint32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	By    string `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"` // who is asking, in their own words. The gateway puts the token's name in front
+	// For REPLAY: also run SQL statements, triggers and defaults again, although they may store other values than they did.
+	Inexact       bool `protobuf:"varint,7100,opt,name=inexact,proto3" json:"inexact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8854,6 +8847,13 @@ func (x *ResolveRequest) GetBy() string {
 	return ""
 }
 
+func (x *ResolveRequest) GetInexact() bool {
+	if x != nil {
+		return x.Inexact
+	}
+	return false
+}
+
 // ResolveResponse counts the workflows of a REPLAY.
 type ResolveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -8861,6 +8861,7 @@ type ResolveResponse struct {
 	Found         uint32                 `protobuf:"varint,1171,opt,name=found,proto3" json:"found,omitempty"`                    // the database had them after all
 	Kept          uint32                 `protobuf:"varint,1172,opt,name=kept,proto3" json:"kept,omitempty"`                      // they stay parked
 	InDoubt       uint32                 `protobuf:"varint,1173,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"` // they were being committed, and keep their lane stopped until they are resolved
+	Stopped       string                 `protobuf:"bytes,7100,opt,name=stopped,proto3" json:"stopped,omitempty"`                 // at which effect the replay has stopped, and why
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8921,6 +8922,13 @@ func (x *ResolveResponse) GetInDoubt() uint32 {
 		return x.InDoubt
 	}
 	return 0
+}
+
+func (x *ResolveResponse) GetStopped() string {
+	if x != nil {
+		return x.Stopped
+	}
+	return ""
 }
 
 type GetConfigurationRequest struct {
@@ -10904,7 +10912,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"unset_json\x18\x90\b \x01(\tR\tunsetJson\"g\n" +
 	"\fCallResponse\x12)\n" +
 	"\x06answer\x18\x01 \x01(\v2\x11.sluice.v1.AnswerR\x06answer\x12,\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\"\xfc\x04\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\"\xd4\x04\n" +
 	"\x06Answer\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.sluice.v1.Answer.KindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -10912,8 +10920,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05error\x18\x03 \x01(\v2\x10.sluice.v1.ErrorR\x05error\x12\x10\n" +
 	"\x03tag\x18\x04 \x01(\x06R\x03tag\x12+\n" +
 	"\x11order_independent\x18\x05 \x01(\bR\x10orderIndependent\x12\x18\n" +
-	"\areceipt\x18\x06 \x01(\fR\areceipt\x12&\n" +
-	"\x0efailure_counts\x18\xdc= \x01(\bR\rfailureCounts\x12,\n" +
+	"\areceipt\x18\x06 \x01(\fR\areceipt\x12,\n" +
 	"\x05waits\x18\a \x03(\v2\x16.sluice.v1.ServiceWaitR\x05waits\x12\x1c\n" +
 	"\x06status\x18\x84\x02 \x01(\rH\x00R\x06status\x88\x01\x01\x12\x13\n" +
 	"\x04lost\x18\x85\x02 \x01(\tR\x04lost\x128\n" +
@@ -11480,7 +11487,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	" \x01(\rR\x05round\x12\x10\n" +
 	"\x03key\x18\v \x01(\tR\x03key\x12(\n" +
 	"\x10call_result_json\x18\f \x01(\tR\x0ecallResultJson\x120\n" +
-	"\x14has_followers_in_run\x18\xfc\a \x01(\bR\x11hasFollowersInRun\"\xe3\x02\n" +
+	"\x14has_followers_in_run\x18\xfc\a \x01(\bR\x11hasFollowersInRun\"\xfe\x02\n" +
 	"\x0eResolveRequest\x12\x18\n" +
 	"\aservice\x18\x06 \x01(\tR\aservice\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x128\n" +
@@ -11488,7 +11495,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\vresult_json\x18\x03 \x01(\tR\n" +
 	"resultJson\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\rR\x05round\x12\x0e\n" +
-	"\x02by\x18\x05 \x01(\tR\x02by\"\x9d\x01\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\x12\x19\n" +
+	"\ainexact\x18\xbc7 \x01(\bR\ainexact\"\x9d\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05RETRY\x10\x01\x12\b\n" +
@@ -11498,12 +11506,13 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x1aGIVE_UP_AND_DROP_FOLLOWERS\x10\xfd\a\x12\n" +
 	"\n" +
 	"\x06RESEND\x10\x04\x12\v\n" +
-	"\x06REPLAY\x10\x92\t\"v\n" +
+	"\x06REPLAY\x10\x92\t\"\x91\x01\n" +
 	"\x0fResolveResponse\x12\x1b\n" +
 	"\breplayed\x18\x92\t \x01(\rR\breplayed\x12\x15\n" +
 	"\x05found\x18\x93\t \x01(\rR\x05found\x12\x13\n" +
 	"\x04kept\x18\x94\t \x01(\rR\x04kept\x12\x1a\n" +
-	"\bin_doubt\x18\x95\t \x01(\rR\ainDoubt\"\x19\n" +
+	"\bin_doubt\x18\x95\t \x01(\rR\ainDoubt\x12\x19\n" +
+	"\astopped\x18\xbc7 \x01(\tR\astopped\"\x19\n" +
 	"\x17GetConfigurationRequest\"\xa9\x01\n" +
 	"\rConfiguration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"sluice/internal/catalog"
+	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/driver/drivers"
 	"sluice/internal/gateway/relay"
 	"sluice/internal/node"
@@ -34,7 +35,7 @@ second, so this is for when none is running. With --replica it believes no old p
 	return cmd
 }
 
-// resolvePrepared believes any server if replica is "".
+// resolvePrepared asks no log if replica is "".
 func resolvePrepared(cmd *cobra.Command, file, replica string, secure *tls.Config) error {
 	c, err := catalog.Load(file)
 	if err != nil {
@@ -45,6 +46,9 @@ func resolvePrepared(cmd *cobra.Command, file, replica string, secure *tls.Confi
 		return err
 	}
 	defer closeAll()
+	for _, service := range c.Databases() { // with no log to ask, only the other hosts can show that a server has no successor
+		databases[service.Name].(driver.Replicator).AwaitStandbysIf(func() bool { return replica == "" || !service.Postgres.AcceptsLostCommits })
+	}
 	if replica != "" {
 		stop, err := node.ConsultLog(cmd.Context(), replica, secure, c, databases)
 		if err != nil {

@@ -5,6 +5,7 @@ package main
 import (
 	"crypto/sha256"
 	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -80,5 +81,30 @@ func TestResolvePreparedNeedsOnlyTheDatabases(t *testing.T) {
 	}
 	if made, left := b.Text(t, "SELECT * FROM made"), b.Text(t, "SELECT count(*) FROM pg_prepared_xacts"); made != "1" || left != "2" {
 		t.Errorf("b has the rows %q, and %s prepared transactions", made, left)
+	}
+}
+
+// The coordinator's other host is silent. It may have been promoted, and have decided the subordinate.
+func TestTrustedServersEndNothingWhileAHostIsSilent(t *testing.T) {
+	t.Parallel()
+	a := pgtest.Start(t)
+	b := a.Another(t)
+	schema, err := os.ReadFile("../../internal/gateway/driver/pgdriver/schema.sql")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const vote = "vote b c/a/1"
+	a.Run(t, string(schema)+"INSERT INTO sluice_progress VALUES ('decision b c/a/1')")
+	b.Run(t, string(schema)+"INSERT INTO sluice_progress VALUES ('"+vote+"')")
+	b.Run(t, fmt.Sprintf("BEGIN; UPDATE sluice_progress SET decided = 1, intent_id = 77; PREPARE TRANSACTION 'sluice %.16x 77'", sha256.Sum256([]byte(vote))))
+	silent, err := url.Parse(a.Tap(t, func([]byte, bool) bool { return false }))
+	if err != nil {
+		t.Fatal(err)
+	}
+	a.URL = strings.Replace(a.URL, a.Address, a.Address+","+silent.Host, 1)
+
+	out, err := onDatabases(t, a, b, "", "resolve-prepared", "--trust-servers")
+	if err == nil || !strings.Contains(err.Error(), "host 2") || b.Text(t, "SELECT count(*) FROM pg_prepared_xacts") != "1" {
+		t.Errorf("got %v after:\n%s", err, out)
 	}
 }

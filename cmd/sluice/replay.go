@@ -10,15 +10,19 @@ import (
 
 func replayCommand() *cobra.Command {
 	var by string
+	var inexact bool
 	cmd := adminCommand("replay SERVICE", "Apply again the commits that a database has lost, and reopen its lane", 1,
-		func(ctx context.Context, o *admin.Operator, args []string) error { return o.Replay(ctx, args[0], by) })
+		func(ctx context.Context, o *admin.Operator, args []string) error {
+			return o.Replay(ctx, args[0], by, inexact)
+		})
 	cmd.Long = cmd.Short + `.
-A database loses commits when a standby that was behind is promoted, or a backup is restored. Nothing then commits there,
+A database loses commits when a standby that was behind is promoted, or a backup is restored. Nothing then uses it,
 and "sluice parked" lists the workflows whose writes are lost. First make sure that the url names the right database.
 
-This applies those workflows' writes in the order of their commits, each only if what it read still holds. The others
-stay parked, with their writes, for you to make or give up. If you have made a workflow's writes yourself,
-resolve it as done first. If this command is interrupted, run it again: nothing is applied twice.`
+This looks for each again, and applies the missing writes in the order of their commits. It stops at the first that it
+cannot store exactly as it was, or that would overwrite something newer. Make that one yourself and resolve it as done,
+or give it up, and replay again. If this command is interrupted, run it again: nothing is applied twice.`
+	cmd.Flags().BoolVar(&inexact, "inexact", false, "also run bufferable SQL, triggers and defaults again, which may draw other ids and times, or overwrite newer values")
 	timeout := cmd.Flags().Lookup("timeout")
 	timeout.DefValue = "1h"
 	_ = timeout.Value.Set(timeout.DefValue) // it is a duration

@@ -20,6 +20,8 @@ type Postgres struct {
 	URLDigest   uint64     // of its text in the file, which is the same on all gateways
 	Connections int        // from one gateway
 	Collections []*Records // all that it holds
+	// AcceptsLostCommits has commits confirmed before the other hosts of the URL have them.
+	AcceptsLostCommits bool
 }
 
 // SQLTable is a table whose rows are records. A record's key has a segment for each
@@ -46,6 +48,7 @@ func parsePostgres(t *table, service *Service) {
 	}
 	service.Credentials = append(service.Credentials, variablesAfterHost(t.text("url", ""), service.public)...)
 	service.Postgres = Postgres{URL: url, URLDigest: digest(t.text("url", "")), Connections: t.integer("connections", 16, 1, 10_000)}
+	service.Postgres.AcceptsLostCommits = t.flag("accept_lost_commits")
 }
 
 func parseSQLTable(t *table) *SQLTable {

@@ -161,6 +161,7 @@ func (g *Gateway) pulsed(heartbeatBatch *wire.HeartbeatBatch, reply *wire.Reply,
 		g.Relay.HearStatus(reply.Status)
 		g.Relay.HearPromotions(reply.Promotions)
 		g.Relay.HearLastStatements(reply.LastStatements)
+		g.Relay.HearFloors(reply.Floors)
 		g.digest.Store(reply.Digest)
 	}
 	backlogged := g.anyBacklogged()

@@ -15,8 +15,13 @@ func (g *Gateway) PrepareResolution(ctx context.Context, r *api.ResolveRequest) 
 		return false, nil
 	}
 	reply, err := g.Confirm(ctx, &wire.Query{Body: &wire.Query_StoppedIntent{StoppedIntent: r.Effect}})
-	if lost := reply.GetParked(); len(lost) > 0 && r.Action == api.ResolveRequest_RETRY && r.Round == lost[0].Round() {
-		return true, g.retryLost(ctx, lost[0], r.By)
+	if lost := reply.GetParked(); len(lost) > 0 && r.Round == lost[0].Round() {
+		switch e := lost[0]; {
+		case r.Action == api.ResolveRequest_RETRY:
+			return true, g.retryLost(ctx, e, r)
+		case r.Action == api.ResolveRequest_DONE && e.Workflow != "" && !e.Links.Lost.Surplus:
+			return false, g.Relay.LeaveReceipts(ctx, e.Id, []string{e.Service}, e.Links.Lost.Key, r.ResultJson)
+		}
 	}
 	if err != nil || reply.GetStoppedIntent() == nil {
 		return false, err
@@ -28,12 +33,14 @@ func (g *Gateway) PrepareResolution(ctx context.Context, r *api.ResolveRequest) 
 	case applied && r.Action != api.ResolveRequest_DONE:
 		return false, api.Errorf(api.Error_INVALID, "service %s has applied this commit, perhaps since you looked, so resolve it as done",
 			reply.StoppedIntent.Service)
+	case r.Action == api.ResolveRequest_DONE:
+		return false, g.Relay.LeaveReceipts(ctx, r.Effect, reply.StoppedIntent.Databases, "", "")
 	}
 	return false, nil
 }
 
-func (g *Gateway) retryLost(ctx context.Context, e *wire.Effect, by string) error {
-	counts, err := g.Relay.Replay(ctx, e.Service, e.Id, by)
+func (g *Gateway) retryLost(ctx context.Context, e *wire.Effect, r *api.ResolveRequest) error {
+	counts, err := g.Relay.Replay(ctx, e.Service, e.Id, r.By, r.Inexact)
 	if err == nil && counts.Kept > 0 {
 		return api.Errorf(api.Error_INVALID, "effect %d cannot be replayed, and stays parked with the reason", e.Id)
 	}

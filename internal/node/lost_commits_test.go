@@ -4,6 +4,7 @@ package node_test
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"net/http"
 	"slices"
@@ -18,12 +19,14 @@ import (
 	"sluice/internal/replica"
 )
 
-const lossySchema = "CREATE TABLE counts (k text PRIMARY KEY, n int NOT NULL); INSERT INTO counts VALUES ('a', 0), ('b', 0); CREATE TABLE notes (note text)"
+const lossySchema = "CREATE TABLE counts (k text PRIMARY KEY, n int NOT NULL); INSERT INTO counts VALUES ('a', 0), ('b', 0); CREATE TABLE notes (note text); " +
+	"CREATE TABLE orders (id serial PRIMARY KEY, workflow text)"
 
 const lossyConfig = `
 [services.DB]
 driver = 'postgres'
 url = 'URL'
+accept_lost_commits = true
 [records.DB]
 service = 'DB'
 table = 'counts'
@@ -45,6 +48,10 @@ key = '{key}'
 field = 'n'
 amount = 'n'
 min = 0
+[tools.DB_order]
+service = 'DB'
+resources = ['DB_orders/{key}']
+request = { sql = 'INSERT INTO orders (workflow) VALUES ($1)', params = ['{key}'] }
 [tools.DB_note]
 service = 'DB'
 tier = 'irreversible'
@@ -68,19 +75,25 @@ type lossy struct {
 }
 
 func startLossy(t *testing.T, names ...string) (*cluster, map[string]*lossy) {
-	return startLossyAt(t, func(_ string, server *pgtest.Database) string { return server.Address }, names...)
+	return startLossyAt(t, directly, names...)
 }
+
+func directly(_ string, server *pgtest.Database) string { return server.Address }
 
 // startLossyAt is told where the gateways reach each server, such as "east" or "east's standby".
 func startLossyAt(t *testing.T, address func(name string, server *pgtest.Database) string, names ...string) (*cluster, map[string]*lossy) {
 	t.Parallel()
+	return launchLossy(t, lossyConfig, address, names...)
+}
+
+func launchLossy(t *testing.T, config string, address func(string, *pgtest.Database) string, names ...string) (*cluster, map[string]*lossy) {
 	c, databases := prepare(t), map[string]*lossy{}
 	for _, name := range names {
 		db := &lossy{cluster: c, primary: pgtest.Start(t)}
 		db.primary.Run(t, lossySchema)
 		db.standby = db.primary.Standby(t)
 		db.url = strings.Replace(db.primary.URL, db.primary.Address, address(name, db.primary)+","+address(name+"'s standby", db.standby), 1)
-		databases[name], c.text = db, c.text+strings.NewReplacer("DB", name, "URL", db.url).Replace(lossyConfig)
+		databases[name], c.text = db, c.text+strings.NewReplacer("DB", name, "URL", db.url).Replace(config)
 	}
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
@@ -115,6 +128,31 @@ func (c *cluster) commitAll(workflow string, calls ...string) {
 		w.call(call[0], call[1]).has("answer.error.message", "")
 	}
 	w.commit().has("outcome.state", "COMMITTED")
+}
+
+// tryToCommit is commitAll for a workflow that may fail, or run out of time.
+func (c *cluster) tryToCommit(workflow string, timeoutMs int, calls ...string) bool {
+	w := c.named(workflow)
+	w.send("Begin", fmt.Sprint("'timeout_ms':", timeoutMs))
+	for call := range slices.Chunk(calls, 2) {
+		if w.call(call[0], call[1]).Get("answer.kind").Str != "OK" {
+			w.send("Abort", "")
+			return false
+		}
+	}
+	return w.commit().Get("outcome.state").Str == "COMMITTED"
+}
+
+func (c *cluster) wantNoCommit(calls ...string) {
+	c.t.Helper()
+	if c.tryToCommit(rand.Text(), 1000, calls...) {
+		c.t.Fatalf("%v has committed", calls)
+	}
+}
+
+func (c *cluster) awaitCommit(calls ...string) {
+	c.t.Helper()
+	c.await("a workflow commits", func() bool { return c.tryToCommit(rand.Text(), 60_000, calls...) })
 }
 
 func (c *cluster) awaitLost(workflows string) (list response) {
@@ -161,8 +199,12 @@ func TestLostCommitsAreNamedAndReplayedInOrderIfTheirReadsHold(t *testing.T) {
 
 	c.resolveListed(list, 0, "RETRY").has("code", "")
 	c.wantCounts(db.standby, "a,11;b,7")
-	c.replay("db").has("replayed", "2", "kept", "1")
-	c.awaitLost("['stale']").has("parked.0.reason", "its lost writes were not replayed: db/b has changed")
+	c.replay("db").has("replayed", "1", "kept", "1")
+	list = c.awaitLost("['stale','takes']")
+	list.has("parked.0.reason", "its lost writes were not replayed: db/b has changed")
+	c.wantCounts(db.standby, "a,22;b,7")
+	c.resolveListed(list, 0, "GIVE_UP").has("code", "")
+	c.replay("db").has("replayed", "1", "kept", "0")
 	c.addGateway()
 	c.commitAll("later", "db_add", "{'key':'a','n':3}")
 	c.wantCounts(db.standby, "a,5;b,7")
@@ -224,7 +266,7 @@ func TestLostCommitsAreNotReplayedIntoAnotherTable(t *testing.T) {
 	c.replay("db").has("kept", "1")
 }
 
-func TestLostStatementsAreNamedAndStopNothing(t *testing.T) {
+func TestLostStatementsAreNamedAndBarTheirDatabase(t *testing.T) {
 	c, databases := startLossy(t, "db")
 	c.commitAll("shipped", "db_hold", "{'key':'x'}", "db_note", "{'key':'y'}")
 	c.drain()
@@ -237,8 +279,17 @@ func TestLostStatementsAreNamedAndStopNothing(t *testing.T) {
 	quits.send("Abort", "")
 	c.drain()
 	databases["db"].promote()
-	c.awaitLost("['holds','notes','quits','quits']").has("parked.1.tool", "db_note", "parked.1.arguments.key", "n", "parked.3.compensation", "true")
-	c.commitAll("later", "db_add", "{'key':'a','n':3}")
+	list := c.awaitLost("['holds','notes','quits','quits']")
+	list.has("parked.1.tool", "db_note", "parked.1.arguments.key", "n", "parked.3.compensation", "true")
+	c.wantNoCommit("db_add", "{'key':'a','n':3}")
+	c.wantNoCommit("db_hold", "{'key':'h'}")
+	if notes := databases["db"].standby.Text(t, "TABLE notes ORDER BY 1"); notes != "x;y" {
+		t.Fatalf("the barred database has %s", notes)
+	}
+	for i := range 4 {
+		c.resolveListed(list, i, "GIVE_UP").has("code", "")
+	}
+	c.awaitCommit("db_add", "{'key':'a','n':3}", "db_hold", "{'key':'l'}")
 }
 
 func TestAJointWorkflowIsReplayedOnlyInTheDatabaseThatLostIt(t *testing.T) {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
+	"sluice/internal/gateway/leaderclient"
+	"sluice/internal/transport/wire"
 )
 
 // startHalves starts east, which coordinates, and west. Each has a = 5. pass sees all that goes to or from a server, and may break the connection.
@@ -42,6 +44,20 @@ func (c *cluster) awaitParkedAndUnanswered(answered chan response) {
 	if len(answered) > 0 {
 		c.t.Fatalf("its commit is answered with %s", (<-answered).Raw)
 	}
+}
+
+// decidedIn returns how many of a lane's verdicts the log has.
+func (c *cluster) decidedIn(service string) (decided uint64) {
+	link := leaderclient.Dial(leaderclient.Config{Gateway: 99 | wire.LocalGateway, Replicas: c.config.Replicas})
+	defer link.Close()
+	reply, err := link.Ask(c.t.Context(), &wire.Query{Body: &wire.Query_Lanes{Lanes: true}})
+	must(c.t, err)
+	for _, lane := range reply.Lanes {
+		if lane.Service == service {
+			decided = lane.Decided
+		}
+	}
+	return decided
 }
 
 // The lane of the second buyer has lost nothing itself.
@@ -139,18 +155,17 @@ func TestAVerdictThatIsHeldBehindAnotherAndLostCommitsNothing(t *testing.T) {
 	east.detach()
 	eastDown.Store(false)
 	c.await("the primary has the later commit", func() bool { return count(east.primary) != joint })
-	c.commitAll("follows its verdict", "east_add", "{'key':'b','n':1}")
+	c.await("the log has its verdict", func() bool { return c.decidedIn("east") == 3 })
 	eastDown.Store(true)
 	east.promote()
 	westDown.Store(false)
 
 	c.awaitParkedAndUnanswered(answered)
-	c.awaitLost("['follows its verdict']")
-	c.replay("east").has("replayed", "1", "in_doubt", "1")
-	c.resolveListed(c.curl("ListParked", "{}"), 0, "DONE").has("code", "")
-	(<-answered).has("outcome.state", "ABORTED", "outcome.error.retryable", "true")
+	c.wantCounts(east.standby, "a,6;b,0")
+	c.replay("east").has("replayed", "0", "in_doubt", "0")
+	(<-answered).has("outcome.state", "COMMITTED")
 	(<-moved).has("outcome.state", "COMMITTED")
-	c.wantCounts(east.standby, "a,6;b,1")
+	c.wantCounts(east.standby, "a,16;b,0")
 	c.wantCounts(west.primary, "a,4;b,0")
 }
 
@@ -179,9 +194,9 @@ func TestAHalfWhoseVerdictIsLostIsNotAppliedAgain(t *testing.T) {
 	east.promote()
 
 	c.awaitParkedAndUnanswered(answered)
-	c.replay("east").has("in_doubt", "1")
-	c.resolveListed(c.curl("ListParked", "{}"), 0, "DONE").has("code", "")
+	c.replay("east").has("replayed", "1", "in_doubt", "0")
 	(<-answered).has("outcome.state", "COMMITTED")
+	c.wantCounts(east.standby, "a,6;b,0")
 	c.wantCounts(west.primary, "a,4;b,0")
 }
 

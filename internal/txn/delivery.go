@@ -30,6 +30,7 @@ func (m *Machine) push(gateway uint64, job *wire.Job) {
 // Finished implements outbox.Owner, for the effects of every home.
 func (m owner) Finished(e *wire.Effect, result *wire.Result) {
 	m.wakeOrdered(e)
+	m.rememberReceipts(e, result)
 	switch {
 	case e.Links.Lost != nil:
 		m.lostResolved(e)

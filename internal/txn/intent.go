@@ -102,9 +102,8 @@ func (m *Machine) deferCommand(t *attempts.Attempt, gateway uint64, command *wir
 // conclude ends an intent with its verdict. result is that of a deciding call, or nil.
 func (m *Machine) conclude(t *attempts.Attempt, v *wire.Verdict, result []byte) {
 	seal, gateway := t.Seal(), t.Waits[0].Gateway
-	if v.Kind == wire.Verdict_ACCEPTED && v.Number != 0 && seal.Decider.Kind == wire.Decider_LANE {
-		m.confirmIntent(t)
-		m.intents.NoteWritten(seal, v)
+	if v.Number != 0 && seal.Decider.Kind == wire.Decider_LANE {
+		m.rememberVerdict(t, v)
 	}
 	v, result, ends := m.intents.Advance(t, v, result)
 	if !ends {

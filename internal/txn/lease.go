@@ -47,7 +47,7 @@ func (m *Machine) heartbeatBatch(gateway uint64, batch *wire.HeartbeatBatch) *wi
 		m.intents.Probe(service)
 	}
 	reply.ClosedLanes, reply.Promotions = m.closedLanes(), m.timelines.Promotions()
-	reply.LastStatements = m.tail.LastStatements()
+	reply.LastStatements, reply.Floors = m.tail.LastStatements(), m.floors()
 	m.noteErrors(batch.Errors)
 	m.noteOutdated(batch.OutdatedLeases)
 	reply.LostLeases, reply.Strangers = m.leases.Renew(batch)

@@ -8,21 +8,12 @@ import (
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
-	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/cluster"
 	"sluice/internal/txn/dispatch"
 	"sluice/internal/txn/intents"
 )
 
 // This file joins package losses to the lanes and the outbox.
-
-// confirmIntent adds to the tail an intent that its lane has accepted.
-func (m *Machine) confirmIntent(t *attempts.Attempt) {
-	if m.keepsTail() && t.Seal().Decline == nil {
-		m.intents.Describe(t, &m.scratch.confirmed)
-		m.tail.Append(&m.scratch.confirmed)
-	}
-}
 
 // noteTimeline answers a gateway that is about to use a server, or to believe what one has said.
 func (m *Machine) noteTimeline(reached *wire.Reached) *wire.Reply {
@@ -52,14 +43,14 @@ func (m *Machine) patienceForMs(database string) uint32 {
 	return 0
 }
 
-// takeLoss parks what a database lacks. If that includes intents, no commit uses the database until they are replayed or resolved. Otherwise:
+// takeLoss parks what a database lacks, and bars every use of the database until all that is replayed or resolved. Otherwise:
 //
 //	A takes the last pallet, and the database loses that     B takes the same pallet
 //	A's replay finds none                                    both customers have been promised it
 func (m *Machine) takeLoss(loss *wire.Lacking) {
-	database := strings.Clone(loss.Database)
+	database, lacked := strings.Clone(loss.Database), m.tail.Lower(loss)
 	for _, r := range loss.Behind {
-		news, forgotten := m.tail.Report(r)
+		news, forgotten := m.tail.Report(r, r.In(lacked) != nil)
 		if news {
 			m.intents.EndLane(r.Lane, r.Incarnation, lossTrouble(database))
 		}
@@ -67,22 +58,28 @@ func (m *Machine) takeLoss(loss *wire.Lacking) {
 			m.parkLost(database, &wire.Confirmed{Lane: r.Lane, Incarnation: r.Incarnation, Number: r.Number + forgotten}, beyondTail(r, forgotten))
 		}
 	}
-	for _, c := range m.tail.Name(loss) {
-		switch {
-		case !c.IsIntent():
-			m.parkLost(database, c, "the database confirmed this statement, and has lost it: make it yourself, and resolve it as done")
-		case !c.Pass.Writes():
-			m.parkLost(database, c, "the database has lost a change to this workflow's reservation, which has none of its writes: see `sluice replay --help`")
-		case c.Lane == wire.ReplayLane(database):
-			m.parkLost(database, c, "the database has lost this workflow's replay: make its writes unless they are there, and resolve it as done")
-		default:
-			m.parkLost(database, c, "it committed, and the database has lost its writes: see `sluice replay --help`")
-		}
+	for _, c := range append(m.tail.Name(loss), m.tail.NameSurplus(loss)...) {
+		m.parkLost(database, c, m.whyParked(database, c))
 	}
 	if m.losses.Get(database) != nil {
 		m.losses.NoteServer(database, loss.Server)
 		m.intents.Bar(database, lossTrouble(database))
 	}
+}
+
+// whyParked tells nobody to repeat anything. Only a replay does, once it has looked again.
+func (m *Machine) whyParked(database string, c *wire.Confirmed) string {
+	switch {
+	case m.whyLeftToAPerson(database, c) != "":
+		return m.whyLeftToAPerson(database, c)
+	case c.Surplus:
+		return "an attempt did not commit, and the database has its writes: see `sluice replay --help`"
+	case !c.IsIntent() && len(c.Steps) == 0:
+		return "the database confirmed this statement, and has lost it: see `sluice replay --help`"
+	case !c.Pass.Writes():
+		return "the database has lost a change to this workflow's reservation, which has none of its writes: see `sluice replay --help`"
+	}
+	return "it committed, and the database has lost its writes: see `sluice replay --help`"
 }
 
 func beyondTail(r *wire.Reach, forgotten uint64) string {
@@ -96,9 +93,7 @@ func (m *Machine) parkLost(database string, c *wire.Confirmed, reason string) {
 	e := m.newEffect(dispatch.BuiltIn, c.Workflow, database)
 	e.Links.Lost = wire.Copy(c)
 	m.outbox.Park(e, &wire.Result{Kind: wire.Result_REFUSED, Reason: reason})
-	if c.IsIntent() && c.Lane != wire.ReplayLane(database) { // a database that lacks a replay may have the original
-		m.losses.Add(database, e.Id, c)
-	}
+	m.losses.Add(database, e.Id, c)
 }
 
 // lostResolved takes the end of such a parked effect.
@@ -110,10 +105,19 @@ func (m *Machine) lostResolved(e *wire.Effect) {
 
 // replay takes one step from the gateway that is making a replay (relay/replay.go). Any step may come twice, or late.
 func (m *Machine) replay(command uint64, step *wire.Replay) *wire.Reply {
+	stops := step.Step == wire.Replay_KEPT && m.losses.IsOrdered(step.Database) // since any later commit may depend on that one
 	switch {
 	case step.Step == wire.Replay_START:
 		return m.startReplay(command, wire.Copy(step))
-	case m.losses.Get(step.Database) == nil, m.losses.Get(step.Database).Replayer == 0 && step.Only != 0:
+	case step.Step == wire.Replay_WITHDRAW:
+		m.withdrawStopped(step)
+		return &wire.Reply{}
+	case step.Step == wire.Replay_RECEIPTS:
+		if m.outbox.Parked(step.Only) != nil {
+			m.outbox.Edit(step.Only).Links.Receipts = wire.Copy(step).Receipts
+		}
+		return &wire.Reply{}
+	case m.losses.Get(step.Database) == nil, m.losses.Get(step.Database).Replayer == 0 && (step.Only != 0 || stops):
 		return &wire.Reply{}
 	case m.losses.Get(step.Database).Replayer != step.Replayer:
 		return cluster.Failure(api.Error_FAILED, "a later replay has taken over from this one, or the database has lost commits again")
@@ -123,11 +127,12 @@ func (m *Machine) replay(command uint64, step *wire.Replay) *wire.Reply {
 	case step.Step == wire.Replay_NEXT:
 		m.intents.NoteServer(strings.Clone(step.Database), step.Server)
 	}
-	if e := m.outbox.Parked(m.losses.Decide(step)); e != nil {
+	e := m.outbox.Parked(m.losses.Decide(step))
+	if e != nil {
 		m.concludeLost(e, step)
 	}
 	next := m.firstLost(step.Database)
-	if next == 0 || step.Only != 0 && next != step.Only {
+	if next == 0 || step.Only != 0 && next != step.Only || stops && e != nil {
 		m.endReplay(step.Database)
 		return &wire.Reply{}
 	}
@@ -135,6 +140,7 @@ func (m *Machine) replay(command uint64, step *wire.Replay) *wire.Reply {
 	return &wire.Reply{Replay: &wire.ReplayReply{
 		Incarnation: row.Incarnation, Number: row.Decided + 1, AfterId: row.DecidedId,
 		Effect: row.Current, Intent: m.outbox.Parked(row.Current).GetLinks().GetLost(),
+		Ordered: row.Ordered, Overtaken: row.Ordered && slices.Index(row.Effects, row.Current) > 0,
 	}}
 }
 
@@ -151,6 +157,7 @@ func (m *Machine) startReplay(replayer uint64, start *wire.Replay) *wire.Reply {
 		return cluster.Failure(api.Error_NOT_FOUND, "commits have not stopped on a database named %.100q, so there is nothing to replay", database)
 	}
 	m.losses.StartReplay(database, replayer)
+	m.noteInterruptedReplay(m.losses.Get(database))
 	m.intents.Bar(database, "a replay has begun; if it was interrupted, run `sluice replay "+database+"` again")
 	m.recordResolution(cmp.Or(m.outbox.Parked(start.Only), &wire.Effect{Service: database}), &api.ResolveRequest{Action: api.ResolveRequest_REPLAY, By: start.By})
 	var lanes []*wire.EndedLane
@@ -163,15 +170,19 @@ func (m *Machine) startReplay(replayer uint64, start *wire.Replay) *wire.Reply {
 		}
 	}
 	for _, l := range lanes {
-		l.Databases = []string{database, l.Service}
-		for _, intent := range l.Intents {
-			l.Databases = append(l.Databases, intent.Databases...)
-		}
-		slices.Sort(l.Databases)
-		l.Databases = slices.Compact(l.Databases)
+		l.ListDatabases(database)
 	}
 	reply := &wire.ReplayReply{Lanes: lanes, Replayer: replayer, Server: m.losses.Get(database).Server}
 	return &wire.Reply{Replay: reply, ConfigurationVersion: m.configurationVersion()}
+}
+
+// noteInterruptedReplay has an entry remember the number under which some server may have applied it.
+func (m *Machine) noteInterruptedReplay(row *wire.LossRow) {
+	if row.Ordered && m.outbox.Parked(row.Current) != nil {
+		links := m.outbox.Edit(row.Current).Links
+		tried := &wire.Confirmed{Lane: wire.ReplayLane(row.Database), Incarnation: row.Incarnation, Number: row.Decided + 1}
+		links.Lost = links.Lost.Under(tried).Under(links.Lost)
+	}
 }
 
 func cannotRetryLost(effect uint64) *wire.Reply {
@@ -179,21 +190,58 @@ func cannotRetryLost(effect uint64) *wire.Reply {
 		"can be retried: see `sluice replay --help`, or make them yourself and say DONE, or GIVE_UP", effect)
 }
 
-// settleStopped takes what the databases have shown of the stopped lanes' intents. A participant may lack one that is applied, so that goes into the tail.
+// settleStopped takes what the databases have shown of the stopped lanes' intents.
 func (m *Machine) settleStopped(step *wire.Replay) {
-	for _, id := range step.Applied {
-		if e := m.outbox.Parked(id); m.intents.StoppedIntent(e) != nil {
-			m.confirmIntent(m.attempts.BornAt(e.Links.Intent))
-			m.outbox.Settle(id, &wire.Result{Kind: wire.Result_DONE})
+	m.commitStopped(step.Applied)
+	m.losses.NoteUnapplied(step.Database, step.Unapplied)
+}
+
+// commitStopped raises the floor of each of an intent's databases before it lets other workflows go, since any of them may lack its part. Otherwise:
+//
+//	"paid" commits, although its participant has lost it     "cancelled" commits there     the participant's replay stores "paid"
+func (m *Machine) commitStopped(applied []uint64) {
+	for _, id := range applied {
+		e := m.outbox.Parked(id)
+		if m.intents.StoppedIntent(e) == nil {
+			continue
+		}
+		t := m.attempts.BornAt(e.Links.Intent)
+		if m.intents.HasGivenUpTurn(t) { // so it must be validated again, and the next audit names its writes
+			m.intents.RetryStopped(e)
+			continue
+		}
+		m.confirmIntent(t, &wire.Verdict{Written: t.Seal().Decider.Databases, Overwritten: m.intents.Overwritten(t)})
+		m.settleAsFound(e)
+	}
+}
+
+// settleAsFound ends a parked effect that a database has, and for which no operator's word counts.
+func (m *Machine) settleAsFound(e *wire.Effect) {
+	m.outbox.Edit(e.Id).Links.Receipts = nil
+	m.outbox.Settle(e.Id, &wire.Result{Kind: wire.Result_DONE})
+}
+
+// withdrawStopped keeps a loss from holding up other databases. An unapplied intent in a healthy database's lane is validated again.
+// One in a barred lane only gives up its turn, since its seal would be refused until the bar ends.
+func (m *Machine) withdrawStopped(step *wire.Replay) {
+	m.commitStopped(step.Applied)
+	for _, id := range step.Unapplied {
+		switch e := m.outbox.Parked(id); {
+		case m.intents.StoppedIntent(e) == nil:
+		case m.losses.Get(e.Service) == nil:
+			m.intents.RetryStopped(e)
+		default:
+			m.intents.GiveUpTurn(m.attempts.BornAt(e.Links.Intent))
 		}
 	}
-	m.losses.NoteUnapplied(step.Database, step.Unapplied)
 }
 
 func (m *Machine) endReplay(database string) {
 	unapplied, over := m.losses.EndReplay(database)
 	if over {
 		m.intents.Unbar(database)
+	} else if m.losses.IsOrdered(database) {
+		m.intents.Bar(database, lossTrouble(database))
 	}
 	for _, id := range unapplied {
 		if e := m.outbox.Parked(id); m.intents.StoppedIntent(e) != nil {
@@ -205,16 +253,34 @@ func (m *Machine) endReplay(database string) {
 func (m *Machine) concludeLost(e *wire.Effect, step *wire.Replay) {
 	switch step.Step {
 	case wire.Replay_REPLAYED, wire.Replay_FOUND:
-		again := wire.Copy(e.Links.Lost) // it can be lost again
-		again.Databases = []string{e.Service}
-		if step.Step == wire.Replay_REPLAYED {
-			again.Lane, again.Incarnation, again.Number = wire.ReplayLane(e.Service), step.Incarnation, step.Number
-		}
-		m.tail.Append(again)
-		m.outbox.Settle(e.Id, &wire.Result{Kind: wire.Result_DONE})
+		m.rememberMended(e, step)
+		m.settleAsFound(e)
 	case wire.Replay_KEPT:
-		if step.Reason != "" {
-			m.outbox.Edit(e.Id).Parked.Reason = "its lost writes were not replayed: " + step.Reason
+		if step.Reason == "" {
+			return
 		}
+		reason := strings.Clone(step.Reason)
+		if lost := e.Links.Lost; !m.losses.IsOrdered(e.Service) || len(lost.Steps) > 0 && !lost.Surplus {
+			reason = "its lost writes were not replayed: " + reason
+		}
+		m.outbox.Edit(e.Id).Parked.Reason = reason
+	}
+}
+
+// rememberMended keeps an entry that a replay has dealt with, since it can be lost again.
+func (m *Machine) rememberMended(e *wire.Effect, step *wire.Replay) {
+	lost, mark := e.Links.Lost, cmp.Or(step.Found, e.Links.Lost)
+	if step.Step == wire.Replay_REPLAYED {
+		mark = &wire.Confirmed{Lane: wire.ReplayLane(e.Service), Incarnation: step.Incarnation, Number: step.Number}
+	}
+	switch {
+	case !m.losses.IsOrdered(e.Service):
+		m.rememberWithoutCopies(e.Service, lost.Under(mark))
+	case lost.Surplus:
+		m.tail.Contest(e.Service, lost)
+	case lost.Workflow == "": // it stands for all that is beyond the tail
+		m.tail.Require(e.Service, lost)
+	default:
+		m.rememberIn(e.Service, lost.Under(mark))
 	}
 }

@@ -118,7 +118,7 @@ func Load(store table.Store) *Machine {
 		Resources: m.resources, Attempts: m.attempts, Claims: m.claims, Outbox: m.outbox,
 	})
 	m.tail, m.losses = losses.LoadTail(set, m.log), losses.Load(set, m.log)
-	m.timelines = losses.LoadTimelines(set)
+	m.timelines = losses.LoadTimelines(set, m.log)
 	m.approvals = approvals.Load(set, m.log, m.attempts, m.resources)
 	m.intents = intents.Load(set, m.log, owner{m}, intents.Parts{
 		Resources: m.resources, Attempts: m.attempts, Claims: m.claims, Accounts: m.accounts, Outbox: m.outbox,
@@ -219,7 +219,7 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 		m.intents.TakeVerdicts(body.Verdicts)
 		return m.blank()
 	case *wire.Command_Confirmed:
-		m.tail.Append(body.Confirmed)
+		m.rememberCommit(body.Confirmed)
 		return m.blank()
 	case *wire.Command_Lacking:
 		m.takeLoss(body.Lacking)

@@ -57,7 +57,7 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 	case *wire.Query_Lanes:
 		r.Lanes, r.Position, r.ConfigurationVersion = m.intents.LaneStates(), m.log.Position, m.configurationVersion()
 	case *wire.Query_Audit:
-		r.Audit = m.tail.Audit(body.Audit)
+		r.Audit = m.audit(body.Audit)
 	case *wire.Query_DueSchedules:
 		r.DueSchedules, r.ConfigurationVersion = m.schedules.Due(), m.configurationVersion()
 	case *wire.Query_Pull:

@@ -17,7 +17,7 @@ func (a admin) replay(ctx context.Context, r *api.ResolveRequest) (*api.ResolveR
 	if r.Effect != 0 {
 		return nil, api.Errorf(api.Error_INVALID, "REPLAY is for all that a database has lost: name the service and no effect")
 	}
-	counts, err := a.gateway.Relay.Replay(ctx, r.Service, 0, r.By)
+	counts, err := a.gateway.Relay.Replay(ctx, r.Service, 0, r.By, r.Inexact)
 	if err == nil {
 		slog.Info("replayed a database's lost commits", "service", r.Service, "replayed", counts.Replayed, "kept", counts.Kept, "by", r.By)
 	}
@@ -46,7 +46,7 @@ func describeLostWrites(tools *catalog.Catalog, database string, lost *wire.Conf
 	for _, step := range steps.Steps {
 		var payload wire.Payload
 		switch owner := tools.ServiceOf(step.Route()); {
-		case owner != database && slices.Contains(lost.Databases, owner):
+		case owner != database && slices.Contains(slices.Concat(lost.Databases, lost.Others), owner):
 		case step.Op != nil && record.Writes(step.Op):
 			writes = append(writes, describeWrite(step.Resource, step.Op))
 		case step.Op == nil && step.Result == nil && payload.UnmarshalVT(step.Payload) == nil:

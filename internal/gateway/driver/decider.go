@@ -92,7 +92,9 @@ type Batch struct {
 	Grant uint64 // rises each time that the lane is given to another relay
 	// Permit, if set, is asked before a Replicated driver sends the batch to a server of one of its databases. Any answer but Done becomes the request's.
 	Permit func(ctx context.Context, database, server string) Answer
-	// Logged is the last number whose verdict the log has applied. Stored verdicts up to it may be deleted.
+	// Floors has what each of its databases must show in the batch's own transaction, by name.
+	Floors map[string]Floor
+	// Logged is the last number up to which the log has concluded every intent. Stored verdicts up to it may be deleted.
 	Logged uint64
 	// After is the number before the first intent's, and AfterID that intent's ID. Both are 0 in a new lane.
 	After, AfterID uint64
@@ -127,6 +129,15 @@ type Intent struct {
 	Pass    Pass
 	// Participants names the other databases that it uses.
 	Participants []string
+	// Replay is set if the intent has committed before, and the database has lost it.
+	Replay *Replay
+}
+
+// Replay has an intent refused unless it would store just what it stored the first time, and would overwrite nothing newer.
+type Replay struct {
+	Overwritten []uint64 // of its first verdict, or empty if that is not known
+	// Inexact is an operator's word that the intent may be applied although that cannot be proved. A row that is known to have changed still refuses it.
+	Inexact bool
 }
 
 // Step is an operation on a record, or else an opaque call. Steps are applied in order.

@@ -64,6 +64,7 @@ type Call struct {
 	Key       string // the same for every resend; empty for a read
 	Hold      []byte // the result of the tool's hold
 	Strings   wire.Payload_Strings
+	Floor     Floor // for a Replicated driver
 
 	Undo   bool   // send the call's compensation, and not the call
 	Result []byte // in an undo, what the call returned
@@ -116,6 +117,8 @@ type Answer struct {
 	Balance *int64 // of an account, also in a refusal
 	Server  string // that has committed a call, if its driver is Replicated
 
+	// Behind says that a database lacks a part of its Floor.
+	Behind bool
 	// StatusOnly says that a refusal was read from a status alone, which a proxy could have sent.
 	StatusOnly bool
 	// Particular says that the service is up, and that a Retry or a NoAnswer is its reply to this

@@ -15,10 +15,18 @@ type Replicated interface {
 	Server() string
 	// Progress returns how far the database has got in each lane that it has coordinated or taken part in, by the lane's name.
 	Progress(ctx context.Context, deadline time.Time) (map[string]Progress, Answer)
-	// Unanswered returns those of some calls' keys for which the database has no answer.
-	Unanswered(ctx context.Context, deadline time.Time, keys []string) ([]string, Answer)
+	// Unanswered returns those of some calls' keys for which the database has no answer, and which it cannot have forgotten.
+	Unanswered(ctx context.Context, deadline time.Time, keys []Key) ([]string, Answer)
 	// Abandon rolls back whatever a closed lane has left prepared in the database.
 	Abandon(ctx context.Context, deadline time.Time, lane string) Answer
+	// CloseVote has the database take no more part in another's lane. It fails while that lane has something prepared there.
+	CloseVote(ctx context.Context, deadline time.Time, lane string) Answer
+	// Applied says whether the database has the writes of some of a lane's intents. It leaves out a number that the database has passed, and cannot tell of.
+	Applied(ctx context.Context, deadline time.Time, lane string, numbers []uint64) (map[uint64]bool, Answer)
+	// Prove answers Done if the database has a floor, and Mismatch if it lacks that. It answers Retry in the middle of a restore.
+	Prove(ctx context.Context, deadline time.Time, floor Floor) Answer
+	// StoreAnswer has a key answered with a value, unless it has an answer.
+	StoreAnswer(ctx context.Context, deadline time.Time, key string, value []byte) Answer
 }
 
 // Promotable is a Replicated driver whose servers can tell their timelines.
@@ -29,9 +37,27 @@ type Promotable interface {
 	CheckTimeline(ctx context.Context, deadline time.Time) Answer
 }
 
+// Replicator is a driver whose url may list standbys.
+type Replicator interface {
+	// AwaitStandbysIf has the driver confirm no commit that one of those lacks, whenever required says so.
+	AwaitStandbysIf(required func() bool)
+}
+
 // Witness records the timeline of a server that takes writes, and returns the newest of its system that any gateway has reached.
 // onlyHost says that the database's url names no other.
 type Witness func(ctx context.Context, timeline *wire.Timeline, onlyHost bool) (newest *wire.Timeline, _ error)
+
+// Floor is the end of a database's confirmed history. A request that finds a part of it missing has no effect, and its answer is Behind.
+type Floor struct {
+	Lanes map[string]uint64 // the least Progress of each
+	Keys  []Key             // that must not be Unanswered
+}
+
+// Key is that of a call which a database has answered. A database forgets a key only when it takes a later call.
+type Key struct {
+	Name       string
+	EndsWallMs int64 // from when it may be forgotten
+}
 
 // Progress is the last intent of a lane that a database has decided. A participant knows only its Number.
 type Progress struct{ Number, ID uint64 }

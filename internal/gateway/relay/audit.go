@@ -67,14 +67,17 @@ func (c *Relay) auditIfMoved(database, server string) {
 	}
 }
 
-// AuditDatabases audits each database on each new occasion, and whenever a lane has found it to differ from the log.
+// AuditDatabases audits each database on each new occasion, and whenever a request has found it to differ from the log.
 // found is told of each audit that finds something missing. It returns when ctx ends.
 func (c *Relay) AuditDatabases(ctx context.Context, found func(database string, lost int)) {
-	for c.Sleep(ctx, auditPoll) == nil {
+	for round := 1; c.Sleep(ctx, auditPoll) == nil; round++ {
 		for _, name := range c.databases() {
 			now := c.occasionOf(name)
 			if now.server == "" || !c.logKeepsTail() {
 				continue
+			}
+			if round%int(proveEvery/auditPoll) == 0 && c.provesHistories() {
+				c.tendDatabase(ctx, name)
 			}
 			if last, _ := c.audited.Swap(name, now); last == now {
 				continue
@@ -158,11 +161,13 @@ type auditor struct {
 	// unsure has the intents that may only have read this participant, since the configuration no longer says whose their writes were.
 	// They count only if it has lost something else.
 	unsure []uint64
+	// named has the keys of the lost statements. One that was delivered twice is in the tail twice, and must be made only once.
+	named map[string]bool
 }
 
 // audit returns how many entries it has found to be lost, of which earlier audits may have named some.
 func (c *Relay) audit(ctx context.Context, name string) (lost int, err error) {
-	a := &auditor{asked: &wire.Audit{Database: name}, loss: &wire.Lacking{Database: name}}
+	a := &auditor{asked: &wire.Audit{Database: name}, loss: &wire.Lacking{Database: name}, named: map[string]bool{}}
 	if a.databaseClient, err = c.database(name); err != nil {
 		return 0, err
 	}
@@ -171,11 +176,22 @@ func (c *Relay) audit(ctx context.Context, name string) (lost int, err error) {
 	if err == nil { // and the timeline is checked next, so that it is at least that of all those commits
 		err = a.errorOf(a.checkTimeline(ctx))
 	}
-	if err != nil || reply.Last == 0 {
+	if err != nil || reply.Last == 0 && len(reply.Contested) == 0 {
 		return 0, err
 	}
 	a.asked.Before, a.asked.Server = reply.Last+1, a.Server()
 	if a.asked.Reaches, err = a.reaches(ctx); err != nil {
+		return 0, err
+	}
+	floor := reply.Floor
+	if err := a.checkContested(ctx, reply.Contested); err != nil {
+		return 0, err
+	}
+	for _, statement := range floor.GetStatements() {
+		statement.Databases = []string{name}
+	}
+	answered, err := a.askAboutStatements(ctx, floor.GetStatements())
+	if err != nil {
 		return 0, err
 	}
 	for {
@@ -184,6 +200,10 @@ func (c *Relay) audit(ctx context.Context, name string) (lost int, err error) {
 		}
 		if reply.Page == nil {
 			a.checkForgotten(reply.Forgotten)
+			if len(a.loss.Behind) > 0 {
+				a.loss.Ids = append(a.loss.Ids, a.unsure...)
+			}
+			a.checkFloor(floor, answered)
 			return len(a.loss.Ids), a.report(ctx)
 		}
 		if err := a.checkPage(ctx, reply.Page); err != nil {
@@ -193,9 +213,58 @@ func (c *Relay) audit(ctx context.Context, name string) (lost int, err error) {
 }
 
 func (a *auditor) askLog(ctx context.Context) (*wire.AuditReply, error) {
-	query := &wire.Query{Body: &wire.Query_Audit{Audit: wire.Copy(a.asked)}}
-	reply, err := a.do(ctx, &wire.Command{Body: &wire.Command_Query{Query: query}})
+	return a.askAudit(ctx, wire.Copy(a.asked))
+}
+
+func (c *Relay) askAudit(ctx context.Context, audit *wire.Audit) (*wire.AuditReply, error) {
+	reply, err := c.do(ctx, &wire.Command{Body: &wire.Command_Query{Query: &wire.Query{Body: &wire.Query_Audit{Audit: audit}}}})
 	return reply.GetAudit(), err
+}
+
+// checkContested compares the verdicts that the database has with the log's, where a count cannot show that they are the same.
+func (a *auditor) checkContested(ctx context.Context, contested []*wire.Confirmed) error {
+	contested = slices.DeleteFunc(contested, a.mayLack)
+	numbers, applied := map[string][]uint64{}, map[string]map[uint64]bool{}
+	for _, c := range contested {
+		lane := a.laneName(c.Lane, c.Incarnation)
+		numbers[lane] = append(numbers[lane], c.Number)
+	}
+	for _, lane := range slices.Sorted(maps.Keys(numbers)) {
+		var answer driver.Answer
+		if applied[lane], answer = a.Applied(ctx, a.deadline(), lane, numbers[lane]); answer.Kind != driver.Done {
+			return a.errorOf(answer)
+		}
+	}
+	for _, c := range contested {
+		switch has, known := applied[a.laneName(c.Lane, c.Incarnation)][c.Number]; {
+		case known && !has && !c.Surplus:
+			a.loss.Ids = append(a.loss.Ids, c.Place)
+		case has && c.Surplus && (len(c.Steps) == 0 || a.wrote(c)):
+			a.loss.Surplus = append(a.loss.Surplus, c.ReachIn(a.service.Name))
+		default:
+			continue
+		}
+		a.noteBehind(c.ReachIn(a.service.Name))
+	}
+	return nil
+}
+
+// checkFloor reports all of the floor that the database lacks, whether or not the tail still has that. No request could pass otherwise.
+func (a *auditor) checkFloor(floor *wire.Floor, answered map[string]bool) {
+	for _, r := range floor.GetReaches() {
+		if a.asked.MayLack(r) {
+			a.noteBehind(r)
+		}
+	}
+	for _, c := range floor.GetStatements() {
+		if found, asked := answered[c.Key]; found || !asked {
+			continue
+		}
+		a.loss.Keys = append(a.loss.Keys, c.Key)
+		if !a.named[c.Key] {
+			a.loss.Behind = with(a.loss.Behind, &wire.Reach{Database: a.service.Name, Server: c.Server})
+		}
+	}
 }
 
 // do logs a command, and fails if its reply is an error.
@@ -231,7 +300,9 @@ func (a *auditor) checkPage(ctx context.Context, page *wire.TailPage) error {
 		case asked && found:
 			whole, a.doubted = with(whole, r), without(a.doubted, r)
 		case asked:
-			a.loss.Ids = append(a.loss.Ids, page.First+uint64(i))
+			if !a.named[c.Key] {
+				a.loss.Ids, a.named[c.Key] = append(a.loss.Ids, page.First+uint64(i)), true
+			}
 			lossy, a.doubted = with(lossy, r), with(a.doubted, r)
 		}
 	}
@@ -256,18 +327,19 @@ func (a *auditor) mayLack(c *wire.Confirmed) bool {
 	return slices.Contains(c.Databases, a.service.Name) && a.asked.MayLack(c.ReachIn(a.service.Name))
 }
 
-// askAboutStatements says, by their keys, whether the database has those that it may lack and must still remember.
+// askAboutStatements says, by their keys, whether the database has those that it may lack. One that it may have forgotten counts as there.
 func (a *auditor) askAboutStatements(ctx context.Context, entries []*wire.Confirmed) (map[string]bool, error) {
-	answered, deadline := map[string]bool{}, a.deadline()
+	answered := map[string]bool{}
+	var keys []driver.Key
 	for _, c := range entries {
-		if !c.IsIntent() && a.mayLack(c) && a.TimeOfDay(deadline).UnixMilli() < c.KeyEndsWallMs {
-			answered[c.Key] = true
+		if !c.IsIntent() && a.mayLack(c) {
+			answered[c.Key], keys = true, append(keys, driver.Key{Name: c.Key, EndsWallMs: c.KeyEndsWallMs})
 		}
 	}
 	if len(answered) == 0 {
 		return nil, nil
 	}
-	unanswered, answer := a.Unanswered(ctx, deadline, slices.Sorted(maps.Keys(answered)))
+	unanswered, answer := a.Unanswered(ctx, a.deadline(), keys)
 	for _, key := range unanswered {
 		answered[key] = false
 	}
@@ -293,7 +365,7 @@ func (db databaseClient) partOf(c *wire.Confirmed) ([]*wire.Step, error) {
 	err := decoded.UnmarshalVT(c.Steps)
 	return slices.DeleteFunc(c.Pass.Select(decoded.Steps), func(step *wire.Step) bool {
 		owner := db.config.Catalog.ServiceOf(step.Route())
-		return owner != db.service.Name && slices.Contains(c.Databases, owner)
+		return owner != db.service.Name && (slices.Contains(c.Databases, owner) || slices.Contains(c.Others, owner))
 	}), err
 }
 
@@ -312,17 +384,23 @@ func (a *auditor) checkForgotten(forgotten []*wire.Reach) {
 	}
 }
 
+// report names the oldest entries first, and lowers the floor last. So an audit that is cut short leaves no gap that a request could pass.
 func (a *auditor) report(ctx context.Context) error {
-	if len(a.loss.Behind) > 0 {
-		a.loss.Ids = append(a.loss.Ids, a.unsure...)
-	}
 	slices.Sort(a.loss.Ids)
-	for ids, behind := a.loss.Ids, a.loss.Behind; len(ids)+len(behind) > 0; behind = nil {
-		loss := &wire.Lacking{Database: a.loss.Database, Server: a.asked.Server, Ids: ids[:min(len(ids), lostAtOnce)], Behind: behind}
+	a.loss.Server = a.asked.Server
+	var parts []*wire.Lacking
+	for ids := range slices.Chunk(a.loss.Ids, lostAtOnce) {
+		parts = append(parts, &wire.Lacking{Database: a.loss.Database, Server: a.loss.Server, Ids: ids})
+	}
+	if n := len(parts); n > 0 {
+		parts[n-1].Behind, parts[n-1].Keys, parts[n-1].Surplus = a.loss.Behind, a.loss.Keys, a.loss.Surplus
+	} else if len(a.loss.Behind) > 0 {
+		parts = append(parts, a.loss)
+	}
+	for _, loss := range parts {
 		if _, err := a.do(ctx, &wire.Command{Body: &wire.Command_Lacking{Lacking: loss}}); err != nil {
 			return fmt.Errorf("logging a loss: %w", err)
 		}
-		ids = ids[len(loss.Ids):]
 	}
 	return nil
 }

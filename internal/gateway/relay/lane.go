@@ -23,7 +23,7 @@ type lane struct {
 	cancel             context.CancelFunc
 
 	issued      uint64 // the last number that the log has given out
-	logged      uint64 // the last number whose verdict the log has applied
+	logged      uint64 // the last number up to which the log has concluded every intent
 	last        uint64 // the last number that has a verdict, here or in the log,
 	lastID      uint64 // that intent's id, and
 	lastServer  string // the server that gave it
@@ -34,6 +34,7 @@ type lane struct {
 	probing     bool
 	successors  successors
 	servers     map[string]string                // the last that it has been permitted to use, by their databases
+	floors      map[string]*wire.Floor           // by database
 	swept       map[string]sweep                 // by database (promise.go)
 	finishing   map[string]*wire.ParticipantMark // by the participants that are being asked (joint.go)
 }
@@ -49,14 +50,22 @@ func (p *Pool) takeIntents(grant uint64, news *wire.Intents) {
 			l.cancel()
 		}
 		l = &lane{service: news.Service, incarnation: news.Incarnation, grant: grant, intents: map[uint64]*wire.Intent{}, servers: map[string]string{}}
-		l.swept = map[string]sweep{}
+		l.swept, l.floors = map[string]sweep{}, map[string]*wire.Floor{}
 		l.life, l.cancel = context.WithCancel(p.life)
 		p.lanes[news.Service] = l
 	}
-	l.issued, l.logged = max(l.issued, news.Issued), max(l.logged, news.Decided)
+	concluded := news.Decided
+	if news.FirstHeld != 0 { // if the lane stops, only the database will have that verdict
+		concluded = news.FirstHeld - 1
+	}
+	l.issued, l.logged = max(l.issued, news.Issued), max(l.logged, concluded)
 	l.advance(news.Decided, news.DecidedId, news.Server)
 	now := p.relay.config.Clock.Now()
 	for _, intent := range news.Intents {
+		l.floors[l.service] = wire.FloorOf(news.Floors, l.service)
+		for _, database := range intent.Databases {
+			l.floors[database] = wire.FloorOf(news.Floors, database)
+		}
 		if intent.Number > l.last && !l.intents[intent.Number].GetRevoked() {
 			l.successors.note(intent, now)
 			l.intents[intent.Number] = intent
@@ -85,8 +94,9 @@ func (l *lane) advance(number, id uint64, server string) {
 // laneBatch is one request's intents.
 type laneBatch struct {
 	driver.Batch
-	taken []*wire.Intent
-	more  func(fits func(*wire.Intent) bool) (open bool) // nil unless the batch is open (successor.go)
+	taken  []*wire.Intent
+	floors []*wire.Floor
+	more   func(fits func(*wire.Intent) bool) (open bool) // nil unless the batch is open (successor.go)
 }
 
 // next returns the intents that follow the last verdict. If there are none, dispatching ends.
@@ -108,6 +118,11 @@ func (p *Pool) next(l *lane) *laneBatch {
 	l.dispatching = len(b.taken) > 0
 	if l.successors.expected() {
 		b.more = func(fits func(*wire.Intent) bool) bool { return p.more(l, b, fits) }
+	}
+	for _, floor := range l.floors {
+		if floor != nil {
+			b.floors = append(b.floors, floor)
+		}
 	}
 	name := p.relay.laneName(l.service, l.incarnation)
 	permit := func(ctx context.Context, database, server string) driver.Answer {
@@ -182,11 +197,15 @@ func (e *retryLoop) askLane(ctx context.Context, name string, b *laneBatch) ([]*
 	if missing := e.addIntents(writeSet, intents); missing != "" {
 		return nil, noSuchParticipant(missing)
 	}
+	writeSet.Floors = map[string]driver.Floor{}
+	for _, floor := range b.floors {
+		writeSet.Floors[floor.Database] = e.bindFloor(floor)
+	}
 	if b.more != nil {
 		b.Grow = func() { e.grow(b) }
 	}
 	verdicts, answer := e.driver.(driver.Decider).Decide(ctx, e.deadline(), writeSet)
-	if answer.Kind == driver.Mismatch {
+	if answer.Kind == driver.Mismatch || answer.Behind {
 		e.audited.Clear()
 	}
 	if answer.Kind != driver.Done {

@@ -40,3 +40,11 @@ func TestARelayThatHasLostItsLaneUsesNoNewServer(t *testing.T) {
 		t.Fatalf("got %+v", answer)
 	}
 }
+
+func TestALaneForgetsNoVerdictThatTheLogStillHolds(t *testing.T) {
+	pool := NewPool(New(Config{Catalog: &catalog.Catalog{}}))
+	pool.takeIntents(1, &wire.Intents{Service: "db", Decided: 5000, Issued: 5000, FirstHeld: 7})
+	if logged := pool.next(pool.lanes["db"]).Logged; logged != 6 {
+		t.Fatalf("the database may forget its verdicts up to %d", logged)
+	}
+}

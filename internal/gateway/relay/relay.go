@@ -47,17 +47,19 @@ type Config struct {
 // Relay is safe for concurrent use. Each value has one version of the
 // configuration, and hands new work to the latest: see Reconfigure.
 type Relay struct {
-	config   Config
-	breakers map[string]*health // by service
-	leaving  *atomic.Bool
-	day      *timeOfDay
-	audited  *sync.Map // a database's name to the place at which it was last audited
-	cleared  *sync.Map // and to the server whose audit was the last to end
-	latest   *atomic.Pointer[Relay]
+	config    Config
+	breakers  map[string]*health // by service
+	leaving   *atomic.Bool
+	day       *timeOfDay
+	audited   *sync.Map // a database's name to the place at which it was last audited
+	cleared   *sync.Map // and to the server whose audit was the last to end
+	witnessed *sync.Map // and to the count of promotions at which its timeline was last checked
+	latest    *atomic.Pointer[Relay]
 
 	// From the last heartbeat.
 	promotions     *atomic.Uint64
 	lastStatements *atomic.Value // a []*wire.Reach
+	floors         *atomic.Value // a []*wire.Floor
 }
 
 // New returns a Relay.
@@ -68,16 +70,14 @@ func New(config Config) *Relay {
 	c := &Relay{config: config, breakers: map[string]*health{}, leaving: new(atomic.Bool), latest: new(atomic.Pointer[Relay])}
 	c.day = new(timeOfDay)
 	c.audited, c.cleared, c.promotions = new(sync.Map), new(sync.Map), new(atomic.Uint64)
-	c.lastStatements = new(atomic.Value)
+	c.lastStatements, c.floors, c.witnessed = new(atomic.Value), new(atomic.Value), new(sync.Map)
 	c.latest.Store(c)
 	for name, service := range config.Catalog.Services {
 		if config.Drivers[name] == nil {
 			panic("relay: no driver for service " + name)
 		}
 		c.breakers[name] = newHealth()
-		if promotable, ok := config.Drivers[name].(driver.Promotable); ok {
-			promotable.Consult(c.witnessOf(service))
-		}
+		c.oversee(service, config.Drivers[name])
 	}
 	return c
 }
@@ -180,6 +180,11 @@ func (e *retryLoop) readCall(ctx context.Context, view driver.View, call *catalo
 	e.arguments = call.Arguments
 	request := &driver.Call{Tool: call.Tool, Arguments: call.Arguments, Strings: e.StringsFor(call.Tool)}
 	answer, failure := e.read(ctx, func(deadline time.Time) driver.Answer {
+		if view == nil && !call.Tool.Rechecked {
+			if answer := e.prove(ctx); answer.Kind != driver.Done {
+				return answer
+			}
+		}
 		return e.readerOr(view).Send(ctx, deadline, request)
 	})
 	switch {

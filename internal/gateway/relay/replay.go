@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"sluice/api"
@@ -13,11 +15,11 @@ import (
 )
 
 // Replay applies a database's lost intents again, one at a time in the order of their commits, and then has its lane reopened.
-// The database judges each as it did the first time, so one whose reads no longer hold stays parked.
+// It stops at the first entry that it can neither find nor store as it was: see driver.Replay.
 //
 // They go through a lane of their own, which the log numbers. So a replay may be interrupted, repeated or made twice at once.
 // Unless only is 0, no more than that effect is replayed.
-func (c *Relay) Replay(ctx context.Context, name string, only uint64, by string) (*api.ResolveResponse, error) {
+func (c *Relay) Replay(ctx context.Context, name string, only uint64, by string, inexact bool) (*api.ResolveResponse, error) {
 	if !c.logKeepsTail() {
 		return nil, api.Errorf(api.Error_INVALID, "nothing is remembered for a replay until `sluice upgrade finish`")
 	}
@@ -45,13 +47,23 @@ func (c *Relay) Replay(ctx context.Context, name string, only uint64, by string)
 		}
 		counts.InDoubt += uint32(len(l.Intents) - len(settled.Applied) - len(settled.Unapplied))
 	}
-	if only == 0 {
-		c.audited.Clear() // any participant may lack an intent that has just been settled
-		if _, err := c.audit(ctx, name); err != nil {
-			return nil, err
-		}
+	c.audited.Clear() // any participant may lack an intent that has just been settled
+	reaches, err := db.reaches(ctx)
+	if err == nil {
+		_, err = c.audit(ctx, name)
 	}
-	return counts, db.replayAll(ctx, started.Replay.Replayer, only, counts)
+	if err != nil {
+		return nil, err
+	}
+	r := replayer{db, inexact, db.bindFloor(&wire.Floor{Reaches: reaches})}
+	return counts, r.replayAll(ctx, started.Replay.Replayer, only, counts)
+}
+
+// replayer is one replay, after its audit.
+type replayer struct {
+	databaseClient
+	inexact bool
+	floor   driver.Floor // all that the database had then. If it loses more, older commits must come first
 }
 
 // awaitServer gives this gateway a moment to reach the server on which another has found a loss. It may still
@@ -80,90 +92,24 @@ func (c *Relay) logReplay(ctx context.Context, step *wire.Replay) (*wire.Reply, 
 	return c.do(ctx, &wire.Command{Body: &wire.Command_Replay{Replay: step}})
 }
 
-// endLane closes a lane in all its databases, and sorts its parked intents by what those then show.
-// It leaves out one that a participant may have without its coordinator, and any of a lane that is not the log's.
-func (c *Relay) endLane(ctx context.Context, l *wire.EndedLane) (*wire.Replay, error) {
-	coordinator, err := c.awaitDatabase(ctx, l.Service)
-	if err != nil {
-		return nil, err
-	}
-	name := c.laneName(l.Service, l.Incarnation)
-	isApplied := func(number uint64) (bool, error) {
-		applied, answer := coordinator.Replicated.CloseLane(ctx, coordinator.deadline(), name, &wire.StoppedIntent{Decided: l.Decided, Ids: l.Ids, Number: number})
-		return applied, coordinator.errorOf(answer)
-	}
-	if _, err := isApplied(0); err != nil {
-		return nil, err
-	}
-	progress := map[string]driver.Progress{}
-	for _, database := range l.Databases {
-		if progress[database], err = coordinator.finalProgress(ctx, name, database); err != nil {
-			return nil, err
-		}
-	}
-	at := progress[l.Service]
-	isOurs := at.Number > l.Decided && at.Number-l.Decided <= uint64(len(l.Ids)) && l.Ids[at.Number-l.Decided-1] == at.ID
-	settled := &wire.Replay{}
-	for _, intent := range l.Intents {
-		passed := func(database string) bool { return intent.Number <= progress[database].Number }
-		applied := false
-		if passed(l.Service) {
-			if applied, err = isApplied(intent.Number); err != nil {
-				return nil, err
-			}
-		}
-		turnedDown := passed(l.Service) && isOurs && intent.Number > l.Decided
-		if applied {
-			settled.Applied = append(settled.Applied, intent.Effect)
-		} else if turnedDown || !slices.ContainsFunc(intent.Databases, passed) {
-			settled.Unapplied = append(settled.Unapplied, intent.Effect)
-		}
-	}
-	return settled, nil
-}
-
-// finalProgress returns how far a database has got in a lane that db has closed. It first ends what that has left prepared there.
-func (db databaseClient) finalProgress(ctx context.Context, lane, name string) (driver.Progress, error) {
-	other, err := db.awaitDatabase(ctx, name)
-	if err == nil && name != db.service.Name {
-		err = db.endPrepared(ctx, lane, other)
-	}
-	if err != nil {
-		return driver.Progress{}, err
-	}
-	lanes, answer := other.Progress(ctx, other.deadline())
-	return lanes[lane], other.errorOf(answer)
-}
-
-// endPrepared tries until retry_timeout, since the lane's own relay may be ending the same, and hold its locks.
-func (db databaseClient) endPrepared(ctx context.Context, lane string, participant databaseClient) error {
-	for {
-		answer := db.driver.(driver.Joiner).Finish(ctx, db.deadline(), lane, participant.driver.(driver.Joiner))
-		if answer.Kind == driver.Mismatch { // what is still prepared has no decision, and can get none
-			return participant.errorOf(participant.Abandon(ctx, participant.deadline(), lane))
-		}
-		if answer.Kind != driver.Retry || db.sleep(ctx, firstBackoff) != nil {
-			return db.errorOf(answer)
-		}
-	}
-}
-
-func (db databaseClient) replayAll(ctx context.Context, replayer, only uint64, counts *api.ResolveResponse) error {
-	for step := (&wire.Replay{Database: db.service.Name, Step: wire.Replay_NEXT, Server: db.Server()}); ; {
+func (r replayer) replayAll(ctx context.Context, replayer, only uint64, counts *api.ResolveResponse) error {
+	for step := (&wire.Replay{Database: r.service.Name, Step: wire.Replay_NEXT, Server: r.Server()}); ; {
 		step.Replayer, step.Only = replayer, only
-		reply, err := db.logReplay(ctx, step)
+		reply, err := r.logReplay(ctx, step)
 		if err != nil || reply.Replay == nil {
 			return err
 		}
-		if step.Step == wire.Replay_DIVERGED {
-			return db.failed(true, "it has changed during the replay: see what is parked, and replay again")
-		} else if step.Step != wire.Replay_AGAIN {
-			db.giveUp = db.now().Add(db.service.RetryTimeout)
-		} else if db.sleep(ctx, 2*firstBackoff) != nil {
-			return db.failed(true, "workflow %q cannot be replayed now: %s. Replay again, or first resolve effect %d",
-				reply.Replay.Intent.GetWorkflow(), step.Reason, reply.Replay.Effect)
+		next := reply.Replay
+		// At the first entry, what has diverged is only the lane of an earlier replay.
+		if step.Step == wire.Replay_DIVERGED && (!next.Ordered || counts.Replayed+counts.Found > 0) {
+			return r.failed(true, "it has changed during the replay: see what is parked, and replay again")
+		} else if step.Step != wire.Replay_AGAIN && step.Step != wire.Replay_DIVERGED {
+			r.giveUp = r.now().Add(r.service.RetryTimeout)
+		} else if r.sleep(ctx, 2*firstBackoff) != nil {
+			return r.failed(true, "workflow %q cannot be replayed now: %s. Replay again, or first resolve effect %d",
+				next.Intent.GetWorkflow(), step.Reason, next.Effect)
 		}
-		if step, err = db.replayOne(ctx, reply.Replay); err != nil {
+		if step, err = r.replayOne(ctx, next); err != nil {
 			return err
 		}
 		switch step.Step {
@@ -173,41 +119,95 @@ func (db databaseClient) replayAll(ctx context.Context, replayer, only uint64, c
 			counts.Found++
 		case wire.Replay_KEPT:
 			counts.Kept++
+			if next.Ordered {
+				counts.Stopped = fmt.Sprintf("effect %d: %s", next.Effect, cmp.Or(step.Reason, "the loss reaches back further than Sluice remembers"))
+			}
 		}
 	}
 }
 
-func (db databaseClient) replayOne(ctx context.Context, next *wire.ReplayReply) (*wire.Replay, error) {
-	reaches, err := db.reaches(ctx)
-	if err != nil {
+// find returns the copy of a lost entry that the database has, or nil.
+func (r replayer) find(ctx context.Context, lost *wire.Confirmed) (*wire.Confirmed, error) {
+	for _, c := range append([]*wire.Confirmed{lost.Mark()}, lost.Copies...) {
+		has, answer := false, driver.Answer{Kind: driver.Done}
+		if c.IsIntent() {
+			var applied map[uint64]bool
+			applied, answer = r.Applied(ctx, r.deadline(), r.laneName(c.Lane, c.Incarnation), []uint64{c.Number})
+			has = len(applied) == 0 || applied[c.Number] // a verdict is forgotten only once the log has it
+		} else if c.Key != "" {
+			var unanswered []string
+			unanswered, answer = r.Unanswered(ctx, r.deadline(), []driver.Key{{Name: c.Key, EndsWallMs: math.MaxInt64}})
+			has = len(unanswered) == 0
+		}
+		if has || answer.Kind != driver.Done {
+			return c, r.errorOf(answer)
+		}
+	}
+	return nil, nil
+}
+
+// plan returns the steps that replay a lost entry. If there are none, it says in step what becomes of the entry.
+func (r replayer) plan(ctx context.Context, next *wire.ReplayReply, step *wire.Replay) ([]driver.Step, error) {
+	c := next.Intent
+	if c == nil || next.Overtaken {
+		if next.Ordered {
+			step.Step = wire.Replay_AGAIN
+		}
+		return nil, nil
+	}
+	found, err := r.find(ctx, c)
+	switch {
+	case err != nil:
+		return nil, err
+	case c.Surplus && found != nil:
+		step.Reason = "an attempt did not commit, and the database has its writes: remove them, and resolve it as done"
+	case c.Surplus, found != nil:
+		step.Step, step.Found = wire.Replay_FOUND, found
+	case c.Workflow == "": // it stands for all that is beyond the tail, and keeps its reason
+	case !c.IsIntent() && r.TimeOfDay(r.now()).UnixMilli() >= c.KeyEndsWallMs:
+		step.Reason = "the database may have forgotten its key: make it yourself unless it is there, and resolve it as done"
+	case !c.IsIntent():
+		step.Reason = "the database confirmed this, and has lost it: make it yourself, and resolve it as done"
+	case c.Lane == wire.ReplayLane(r.service.Name) && len(c.Copies) == 0: // of level 4
+		step.Reason = "the database has lost their replay, and may have the original"
+	default:
+		steps, err := r.bindLost(c)
+		if err != nil {
+			step.Reason = err.Error()
+		} else if len(steps) == 0 && next.Ordered {
+			step.Step = wire.Replay_REPLAYED
+		}
+		return steps, nil
+	}
+	return nil, nil
+}
+
+func (r replayer) replayOne(ctx context.Context, next *wire.ReplayReply) (_ *wire.Replay, err error) {
+	step := &wire.Replay{Database: r.service.Name, Incarnation: next.Incarnation, Number: next.Number, Step: wire.Replay_KEPT}
+	intent := driver.Intent{Number: next.Number, ID: next.Effect, Pass: r.passOf(next.Intent.GetPass())}
+	if intent.Steps, err = r.plan(ctx, next, step); err != nil {
 		return nil, err
 	}
-	step := &wire.Replay{Database: db.service.Name, Incarnation: next.Incarnation, Number: next.Number, Step: wire.Replay_KEPT}
-	intent := driver.Intent{Number: next.Number, ID: next.Effect, Pass: db.passOf(next.Intent.GetPass())}
-	if c := next.Intent; c != nil && c.Number <= c.ReachIn(db.service.Name).In(reaches).GetNumber() {
-		step.Step = wire.Replay_FOUND
-	} else if c != nil {
-		var err error
-		if intent.Steps, err = db.bindLost(c); err != nil {
-			step.Reason = err.Error()
-		}
+	if next.Ordered {
+		intent.Replay = &driver.Replay{Overwritten: next.Intent.GetOverwritten(), Inexact: r.inexact}
 	}
 	intent.Revoked = len(intent.Steps) == 0 // it must use its number all the same, and an earlier try may have applied it
 	batch := &driver.Batch{
-		Lane: db.laneName(wire.ReplayLane(db.service.Name), next.Incarnation), Grant: 1,
-		Logged: next.Number - 1, After: next.Number - 1, AfterID: next.AfterId, Intents: []driver.Intent{intent},
+		Lane: r.laneName(wire.ReplayLane(r.service.Name), next.Incarnation), Grant: 1,
+		Floors: map[string]driver.Floor{r.service.Name: r.floor},
+		After:  next.Number - 1, AfterID: next.AfterId, Intents: []driver.Intent{intent},
 	}
-	verdicts, answer := db.Decide(ctx, db.deadline(), batch)
+	verdicts, answer := r.Decide(ctx, r.deadline(), batch)
 	if answer.Kind == driver.Mismatch {
 		step.Step = wire.Replay_DIVERGED
 		return step, nil
 	} else if answer.Kind != driver.Done {
-		return nil, db.errorOf(answer)
+		return nil, r.errorOf(answer)
 	}
 	switch v := verdicts[0]; {
 	case v.Kind == wire.Verdict_ACCEPTED:
 		step.Step = wire.Replay_REPLAYED
-	case intent.Revoked && (intent.Pass.Kind != wire.Pass_PROMISE || step.Step == wire.Replay_FOUND):
+	case intent.Revoked && (intent.Pass.Kind != wire.Pass_PROMISE || step.Step != wire.Replay_KEPT || next.Intent.GetSurplus()):
 	case v.Kind == wire.Verdict_BUSY, v.Kind == wire.Verdict_REVOKED && !intent.Revoked, v.Retryable:
 		step.Step, step.Reason = wire.Replay_AGAIN, v.Reason
 	case intent.Pass.Kind == wire.Pass_PROMISE: // Nothing is lost with it. Its second pass is judged by itself, and parked if it must be.
@@ -215,7 +215,7 @@ func (db databaseClient) replayOne(ctx context.Context, next *wire.ReplayReply) 
 	case v.Kind == wire.Verdict_STALE:
 		step.Reason = cmp.Or(nameOfStep(intent.Steps, v.Step), "something that it read") + " has changed"
 	default:
-		step.Reason = v.Reason
+		step.Reason = strings.TrimPrefix(v.Reason, "the request cannot be made: ")
 	}
 	return step, nil
 }

@@ -436,7 +436,12 @@ func (d *delivery) sendOnce(ctx context.Context, deadline time.Time) driver.Answ
 			d.call.Deadline = d.logged.Add(-early)
 		}
 	}
-	answer := d.ask(ctx, deadline, func(deadline time.Time) driver.Answer { return d.driver.Send(ctx, deadline, d.call) })
+	answer := d.ask(ctx, deadline, func(deadline time.Time) driver.Answer {
+		return d.aboveFloor(ctx, func(floor driver.Floor) driver.Answer {
+			d.call.Floor = floor
+			return d.driver.Send(ctx, deadline, d.call)
+		})
+	})
 	d.noteUseOfHold(answer)
 	return answer
 }

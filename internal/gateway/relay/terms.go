@@ -28,6 +28,7 @@ func (c *Relay) Reconfigure(tools *catalog.Catalog, drivers map[string]driver.Dr
 	}
 	next.latest, next.leaving, next.day = c.latest, c.leaving, c.day
 	next.audited, next.promotions, next.lastStatements = c.audited, c.promotions, c.lastStatements
+	next.floors, next.witnessed = c.floors, c.witnessed
 	c.latest.Store(next)
 }
 

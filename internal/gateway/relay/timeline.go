@@ -12,6 +12,16 @@ import (
 // That server may be succeeded later, out of this gateway's sight. So the log is asked again before each audit and each snapshot,
 // and an audit follows each grant of a lane, and each promotion that a heartbeat tells of.
 
+// oversee tells a database's driver what it needs to know of the cluster.
+func (c *Relay) oversee(service *catalog.Service, d driver.Driver) {
+	if promotable, ok := d.(driver.Promotable); ok {
+		promotable.Consult(c.witnessOf(service))
+	}
+	if replicator, ok := d.(driver.Replicator); ok {
+		replicator.AwaitStandbysIf(func() bool { return !service.Postgres.AcceptsLostCommits && c.provesHistories() })
+	}
+}
+
 func (c *Relay) witnessOf(service *catalog.Service) driver.Witness {
 	return func(ctx context.Context, timeline *wire.Timeline, onlyHost bool) (*wire.Timeline, error) {
 		if !c.logKeepsTail() {

@@ -34,6 +34,9 @@ func (c *Relay) OpenView(ctx context.Context, service *catalog.Service) (*View, 
 	}
 	answer, failure := e.read(ctx, func(deadline time.Time) (answer driver.Answer) {
 		if answer = e.checkTimeline(ctx); answer.Kind == driver.Done {
+			answer = e.prove(ctx)
+		}
+		if answer.Kind == driver.Done {
 			v.state, answer = viewer.OpenView(ctx, deadline)
 		}
 		return answer

@@ -137,7 +137,8 @@ func (t *Attempt) pauseForLanes(ctx context.Context, pause time.Duration) (next 
 func (m *moment) brokeOff(before, now []*wire.LaneState) bool {
 	return slices.ContainsFunc(slices.Concat(before, now), func(lane *wire.LaneState) bool {
 		goesOn := func(later *wire.LaneState) bool { return later.Incarnation == lane.Incarnation }
-		return (lane.Service == m.service || m.Reach(lane) > 0) && (lane.Stopped || lane.PassedAt >= m.position || !slices.ContainsFunc(now, goesOn))
+		stopped := lane.Stopped && (lane.Service == m.service || !lane.BarredAlone)
+		return (lane.Service == m.service || m.Reach(lane) > 0) && (stopped || lane.PassedAt >= m.position || !slices.ContainsFunc(now, goesOn))
 	})
 }
 

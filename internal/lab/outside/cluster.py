@@ -78,6 +78,8 @@ class Cluster:
             "CLAIMS": "lazy",
             "LEDGER": "exact_bounds = true, may_refuse = true",
         } | (words or {})
+        if standby == "async":
+            self.words['url = "${LAB_POSTGRES}"\n'] = 'url = "${LAB_POSTGRES}"\naccept_lost_commits = true\n'
         self.databases = [Database(self, "", standby)]
         if second_database:
             self.databases.append(Database(self, "2", standby))

@@ -112,7 +112,8 @@ class Databases(Lane):
         database = self.c.databases[0]
 
         def replayed() -> bool:
-            done, said = self.c.cli("replay", "db", "--gateway", self.c.address(random.choice(GATEWAYS)), patience=60)
+            gateway = self.c.address(random.choice(GATEWAYS))
+            done, said = self.c.cli("replay", "db", "--inexact", "--gateway", gateway, patience=60)
             self.c.log("replay", done=done, said=said)
             return self.commits(database)
 

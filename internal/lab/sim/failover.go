@@ -38,9 +38,9 @@ type server struct {
 	promotions int  // before it became the primary, which is its number
 	succeeded  bool // it is an old primary
 	lanes      map[string]laneRow
-	verdicts   map[uint64]wire.Verdict_Kind // by the intent's id and number
-	keys       map[string]bool              // of its statements
-	unshipped  []func()                     // undoes each commit that the standby may not have yet
+	verdicts   map[numbered]wire.Verdict_Kind
+	keys       map[string]bool // of its statements
+	unshipped  []func()        // undoes each commit that the standby may not have yet
 }
 
 // primary is the store's present server, and what is known of the earlier ones.
@@ -56,6 +56,11 @@ type primary struct {
 	byHand map[uint64]bool // whether the operator has been shown each lost commit that a statement has kept from being replayed, by its effect
 }
 
+type numbered struct {
+	lane   string
+	number uint64
+}
+
 type laneRow struct {
 	driver.Progress
 	grant uint64
@@ -66,7 +71,7 @@ const closedGrant = math.MaxUint64
 // startFailovers counts as a fault until the gateways have had some calm in which to audit.
 func (w *world) startFailovers() {
 	w.primary = primary{
-		server: server{lanes: map[string]laneRow{}, verdicts: map[uint64]wire.Verdict_Kind{}, keys: map[string]bool{}},
+		server: server{lanes: map[string]laneRow{}, verdicts: map[numbered]wire.Verdict_Kind{}, keys: map[string]bool{}},
 		old:    map[int]*oldPrimary{}, lostKeys: map[string]bool{}, scans: map[string]bool{}, byHand: map[uint64]bool{},
 	}
 	w.broken++
@@ -111,7 +116,7 @@ func (w *world) replayThrough(f *front) {
 	}
 	f.replays++
 	w.spawn(f.process, func() {
-		counts, _ := f.gateway.Relay.Replay(context.Background(), "store", 0, "the operator") // who simply tries again
+		counts, _ := f.gateway.Relay.Replay(context.Background(), "store", 0, "the operator", false) // who simply tries again
 		f.replays--
 		if counts.GetFound() > 0 {
 			w.fail("a late relay has had the new server decide an intent that the log had a verdict for")
@@ -220,6 +225,11 @@ func (c replicatedCaller) serverNumber() int {
 
 // Send implements driver.Driver.
 func (c replicatedCaller) Send(ctx context.Context, deadline time.Time, sent *driver.Call) driver.Answer {
+	if len(sent.Floor.Lanes)+len(sent.Floor.Keys) > 0 {
+		if answer := c.Prove(ctx, deadline, sent.Floor); answer.Kind != driver.Done {
+			return driver.Answer{Kind: driver.Retry, Behind: answer.Behind}
+		}
+	}
 	p, key, answer := &c.world.primary, sent.Key, c.caller.Send(ctx, deadline, sent)
 	answer.Server = c.Server()
 	switch number := c.serverNumber(); {
@@ -262,15 +272,59 @@ func (c replicatedCaller) Progress(ctx context.Context, deadline time.Time) (map
 }
 
 // Unanswered implements driver.Replicated.
-func (c replicatedCaller) Unanswered(ctx context.Context, deadline time.Time, keys []string) ([]string, driver.Answer) {
-	return askFor(ctx, c, deadline, func() ([]string, driver.Kind) {
-		return slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return c.world.primary.keys[key] }), driver.Done
+func (c replicatedCaller) Unanswered(ctx context.Context, deadline time.Time, keys []driver.Key) ([]string, driver.Answer) {
+	return askFor(ctx, c, deadline, func() (unanswered []string, _ driver.Kind) {
+		for _, key := range keys {
+			if !c.world.primary.keys[key.Name] {
+				unanswered = append(unanswered, key.Name)
+			}
+		}
+		return unanswered, driver.Done
 	})
 }
 
 // Abandon implements driver.Replicated. The store is nobody's participant.
 func (replicatedCaller) Abandon(context.Context, time.Time, string) driver.Answer {
 	return driver.Answer{Kind: driver.Done}
+}
+
+// CloseVote implements driver.Replicated.
+func (replicatedCaller) CloseVote(context.Context, time.Time, string) driver.Answer {
+	return driver.Answer{Kind: driver.Done}
+}
+
+// Applied implements driver.Replicated.
+func (c replicatedCaller) Applied(ctx context.Context, deadline time.Time, lane string, numbers []uint64) (map[uint64]bool, driver.Answer) {
+	return askFor(ctx, c, deadline, func() (map[uint64]bool, driver.Kind) {
+		p, applied := &c.world.primary, map[uint64]bool{}
+		for _, n := range numbers {
+			applied[n] = n <= p.lanes[lane].Number && p.verdicts[numbered{lane, n}] == wire.Verdict_ACCEPTED
+		}
+		return applied, driver.Done
+	})
+}
+
+// Prove implements driver.Replicated.
+func (c replicatedCaller) Prove(ctx context.Context, deadline time.Time, floor driver.Floor) driver.Answer {
+	has, answer := askFor(ctx, c, deadline, func() (bool, driver.Kind) { return c.world.primary.has(floor), driver.Done })
+	if answer.Kind == driver.Done && !has {
+		return driver.Answer{Kind: driver.Mismatch, Behind: true}
+	}
+	return answer
+}
+
+func (s *server) has(floor driver.Floor) bool {
+	for lane, least := range floor.Lanes {
+		if s.lanes[lane].Number < least {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(floor.Keys, func(key driver.Key) bool { return !s.keys[key.Name] })
+}
+
+// StoreAnswer implements driver.Replicated. The operator speaks to the log itself, and so leaves no receipts.
+func (replicatedCaller) StoreAnswer(context.Context, time.Time, string, []byte) driver.Answer {
+	return driver.Answer{Kind: driver.Retry}
 }
 
 // CloseLane implements driver.LaneCloser.
@@ -283,7 +337,7 @@ func (c replicatedCaller) CloseLane(ctx context.Context, deadline time.Time, lan
 		at := p.lanes[lane].Progress
 		p.lanes[lane], p.unshipped = laneRow{at, closedGrant}, nil
 		passed := intent.Decided < intent.Number && intent.Number <= at.Number
-		return passed && p.verdicts[intent.Ids[intent.Number-intent.Decided-1]^intent.Number<<32] == wire.Verdict_ACCEPTED, driver.Done
+		return passed && p.verdicts[numbered{lane, intent.Number}] == wire.Verdict_ACCEPTED, driver.Done
 	})
 }
 
@@ -305,6 +359,9 @@ func (c replicatedCaller) Decide(ctx context.Context, deadline time.Time, batch 
 		}
 		if isReplay && w.primary.succeeded {
 			return nil, driver.NoAnswer
+		}
+		if !w.primary.has(batch.Floors["store"]) {
+			return nil, driver.Retry
 		}
 		if kind := w.primary.lanes[batch.Lane].check(batch); kind != driver.Done {
 			return nil, kind
@@ -341,7 +398,7 @@ func (row laneRow) check(batch *driver.Batch) driver.Kind {
 
 func (c replicatedCaller) decideOrRecall(batch *driver.Batch, intent driver.Intent) *wire.Verdict {
 	w, p := c.world, &c.world.primary
-	before, stock, pins, name := p.lanes[batch.Lane], w.actual.stock, w.actual.pins, intent.ID^intent.Number<<32
+	before, stock, pins, name := p.lanes[batch.Lane], w.actual.stock, w.actual.pins, numbered{batch.Lane, intent.Number}
 	p.unshipped = append(p.unshipped, func() { p.lanes[batch.Lane], w.actual.stock, w.actual.pins = before, stock, pins })
 	if intent.Number <= before.Number {
 		p.lanes[batch.Lane] = laneRow{before.Progress, batch.Grant}

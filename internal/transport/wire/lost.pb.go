@@ -26,27 +26,31 @@ const (
 type Replay_Step int32
 
 const (
-	Replay_START    Replay_Step = 0 // the reply has `lanes`
-	Replay_SETTLE   Replay_Step = 1 // ends the stopped intents in `applied`, and notes those in `unapplied`
-	Replay_NEXT     Replay_Step = 2 // this and all that follow reply with the next intent. If there is none, the lane reopens
-	Replay_REPLAYED Replay_Step = 3 // the verdicts on `number`
-	Replay_FOUND    Replay_Step = 4 // the database has it after all
-	Replay_KEPT     Replay_Step = 5 // it stays parked, for `reason`
-	Replay_AGAIN    Replay_Step = 6 // it needs another number
-	Replay_DIVERGED Replay_Step = 7 // it needs another lane
+	Replay_START    Replay_Step = 0    // the reply has `lanes`
+	Replay_SETTLE   Replay_Step = 1    // ends the stopped intents in `applied`, and notes those in `unapplied`
+	Replay_NEXT     Replay_Step = 2    // this and all that follow reply with the next intent. If there is none, the lane reopens
+	Replay_REPLAYED Replay_Step = 3    // the verdicts on `number`
+	Replay_FOUND    Replay_Step = 4    // the database has it after all
+	Replay_KEPT     Replay_Step = 5    // it stays parked, for `reason`
+	Replay_AGAIN    Replay_Step = 6    // it needs another number
+	Replay_DIVERGED Replay_Step = 7    // it needs another lane
+	Replay_WITHDRAW Replay_Step = 7100 // SETTLE outside a replay, so that other databases go on
+	Replay_RECEIPTS Replay_Step = 7101 // precedes an operator's word that the effect `only` is done
 )
 
 // Enum value maps for Replay_Step.
 var (
 	Replay_Step_name = map[int32]string{
-		0: "START",
-		1: "SETTLE",
-		2: "NEXT",
-		3: "REPLAYED",
-		4: "FOUND",
-		5: "KEPT",
-		6: "AGAIN",
-		7: "DIVERGED",
+		0:    "START",
+		1:    "SETTLE",
+		2:    "NEXT",
+		3:    "REPLAYED",
+		4:    "FOUND",
+		5:    "KEPT",
+		6:    "AGAIN",
+		7:    "DIVERGED",
+		7100: "WITHDRAW",
+		7101: "RECEIPTS",
 	}
 	Replay_Step_value = map[string]int32{
 		"START":    0,
@@ -57,6 +61,8 @@ var (
 		"KEPT":     5,
 		"AGAIN":    6,
 		"DIVERGED": 7,
+		"WITHDRAW": 7100,
+		"RECEIPTS": 7101,
 	}
 )
 
@@ -100,11 +106,16 @@ type Confirmed struct {
 	Steps       []byte `protobuf:"bytes,7,opt,name=steps,proto3" json:"steps,omitempty"`
 	Pass        *Pass  `protobuf:"bytes,1320,opt,name=pass,proto3" json:"pass,omitempty"`
 	// Of a statement.
-	Server        string `protobuf:"bytes,8,opt,name=server,proto3" json:"server,omitempty"` // see driver.Replicated
-	Key           string `protobuf:"bytes,9,opt,name=key,proto3" json:"key,omitempty"`
-	KeyEndsWallMs int64  `protobuf:"varint,10,opt,name=key_ends_wall_ms,json=keyEndsWallMs,proto3" json:"key_ends_wall_ms,omitempty"` // when the database may forget that key
-	Payload       []byte `protobuf:"bytes,11,opt,name=payload,proto3" json:"payload,omitempty"`
-	Undo          bool   `protobuf:"varint,12,opt,name=undo,proto3" json:"undo,omitempty"`
+	Server        string       `protobuf:"bytes,8,opt,name=server,proto3" json:"server,omitempty"` // see driver.Replicated
+	Key           string       `protobuf:"bytes,9,opt,name=key,proto3" json:"key,omitempty"`
+	KeyEndsWallMs int64        `protobuf:"varint,10,opt,name=key_ends_wall_ms,json=keyEndsWallMs,proto3" json:"key_ends_wall_ms,omitempty"` // when the database may forget that key
+	Payload       []byte       `protobuf:"bytes,11,opt,name=payload,proto3" json:"payload,omitempty"`
+	Undo          bool         `protobuf:"varint,12,opt,name=undo,proto3" json:"undo,omitempty"`
+	Overwritten   []uint64     `protobuf:"fixed64,7100,rep,packed,name=overwritten,proto3" json:"overwritten,omitempty"` // as in Verdict
+	Place         uint64       `protobuf:"varint,7101,opt,name=place,proto3" json:"place,omitempty"`                     // its first id in the tail, which orders a replay. It is set once the entry is named or contested
+	Copies        []*Confirmed `protobuf:"bytes,7102,rep,name=copies,proto3" json:"copies,omitempty"`                    // the other numbers and keys under which a database may have it
+	Surplus       bool         `protobuf:"varint,7103,opt,name=surplus,proto3" json:"surplus,omitempty"`                 // it did not commit, so no database may have it
+	Others        []string     `protobuf:"bytes,7104,rep,name=others,proto3" json:"others,omitempty"`                    // the intent's other databases, if this entry is only about one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -228,6 +239,41 @@ func (x *Confirmed) GetUndo() bool {
 		return x.Undo
 	}
 	return false
+}
+
+func (x *Confirmed) GetOverwritten() []uint64 {
+	if x != nil {
+		return x.Overwritten
+	}
+	return nil
+}
+
+func (x *Confirmed) GetPlace() uint64 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
+func (x *Confirmed) GetCopies() []*Confirmed {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+func (x *Confirmed) GetSurplus() bool {
+	if x != nil {
+		return x.Surplus
+	}
+	return false
+}
+
+func (x *Confirmed) GetOthers() []string {
+	if x != nil {
+		return x.Others
+	}
+	return nil
 }
 
 type ConfirmedList struct {
@@ -435,6 +481,7 @@ type TailRow struct {
 	Forgotten     []*Reach               `protobuf:"bytes,2,rep,name=forgotten,proto3" json:"forgotten,omitempty"`      // of the pages that have been dropped
 	Reported      []*Reach               `protobuf:"bytes,3,rep,name=reported,proto3" json:"reported,omitempty"`        // the least that each Lacking has given
 	Statements    []*Reach               `protobuf:"bytes,1640,rep,name=statements,proto3" json:"statements,omitempty"` // see Tail.LastStatements
+	Histories     []*HistoryRow          `protobuf:"bytes,7100,rep,name=histories,proto3" json:"histories,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +544,13 @@ func (x *TailRow) GetStatements() []*Reach {
 	return nil
 }
 
+func (x *TailRow) GetHistories() []*HistoryRow {
+	if x != nil {
+		return x.Histories
+	}
+	return nil
+}
+
 // Audit asks for the newest page of the tail that may have something which a database lacks.
 type Audit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -504,6 +558,7 @@ type Audit struct {
 	Before        uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"` // an id. With 0, the reply has only `last`
 	Server        string                 `protobuf:"bytes,3,opt,name=server,proto3" json:"server,omitempty"`
 	Reaches       []*Reach               `protobuf:"bytes,4,rep,name=reaches,proto3" json:"reaches,omitempty"` // of the lanes. It has none of a lane that is missing
+	OnlyFloor     bool                   `protobuf:"varint,7100,opt,name=only_floor,json=onlyFloor,proto3" json:"only_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,11 +621,22 @@ func (x *Audit) GetReaches() []*Reach {
 	return nil
 }
 
+func (x *Audit) GetOnlyFloor() bool {
+	if x != nil {
+		return x.OnlyFloor
+	}
+	return false
+}
+
 type AuditReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Last          uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"` // as in TailRow
 	Page          *TailPage              `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
-	Forgotten     []*Reach               `protobuf:"bytes,3,rep,name=forgotten,proto3" json:"forgotten,omitempty"` // without a page: as in TailRow, for this database
+	Forgotten     []*Reach               `protobuf:"bytes,3,rep,name=forgotten,proto3" json:"forgotten,omitempty"`                     // without a page: as in TailRow, for this database
+	Floor         *Floor                 `protobuf:"bytes,7100,opt,name=floor,proto3" json:"floor,omitempty"`                          // without `before`, as are all that follow
+	Promotions    uint64                 `protobuf:"varint,7101,opt,name=promotions,proto3" json:"promotions,omitempty"`               // as in a heartbeat
+	Contested     []*Confirmed           `protobuf:"bytes,7102,rep,name=contested,proto3" json:"contested,omitempty"`                  // as in HistoryRow
+	HoldingUp     []*EndedLane           `protobuf:"bytes,7103,rep,name=holding_up,json=holdingUp,proto3" json:"holding_up,omitempty"` // the stopped lanes through which this database's loss keeps another waiting
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +692,34 @@ func (x *AuditReply) GetForgotten() []*Reach {
 	return nil
 }
 
+func (x *AuditReply) GetFloor() *Floor {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
+}
+
+func (x *AuditReply) GetPromotions() uint64 {
+	if x != nil {
+		return x.Promotions
+	}
+	return 0
+}
+
+func (x *AuditReply) GetContested() []*Confirmed {
+	if x != nil {
+		return x.Contested
+	}
+	return nil
+}
+
+func (x *AuditReply) GetHoldingUp() []*EndedLane {
+	if x != nil {
+		return x.HoldingUp
+	}
+	return nil
+}
+
 // Lacking names entries of the tail that a database lacks.
 type Lacking struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -633,6 +727,8 @@ type Lacking struct {
 	Ids           []uint64               `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"` // ascending
 	Behind        []*Reach               `protobuf:"bytes,3,rep,name=behind,proto3" json:"behind,omitempty"`   // where the database is, wherever that is short of the log
 	Server        string                 `protobuf:"bytes,4,opt,name=server,proto3" json:"server,omitempty"`
+	Keys          []string               `protobuf:"bytes,7100,rep,name=keys,proto3" json:"keys,omitempty"`       // of those of the floor's statements that it lacks
+	Surplus       []*Reach               `protobuf:"bytes,7101,rep,name=surplus,proto3" json:"surplus,omitempty"` // the contested intents that it has, and that did not commit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -695,6 +791,20 @@ func (x *Lacking) GetServer() string {
 	return ""
 }
 
+func (x *Lacking) GetKeys() []string {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Lacking) GetSurplus() []*Reach {
+	if x != nil {
+		return x.Surplus
+	}
+	return nil
+}
+
 // NamedRow lists the entries of one page that a Lacking has named, so that none is parked twice.
 type NamedRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -751,10 +861,12 @@ type LossRow struct {
 	Replayer  uint64                 `protobuf:"fixed64,5,opt,name=replayer,proto3" json:"replayer,omitempty"`          // unless 0, the gateway plus the id of the last START
 	Unapplied []uint64               `protobuf:"varint,11,rep,packed,name=unapplied,proto3" json:"unapplied,omitempty"` // the parked effects of stopped intents that are retried once the replay ends
 	// The lane of its replay.
-	Incarnation   uint64 `protobuf:"varint,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Decided       uint64 `protobuf:"varint,7,opt,name=decided,proto3" json:"decided,omitempty"`
-	DecidedId     uint64 `protobuf:"varint,8,opt,name=decided_id,json=decidedId,proto3" json:"decided_id,omitempty"`
-	Current       uint64 `protobuf:"varint,9,opt,name=current,proto3" json:"current,omitempty"` // the effect that has the next number, or 0
+	Incarnation   uint64   `protobuf:"varint,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Decided       uint64   `protobuf:"varint,7,opt,name=decided,proto3" json:"decided,omitempty"`
+	DecidedId     uint64   `protobuf:"varint,8,opt,name=decided_id,json=decidedId,proto3" json:"decided_id,omitempty"`
+	Current       uint64   `protobuf:"varint,9,opt,name=current,proto3" json:"current,omitempty"`         // the effect that has the next number, or 0
+	Ordered       bool     `protobuf:"varint,7100,opt,name=ordered,proto3" json:"ordered,omitempty"`      // false in a row from level 4. Otherwise `effects` has all that are unresolved, and `open` is 0
+	Places        []uint64 `protobuf:"varint,7101,rep,packed,name=places,proto3" json:"places,omitempty"` // of those effects, ascending
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -866,6 +978,20 @@ func (x *LossRow) GetCurrent() uint64 {
 	return 0
 }
 
+func (x *LossRow) GetOrdered() bool {
+	if x != nil {
+		return x.Ordered
+	}
+	return false
+}
+
+func (x *LossRow) GetPlaces() []uint64 {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
 // Replay is one step of a replay.
 type Replay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -880,6 +1006,8 @@ type Replay struct {
 	Only          uint64                 `protobuf:"varint,10,opt,name=only,proto3" json:"only,omitempty"`         // unless 0, the replay is an operator's retry of this effect, and ends with it
 	Replayer      uint64                 `protobuf:"fixed64,9,opt,name=replayer,proto3" json:"replayer,omitempty"` // from the reply to START
 	Server        string                 `protobuf:"bytes,1300,opt,name=server,proto3" json:"server,omitempty"`    // with NEXT: the one that takes the replay
+	Found         *Confirmed             `protobuf:"bytes,7100,opt,name=found,proto3" json:"found,omitempty"`      // with FOUND: the copy that the database has
+	Receipts      []*Confirmed           `protobuf:"bytes,7101,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +1119,20 @@ func (x *Replay) GetServer() string {
 	return ""
 }
 
+func (x *Replay) GetFound() *Confirmed {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
+func (x *Replay) GetReceipts() []*Confirmed {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
 type ReplayReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Lanes         []*EndedLane           `protobuf:"bytes,1,rep,name=lanes,proto3" json:"lanes,omitempty"`
@@ -1000,7 +1142,9 @@ type ReplayReply struct {
 	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"` // 0 at the end
 	AfterId       uint64                 `protobuf:"varint,4,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
 	Effect        uint64                 `protobuf:"varint,5,opt,name=effect,proto3" json:"effect,omitempty"`
-	Intent        *Confirmed             `protobuf:"bytes,6,opt,name=intent,proto3" json:"intent,omitempty"` // not set if an operator has resolved the effect since it got its number
+	Intent        *Confirmed             `protobuf:"bytes,6,opt,name=intent,proto3" json:"intent,omitempty"`           // not set if an operator has resolved the effect since it got its number
+	Ordered       bool                   `protobuf:"varint,7100,opt,name=ordered,proto3" json:"ordered,omitempty"`     // as in LossRow
+	Overtaken     bool                   `protobuf:"varint,7101,opt,name=overtaken,proto3" json:"overtaken,omitempty"` // an older loss has been named since the intent got its number, so it must not be applied now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1089,6 +1233,20 @@ func (x *ReplayReply) GetIntent() *Confirmed {
 		return x.Intent
 	}
 	return nil
+}
+
+func (x *ReplayReply) GetOrdered() bool {
+	if x != nil {
+		return x.Ordered
+	}
+	return false
+}
+
+func (x *ReplayReply) GetOvertaken() bool {
+	if x != nil {
+		return x.Overtaken
+	}
+	return false
 }
 
 // EndedLane is a lane that must be closed before a replay, with the intents that are parked in it.
@@ -1182,7 +1340,8 @@ type Timeline struct {
 	System        string                 `protobuf:"bytes,1,opt,name=system,proto3" json:"system,omitempty"`                   // a standby and a restored backup share it with their primary
 	Number        uint32                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`                  // 0 if the server does not tell, as Aurora does not
 	Mark          uint64                 `protobuf:"fixed64,1630,opt,name=mark,proto3" json:"mark,omitempty"`                  // a random number that Sluice has stored there, if the timeline's own could be another's too
-	Inherited     []uint64               `protobuf:"fixed64,1631,rep,packed,name=inherited,proto3" json:"inherited,omitempty"` // the marks of the servers that it has succeeded, if it has no number
+	Inherited     []uint64               `protobuf:"fixed64,1631,rep,packed,name=inherited,proto3" json:"inherited,omitempty"` // the marks of the servers that it has succeeded
+	Server        string                 `protobuf:"bytes,7100,opt,name=server,proto3" json:"server,omitempty"`                // the run of the server on which it was last found
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1243,6 +1402,13 @@ func (x *Timeline) GetInherited() []uint64 {
 		return x.Inherited
 	}
 	return nil
+}
+
+func (x *Timeline) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
 }
 
 // Reached tells of a server that a gateway has found to take writes. Reply.timeline is the newest of its system.
@@ -1399,6 +1565,136 @@ func (x *TimelineRow) GetConfigurationVersion() uint64 {
 	return 0
 }
 
+// Floor is the end of a database's history, as far as the log has confirmed it. The database must show it at each use.
+type Floor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Database      string                 `protobuf:"bytes,1,opt,name=database,proto3" json:"database,omitempty"`
+	Reaches       []*Reach               `protobuf:"bytes,2,rep,name=reaches,proto3" json:"reaches,omitempty"`                 // of its last intent
+	Statements    []*Confirmed           `protobuf:"bytes,3,rep,name=statements,proto3" json:"statements,omitempty"`           // its last few, each with only its server and its key
+	Barred        bool                   `protobuf:"varint,4,opt,name=barred,proto3" json:"barred,omitempty"`                  // it has a LossRow. Neither this nor the next is stored
+	HoldsUp       bool                   `protobuf:"varint,5,opt,name=holds_up,json=holdsUp,proto3" json:"holds_up,omitempty"` // AuditReply.holding_up is not empty
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Floor) Reset() {
+	*x = Floor{}
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Floor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Floor) ProtoMessage() {}
+
+func (x *Floor) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Floor.ProtoReflect.Descriptor instead.
+func (*Floor) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Floor) GetDatabase() string {
+	if x != nil {
+		return x.Database
+	}
+	return ""
+}
+
+func (x *Floor) GetReaches() []*Reach {
+	if x != nil {
+		return x.Reaches
+	}
+	return nil
+}
+
+func (x *Floor) GetStatements() []*Confirmed {
+	if x != nil {
+		return x.Statements
+	}
+	return nil
+}
+
+func (x *Floor) GetBarred() bool {
+	if x != nil {
+		return x.Barred
+	}
+	return false
+}
+
+func (x *Floor) GetHoldsUp() bool {
+	if x != nil {
+		return x.HoldsUp
+	}
+	return false
+}
+
+// HistoryRow is what a database must show to prove that its history is the log's.
+type HistoryRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Floor         *Floor                 `protobuf:"bytes,1,opt,name=floor,proto3" json:"floor,omitempty"`
+	Contested     []*Confirmed           `protobuf:"bytes,2,rep,name=contested,proto3" json:"contested,omitempty"` // the intents that were under way when its server changed, which two servers may have judged
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryRow) Reset() {
+	*x = HistoryRow{}
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryRow) ProtoMessage() {}
+
+func (x *HistoryRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryRow.ProtoReflect.Descriptor instead.
+func (*HistoryRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *HistoryRow) GetFloor() *Floor {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
+}
+
+func (x *HistoryRow) GetContested() []*Confirmed {
+	if x != nil {
+		return x.Contested
+	}
+	return nil
+}
+
 type EndedLane_Intent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Effect        uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
@@ -1410,7 +1706,7 @@ type EndedLane_Intent struct {
 
 func (x *EndedLane_Intent) Reset() {
 	*x = EndedLane_Intent{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[16]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1718,7 @@ func (x *EndedLane_Intent) String() string {
 func (*EndedLane_Intent) ProtoMessage() {}
 
 func (x *EndedLane_Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[16]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1759,7 @@ var File_internal_transport_wire_lost_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/transport/wire/lost.proto\x12\vsluice.wire\x1a%internal/transport/wire/promise.proto\"\x87\x03\n" +
+	"\"internal/transport/wire/lost.proto\x12\vsluice.wire\x1a%internal/transport/wire/promise.proto\"\xa6\x04\n" +
 	"\tConfirmed\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1c\n" +
 	"\tdatabases\x18\x02 \x03(\tR\tdatabases\x123\n" +
@@ -1479,7 +1775,12 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x10key_ends_wall_ms\x18\n" +
 	" \x01(\x03R\rkeyEndsWallMs\x12\x18\n" +
 	"\apayload\x18\v \x01(\fR\apayload\x12\x12\n" +
-	"\x04undo\x18\f \x01(\bR\x04undo\"A\n" +
+	"\x04undo\x18\f \x01(\bR\x04undo\x12!\n" +
+	"\voverwritten\x18\xbc7 \x03(\x06R\voverwritten\x12\x15\n" +
+	"\x05place\x18\xbd7 \x01(\x04R\x05place\x12/\n" +
+	"\x06copies\x18\xbe7 \x03(\v2\x16.sluice.wire.ConfirmedR\x06copies\x12\x19\n" +
+	"\asurplus\x18\xbf7 \x01(\bR\asurplus\x12\x17\n" +
+	"\x06others\x18\xc07 \x03(\tR\x06others\"A\n" +
 	"\rConfirmedList\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.sluice.wire.ConfirmedR\aentries\"\x89\x01\n" +
 	"\x05Reach\x12\x1a\n" +
@@ -1493,31 +1794,43 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x18\n" +
 	"\aentries\x18\x03 \x01(\fR\aentries\x12,\n" +
 	"\areaches\x18\x04 \x03(\v2\x12.sluice.wire.ReachR\areaches\x12\x17\n" +
-	"\alast_us\x18\x05 \x01(\x03R\x06lastUs\"\xb4\x01\n" +
+	"\alast_us\x18\x05 \x01(\x03R\x06lastUs\"\xec\x01\n" +
 	"\aTailRow\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x120\n" +
 	"\tforgotten\x18\x02 \x03(\v2\x12.sluice.wire.ReachR\tforgotten\x12.\n" +
 	"\breported\x18\x03 \x03(\v2\x12.sluice.wire.ReachR\breported\x123\n" +
 	"\n" +
 	"statements\x18\xe8\f \x03(\v2\x12.sluice.wire.ReachR\n" +
-	"statements\"\x81\x01\n" +
+	"statements\x126\n" +
+	"\thistories\x18\xbc7 \x03(\v2\x17.sluice.wire.HistoryRowR\thistories\"\xa1\x01\n" +
 	"\x05Audit\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x16\n" +
 	"\x06server\x18\x03 \x01(\tR\x06server\x12,\n" +
-	"\areaches\x18\x04 \x03(\v2\x12.sluice.wire.ReachR\areaches\"}\n" +
+	"\areaches\x18\x04 \x03(\v2\x12.sluice.wire.ReachR\areaches\x12\x1e\n" +
+	"\n" +
+	"only_floor\x18\xbc7 \x01(\bR\tonlyFloor\"\xb8\x02\n" +
 	"\n" +
 	"AuditReply\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12)\n" +
 	"\x04page\x18\x02 \x01(\v2\x15.sluice.wire.TailPageR\x04page\x120\n" +
-	"\tforgotten\x18\x03 \x03(\v2\x12.sluice.wire.ReachR\tforgotten\"{\n" +
+	"\tforgotten\x18\x03 \x03(\v2\x12.sluice.wire.ReachR\tforgotten\x12)\n" +
+	"\x05floor\x18\xbc7 \x01(\v2\x12.sluice.wire.FloorR\x05floor\x12\x1f\n" +
+	"\n" +
+	"promotions\x18\xbd7 \x01(\x04R\n" +
+	"promotions\x125\n" +
+	"\tcontested\x18\xbe7 \x03(\v2\x16.sluice.wire.ConfirmedR\tcontested\x126\n" +
+	"\n" +
+	"holding_up\x18\xbf7 \x03(\v2\x16.sluice.wire.EndedLaneR\tholdingUp\"\xbf\x01\n" +
 	"\aLacking\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12*\n" +
 	"\x06behind\x18\x03 \x03(\v2\x12.sluice.wire.ReachR\x06behind\x12\x16\n" +
-	"\x06server\x18\x04 \x01(\tR\x06server\"8\n" +
+	"\x06server\x18\x04 \x01(\tR\x06server\x12\x13\n" +
+	"\x04keys\x18\xbc7 \x03(\tR\x04keys\x12-\n" +
+	"\asurplus\x18\xbd7 \x03(\v2\x12.sluice.wire.ReachR\asurplus\"8\n" +
 	"\bNamedRow\x12,\n" +
-	"\x06losses\x18\x01 \x03(\v2\x14.sluice.wire.LackingR\x06losses\"\xc6\x02\n" +
+	"\x06losses\x18\x01 \x03(\v2\x14.sluice.wire.LackingR\x06losses\"\xfa\x02\n" +
 	"\aLossRow\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x18\n" +
 	"\aeffects\x18\x02 \x03(\x04R\aeffects\x12\x12\n" +
@@ -1531,7 +1844,9 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\adecided\x18\a \x01(\x04R\adecided\x12\x1d\n" +
 	"\n" +
 	"decided_id\x18\b \x01(\x04R\tdecidedId\x12\x18\n" +
-	"\acurrent\x18\t \x01(\x04R\acurrent\"\x9a\x03\n" +
+	"\acurrent\x18\t \x01(\x04R\acurrent\x12\x19\n" +
+	"\aordered\x18\xbc7 \x01(\bR\aordered\x12\x17\n" +
+	"\x06places\x18\xbd7 \x03(\x04R\x06places\"\x9d\x04\n" +
 	"\x06Replay\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12,\n" +
 	"\x04step\x18\x02 \x01(\x0e2\x18.sluice.wire.Replay.StepR\x04step\x12\x0e\n" +
@@ -1545,7 +1860,9 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	" \x01(\x04R\x04only\x12\x1a\n" +
 	"\breplayer\x18\t \x01(\x06R\breplayer\x12\x17\n" +
 	"\x06server\x18\x94\n" +
-	" \x01(\tR\x06server\"c\n" +
+	" \x01(\tR\x06server\x12-\n" +
+	"\x05found\x18\xbc7 \x01(\v2\x16.sluice.wire.ConfirmedR\x05found\x123\n" +
+	"\breceipts\x18\xbd7 \x03(\v2\x16.sluice.wire.ConfirmedR\breceipts\"\x81\x01\n" +
 	"\x04Step\x12\t\n" +
 	"\x05START\x10\x00\x12\n" +
 	"\n" +
@@ -1555,7 +1872,9 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x05FOUND\x10\x04\x12\b\n" +
 	"\x04KEPT\x10\x05\x12\t\n" +
 	"\x05AGAIN\x10\x06\x12\f\n" +
-	"\bDIVERGED\x10\a\"\x8c\x02\n" +
+	"\bDIVERGED\x10\a\x12\r\n" +
+	"\bWITHDRAW\x10\xbc7\x12\r\n" +
+	"\bRECEIPTS\x10\xbd7\"\xc6\x02\n" +
 	"\vReplayReply\x12,\n" +
 	"\x05lanes\x18\x01 \x03(\v2\x16.sluice.wire.EndedLaneR\x05lanes\x12\x1a\n" +
 	"\breplayer\x18\a \x01(\x06R\breplayer\x12\x16\n" +
@@ -1564,7 +1883,9 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x19\n" +
 	"\bafter_id\x18\x04 \x01(\x04R\aafterId\x12\x16\n" +
 	"\x06effect\x18\x05 \x01(\x04R\x06effect\x12.\n" +
-	"\x06intent\x18\x06 \x01(\v2\x16.sluice.wire.ConfirmedR\x06intent\"\xa2\x02\n" +
+	"\x06intent\x18\x06 \x01(\v2\x16.sluice.wire.ConfirmedR\x06intent\x12\x19\n" +
+	"\aordered\x18\xbc7 \x01(\bR\aordered\x12\x1d\n" +
+	"\tovertaken\x18\xbd7 \x01(\bR\tovertaken\"\xa2\x02\n" +
 	"\tEndedLane\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -1575,12 +1896,13 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x06Intent\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1c\n" +
-	"\tdatabases\x18\x03 \x03(\tR\tdatabases\"n\n" +
+	"\tdatabases\x18\x03 \x03(\tR\tdatabases\"\x87\x01\n" +
 	"\bTimeline\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x13\n" +
 	"\x04mark\x18\xde\f \x01(\x06R\x04mark\x12\x1d\n" +
-	"\tinherited\x18\xdf\f \x03(\x06R\tinherited\"\xdb\x01\n" +
+	"\tinherited\x18\xdf\f \x03(\x06R\tinherited\x12\x17\n" +
+	"\x06server\x18\xbc7 \x01(\tR\x06server\"\xdb\x01\n" +
 	"\aReached\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x121\n" +
 	"\btimeline\x18\x02 \x01(\v2\x15.sluice.wire.TimelineR\btimeline\x12\x10\n" +
@@ -1594,7 +1916,19 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"promotions\x18\x02 \x01(\x04R\n" +
 	"promotions\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\x06R\x03url\x123\n" +
-	"\x15configuration_version\x18\x04 \x01(\x04R\x14configurationVersionB Z\x1esluice/internal/transport/wireb\x06proto3"
+	"\x15configuration_version\x18\x04 \x01(\x04R\x14configurationVersion\"\xbc\x01\n" +
+	"\x05Floor\x12\x1a\n" +
+	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12,\n" +
+	"\areaches\x18\x02 \x03(\v2\x12.sluice.wire.ReachR\areaches\x126\n" +
+	"\n" +
+	"statements\x18\x03 \x03(\v2\x16.sluice.wire.ConfirmedR\n" +
+	"statements\x12\x16\n" +
+	"\x06barred\x18\x04 \x01(\bR\x06barred\x12\x19\n" +
+	"\bholds_up\x18\x05 \x01(\bR\aholdsUp\"l\n" +
+	"\n" +
+	"HistoryRow\x12(\n" +
+	"\x05floor\x18\x01 \x01(\v2\x12.sluice.wire.FloorR\x05floor\x124\n" +
+	"\tcontested\x18\x02 \x03(\v2\x16.sluice.wire.ConfirmedR\tcontestedB Z\x1esluice/internal/transport/wireb\x06proto3"
 
 var (
 	file_internal_transport_wire_lost_proto_rawDescOnce sync.Once
@@ -1609,7 +1943,7 @@ func file_internal_transport_wire_lost_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_lost_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_transport_wire_lost_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_transport_wire_lost_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_transport_wire_lost_proto_goTypes = []any{
 	(Replay_Step)(0),         // 0: sluice.wire.Replay.Step
 	(*Confirmed)(nil),        // 1: sluice.wire.Confirmed
@@ -1628,33 +1962,47 @@ var file_internal_transport_wire_lost_proto_goTypes = []any{
 	(*Timeline)(nil),         // 14: sluice.wire.Timeline
 	(*Reached)(nil),          // 15: sluice.wire.Reached
 	(*TimelineRow)(nil),      // 16: sluice.wire.TimelineRow
-	(*EndedLane_Intent)(nil), // 17: sluice.wire.EndedLane.Intent
-	(*Pass)(nil),             // 18: sluice.wire.Pass
+	(*Floor)(nil),            // 17: sluice.wire.Floor
+	(*HistoryRow)(nil),       // 18: sluice.wire.HistoryRow
+	(*EndedLane_Intent)(nil), // 19: sluice.wire.EndedLane.Intent
+	(*Pass)(nil),             // 20: sluice.wire.Pass
 }
 var file_internal_transport_wire_lost_proto_depIdxs = []int32{
-	18, // 0: sluice.wire.Confirmed.pass:type_name -> sluice.wire.Pass
-	1,  // 1: sluice.wire.ConfirmedList.entries:type_name -> sluice.wire.Confirmed
-	3,  // 2: sluice.wire.TailPage.reaches:type_name -> sluice.wire.Reach
-	3,  // 3: sluice.wire.TailRow.forgotten:type_name -> sluice.wire.Reach
-	3,  // 4: sluice.wire.TailRow.reported:type_name -> sluice.wire.Reach
-	3,  // 5: sluice.wire.TailRow.statements:type_name -> sluice.wire.Reach
-	3,  // 6: sluice.wire.Audit.reaches:type_name -> sluice.wire.Reach
-	4,  // 7: sluice.wire.AuditReply.page:type_name -> sluice.wire.TailPage
-	3,  // 8: sluice.wire.AuditReply.forgotten:type_name -> sluice.wire.Reach
-	3,  // 9: sluice.wire.Lacking.behind:type_name -> sluice.wire.Reach
-	8,  // 10: sluice.wire.NamedRow.losses:type_name -> sluice.wire.Lacking
-	3,  // 11: sluice.wire.LossRow.behind:type_name -> sluice.wire.Reach
-	0,  // 12: sluice.wire.Replay.step:type_name -> sluice.wire.Replay.Step
-	13, // 13: sluice.wire.ReplayReply.lanes:type_name -> sluice.wire.EndedLane
-	1,  // 14: sluice.wire.ReplayReply.intent:type_name -> sluice.wire.Confirmed
-	17, // 15: sluice.wire.EndedLane.intents:type_name -> sluice.wire.EndedLane.Intent
-	14, // 16: sluice.wire.Reached.timeline:type_name -> sluice.wire.Timeline
-	14, // 17: sluice.wire.TimelineRow.newest:type_name -> sluice.wire.Timeline
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	20, // 0: sluice.wire.Confirmed.pass:type_name -> sluice.wire.Pass
+	1,  // 1: sluice.wire.Confirmed.copies:type_name -> sluice.wire.Confirmed
+	1,  // 2: sluice.wire.ConfirmedList.entries:type_name -> sluice.wire.Confirmed
+	3,  // 3: sluice.wire.TailPage.reaches:type_name -> sluice.wire.Reach
+	3,  // 4: sluice.wire.TailRow.forgotten:type_name -> sluice.wire.Reach
+	3,  // 5: sluice.wire.TailRow.reported:type_name -> sluice.wire.Reach
+	3,  // 6: sluice.wire.TailRow.statements:type_name -> sluice.wire.Reach
+	18, // 7: sluice.wire.TailRow.histories:type_name -> sluice.wire.HistoryRow
+	3,  // 8: sluice.wire.Audit.reaches:type_name -> sluice.wire.Reach
+	4,  // 9: sluice.wire.AuditReply.page:type_name -> sluice.wire.TailPage
+	3,  // 10: sluice.wire.AuditReply.forgotten:type_name -> sluice.wire.Reach
+	17, // 11: sluice.wire.AuditReply.floor:type_name -> sluice.wire.Floor
+	1,  // 12: sluice.wire.AuditReply.contested:type_name -> sluice.wire.Confirmed
+	13, // 13: sluice.wire.AuditReply.holding_up:type_name -> sluice.wire.EndedLane
+	3,  // 14: sluice.wire.Lacking.behind:type_name -> sluice.wire.Reach
+	3,  // 15: sluice.wire.Lacking.surplus:type_name -> sluice.wire.Reach
+	8,  // 16: sluice.wire.NamedRow.losses:type_name -> sluice.wire.Lacking
+	3,  // 17: sluice.wire.LossRow.behind:type_name -> sluice.wire.Reach
+	0,  // 18: sluice.wire.Replay.step:type_name -> sluice.wire.Replay.Step
+	1,  // 19: sluice.wire.Replay.found:type_name -> sluice.wire.Confirmed
+	1,  // 20: sluice.wire.Replay.receipts:type_name -> sluice.wire.Confirmed
+	13, // 21: sluice.wire.ReplayReply.lanes:type_name -> sluice.wire.EndedLane
+	1,  // 22: sluice.wire.ReplayReply.intent:type_name -> sluice.wire.Confirmed
+	19, // 23: sluice.wire.EndedLane.intents:type_name -> sluice.wire.EndedLane.Intent
+	14, // 24: sluice.wire.Reached.timeline:type_name -> sluice.wire.Timeline
+	14, // 25: sluice.wire.TimelineRow.newest:type_name -> sluice.wire.Timeline
+	3,  // 26: sluice.wire.Floor.reaches:type_name -> sluice.wire.Reach
+	1,  // 27: sluice.wire.Floor.statements:type_name -> sluice.wire.Confirmed
+	17, // 28: sluice.wire.HistoryRow.floor:type_name -> sluice.wire.Floor
+	1,  // 29: sluice.wire.HistoryRow.contested:type_name -> sluice.wire.Confirmed
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_lost_proto_init() }
@@ -1669,7 +2017,7 @@ func file_internal_transport_wire_lost_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_lost_proto_rawDesc), len(file_internal_transport_wire_lost_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

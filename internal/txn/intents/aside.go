@@ -36,7 +36,7 @@ func databaseUses(timestamp frontier.Timestamp, decider *wire.Decider) (uses []f
 }
 
 func (in *Table) setAside(t *attempts.Attempt) {
-	if !in.rows.Get(t.Born).SetAside {
+	if !in.rows.Get(t.Born).SetAside && !in.HasGivenUpTurn(t) {
 		intent := in.rows.Edit(t.Born)
 		intent.SetAside, intent.NeverPassed = true, !in.letsSealsPass()
 		in.indexAside(t)

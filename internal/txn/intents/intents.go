@@ -31,6 +31,8 @@ type Owner interface {
 	NewEffect(workflow, service string) *wire.Effect
 	// PushIntents hands intents to a gateway's relay.
 	PushIntents(gateway uint64, job *wire.Job)
+	// Floor returns, for reading, what a database must show at each use, or nil.
+	Floor(database string) *wire.Floor
 }
 
 // Parts is the other parts that intents use.

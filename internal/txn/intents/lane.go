@@ -9,6 +9,7 @@ import (
 
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
+	"sluice/internal/txn/losses"
 )
 
 // A database has one lane: its intents are numbered, one relay takes them to it in that order, and
@@ -102,7 +103,10 @@ func (in *Table) pushIntents(l *lane, attempts ...*attempts.Attempt) {
 	}
 	intents := &wire.Intents{Service: l.Service, Incarnation: l.Incarnation, Decided: l.Decided, DecidedId: l.DecidedId, Server: l.Server}
 	intents.Issued, intents.Probe = l.Decided+uint64(len(l.intents)), l.ProbedUs != 0
-	intents.OrphansBefore = l.OrphansBefore
+	intents.OrphansBefore, intents.Floors = l.OrphansBefore, in.floorsFor(l, attempts)
+	if len(l.held) > 0 && losses.ProvesHistories(in.log) {
+		intents.FirstHeld = in.rows.Get(l.held[0].Born).Number
+	}
 	for _, p := range l.Awaited {
 		intents.Awaited = append(intents.Awaited, &wire.ParticipantMark{Service: p.Service, Number: p.Number, ConfigurationVersion: p.ConfigurationVersion})
 	}
@@ -132,7 +136,8 @@ func (in *Table) moveLane(l *lane) { in.grantLane(l, in.outbox.RelayAfter(l.Gate
 func (in *Table) RenewGrants() {
 	for _, l := range in.allLanes() {
 		if !l.Stopped {
-			in.grantLane(in.lanes.Edit(l.Service), l.Gateway)
+			in.contest(in.lanes.Edit(l.Service))
+			in.grantLane(l, l.Gateway)
 		}
 	}
 }
@@ -203,6 +208,9 @@ func (in *Table) TakeVerdicts(report *wire.Verdicts) {
 		if v.Number != l.Decided+1 || len(l.intents) == 0 || v.Kind == wire.Verdict_UNSPECIFIED {
 			continue
 		}
+		if l.Server != report.Server && l.Server != "" {
+			in.contest(l)
+		}
 		t := l.intents[0]
 		l.Decided, l.DecidedId, l.ProgressUs, l.FailingUs = v.Number, in.intentID(t), in.log.ClockUs, 0
 		l.ProbedUs = 0
@@ -238,6 +246,11 @@ func (in *Table) stopLane(l *lane) {
 	for _, t := range l.intents {
 		l.StoppedIds = append(l.StoppedIds, in.intentID(t))
 	}
+	for _, t := range l.held {
+		if intent := in.rows.Edit(t.Born); losses.ProvesHistories(in.log) {
+			intent.Overwritten = intent.Held.Overwritten
+		}
+	}
 	in.dropHeldVerdicts(l)
 	reason := fmt.Sprintf("the database and the log disagree, so it is not known whether this commit was applied: %s", l.Trouble)
 	for _, t := range l.intents {
@@ -252,7 +265,11 @@ func (in *Table) StoppedIntent(e *wire.Effect) *wire.StoppedIntent {
 		return nil
 	}
 	l := in.lanes.Get(e.Service)
-	return &wire.StoppedIntent{Service: l.Service, Incarnation: l.Incarnation, Decided: l.Decided, Ids: l.StoppedIds, Number: number}
+	stopped := &wire.StoppedIntent{Service: l.Service, Incarnation: l.Incarnation, Decided: l.Decided, Ids: l.StoppedIds, Number: number}
+	if losses.ProvesHistories(in.log) {
+		stopped.Databases = databasesOf(in.attempts.BornAt(e.Links.Intent).Seal().Decider)
+	}
+	return stopped
 }
 
 // RetryStopped takes an operator's word that a parked intent of a lane was not applied, and
@@ -271,6 +288,8 @@ func (in *Table) RetryStopped(e *wire.Effect) bool {
 func (in *Table) leaveStoppedLane(t *attempts.Attempt) {
 	l := in.lane(t.Seal().Decider.Service)
 	in.remove(l, t)
+	intent := in.rows.Edit(t.Born)
+	intent.Withdrawn, intent.Overwritten = false, nil // a promise may return
 	if len(l.intents) == 0 && !l.Barred {
 		in.restartLane(l)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
+	"sluice/internal/txn/losses"
 )
 
 // Describe fills in what the tail keeps of an attempt's intent, which must be in a lane.
@@ -80,4 +81,67 @@ func (in *Table) StoppedLanes(database string) (lanes []*wire.EndedLane) {
 		}
 	}
 	return lanes
+}
+
+// HoldingUp returns those of StoppedLanes that keep another database waiting.
+func (in *Table) HoldingUp(database string) []*wire.EndedLane {
+	lanes := slices.DeleteFunc(in.StoppedLanes(database), func(l *wire.EndedLane) bool {
+		return !in.reachesBeyond(in.lanes.Get(l.Service), database)
+	})
+	for _, l := range lanes {
+		l.ListDatabases(database)
+	}
+	return lanes
+}
+
+// reachesBeyond reports whether a lane has an intent that keeps its turn in another database than this one.
+func (in *Table) reachesBeyond(l *lane, database string) bool {
+	return slices.ContainsFunc(l.intents, func(t *attempts.Attempt) bool {
+		return !in.HasGivenUpTurn(t) && !slices.Equal(databasesOf(t.Seal().Decider), []string{database})
+	})
+}
+
+// GiveUpTurn lets other lanes use the databases of a stopped intent that none of those has, or can still get. It keeps its locks.
+func (in *Table) GiveUpTurn(t *attempts.Attempt) {
+	l := in.lane(t.Seal().Decider.Service)
+	in.count(l, t, -1)
+	intent := in.rows.Edit(t.Born)
+	if intent.SetAside {
+		in.unindexAside(t)
+	}
+	intent.Withdrawn, intent.SetAside = true, false
+	in.count(l, t, +1)
+}
+
+// HasGivenUpTurn reports whether others may have passed a stopped intent.
+func (in *Table) HasGivenUpTurn(t *attempts.Attempt) bool { return in.rows.Get(t.Born).Withdrawn }
+
+// Overwritten returns that of a stopped intent's verdict, if the log has had one.
+func (in *Table) Overwritten(t *attempts.Attempt) []uint64 { return in.rows.Get(t.Born).Overwritten }
+
+// contest follows a change of server. Both the old and the new one may judge the intents that a lane has now.
+func (in *Table) contest(l *lane) {
+	if losses.ProvesHistories(in.log) {
+		l.Contested = l.Decided + uint64(len(l.intents))
+	}
+}
+
+// IsContested reports whether an attempt's intent, which must be in a lane, is one of those.
+func (in *Table) IsContested(t *attempts.Attempt) bool {
+	return in.rows.Get(t.Born).Number <= in.lanes.Get(t.Seal().Decider.Service).Contested
+}
+
+// floorsFor returns copies of the floors of the databases that some intents use.
+// It leaves out a floor that is in the lane itself, whose own count and votes prove more.
+func (in *Table) floorsFor(l *lane, attempts []*attempts.Attempt) (floors []*wire.Floor) {
+	isElsewhere := func(r *wire.Reach) bool { return r.Lane != l.Service || r.Incarnation != l.Incarnation }
+	for _, t := range attempts {
+		for _, database := range databasesOf(t.Seal().Decider) {
+			floor := in.owner.Floor(database)
+			if wire.FloorOf(floors, database) == nil && (len(floor.GetStatements()) > 0 || slices.ContainsFunc(floor.GetReaches(), isElsewhere)) {
+				floors = append(floors, wire.Copy(floor))
+			}
+		}
+	}
+	return floors
 }

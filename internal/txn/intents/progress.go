@@ -6,6 +6,7 @@ import (
 
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/cluster"
+	"sluice/internal/txn/losses"
 )
 
 // keptServers bounds LaneRow.Servers, which grows with each restart of a database.
@@ -17,6 +18,7 @@ func (in *Table) LaneStates() (states []*wire.LaneState) {
 		state := &wire.LaneState{
 			Service: l.Service, Incarnation: l.Incarnation, Decided: l.Decided, Concluded: l.Decided, Server: l.Server, Stopped: l.Stopped,
 			PassedAt: l.PassedAt, Servers: slices.Clone(l.Servers),
+			BarredAlone: l.Barred && losses.ProvesHistories(in.log) && !in.reachesBeyond(l, l.Service),
 		}
 		for _, mark := range l.Written {
 			state.Written = append(state.Written, wire.Copy(mark))

@@ -178,6 +178,9 @@ func (in *Table) count(l *lane, t *attempts.Attempt, n int) {
 		l.aside += n
 		return
 	}
+	if in.rows.Get(t.Born).Withdrawn {
+		return
+	}
 	if l.uses == nil {
 		l.uses = map[string]int{}
 	}

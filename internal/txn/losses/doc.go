@@ -5,8 +5,10 @@
 // outside its lane. It is bounded, and knows how far the entries that it has dropped had reached. Whenever a gateway finds a
 // database on a new server, it audits that: it asks for the pages that reach further than the database does, and logs what that lacks.
 //
-// Each lost entry becomes a parked effect. While some are intents that nobody has replayed or resolved, a row (loss.go) keeps
-// the database's lane stopped, and numbers the intents of the replay.
+// Each database also has a floor (history.go), which it must show at each use. A gateway that misses the floor audits too.
+//
+// Each lost entry becomes a parked effect. Until all are replayed or resolved, a row (loss.go) bars the database,
+// keeps them in the order of their commits, and numbers the intents of the replay.
 //
 // An old primary lacks its successor's commits, and has lost nothing. So the log also keeps each database's newest timeline (timelines.go).
 //

@@ -9,7 +9,7 @@ import (
 	"sluice/internal/txn/table"
 )
 
-// Table has a row for each database whose lane awaits a replay.
+// Table has a row for each database that is barred.
 type Table struct {
 	log  *cluster.State
 	rows *table.Table[string, wire.LossRow, *wire.LossRow]
@@ -27,16 +27,30 @@ func (t *Table) edit(database string) *wire.LossRow {
 	row := t.rows.Edit(database)
 	if row == nil {
 		row = t.rows.Insert(database)
-		row.Database, row.Incarnation = strings.Clone(database), t.log.Next()
+		row.Database, row.Incarnation, row.Ordered = strings.Clone(database), t.log.Next(), ProvesHistories(t.log)
 	}
 	return row
 }
 
-// Add queues the parked effect of a lost intent for the replay.
-func (t *Table) Add(database string, effect uint64, intent *wire.Confirmed) {
+// IsOrdered reports whether a database's row is ordered, or would be if it were made now.
+func (t *Table) IsOrdered(database string) bool {
+	return t.Get(database).GetOrdered() || t.Get(database) == nil && ProvesHistories(t.log)
+}
+
+// Add queues the parked effect of a lost entry for the replay, in the place of its commit. The order in which losses are named will not do:
+//
+//	a backup is restored, and lacks "cancelled"     an older one is, and lacks "paid" too     the replay ends with "paid"
+func (t *Table) Add(database string, effect uint64, c *wire.Confirmed) {
+	if !t.IsOrdered(database) {
+		t.addAsNamed(database, effect, c)
+		return
+	}
 	row := t.edit(database)
-	row.Effects, row.Open = append(row.Effects, effect), row.Open+1
-	row.Behind = raise(row.Behind, intent.ReachIn(database))
+	i, _ := slices.BinarySearch(row.Places, c.Place+1)
+	row.Effects, row.Places = slices.Insert(row.Effects, i, effect), slices.Insert(row.Places, i, c.Place)
+	if c.IsIntent() && c.Lane != wire.ReplayLane(database) {
+		row.Behind = raise(row.Behind, c.ReachIn(database))
+	}
 }
 
 // NoteServer records which server has been found to lack a database's intents.
@@ -44,16 +58,21 @@ func (t *Table) NoteServer(database, server string) { t.edit(database).Server = 
 
 // Resolved takes the end of a parked effect. It reports whether the database's row has gone with that.
 func (t *Table) Resolved(database string, effect uint64) (over bool) {
-	if _, queued := slices.BinarySearch(t.Get(database).GetEffects(), effect); !queued {
+	i := slices.Index(t.Get(database).GetEffects(), effect)
+	if i < 0 {
 		return false
 	}
 	row := t.edit(database)
-	row.Open--
+	if row.Ordered {
+		row.Effects, row.Places = slices.Delete(row.Effects, i, i+1), slices.Delete(row.Places, i, i+1)
+	} else {
+		row.Open--
+	}
 	return t.deleteIfOver(row)
 }
 
 func (t *Table) deleteIfOver(row *wire.LossRow) bool {
-	if row.Open > 0 || row.Replayer != 0 {
+	if row.Ordered && len(row.Effects) > 0 || row.Open > 0 || row.Replayer != 0 {
 		return false
 	}
 	t.rows.Delete(row.Database)
@@ -101,16 +120,19 @@ func (t *Table) Decide(step *wire.Replay) (effect uint64) {
 	default:
 		row.Current = 0
 	}
+	if row.Ordered { // the effect is still queued, and an older one may be by now
+		row.Current = 0
+	}
 	return effect
 }
 
 // Number gives the replay's next number to the effect that First has returned, and returns the row.
 func (t *Table) Number(database string, effect uint64) *wire.LossRow {
 	row := t.edit(database)
-	if row.Current == 0 {
-		row.Current, row.Open = effect, row.Open-1
-		row.Effects = row.Effects[slices.Index(row.Effects, effect)+1:]
+	if row.Current == 0 && !row.Ordered {
+		dequeueUpTo(row, effect)
 	}
+	row.Current = effect
 	return row
 }
 

@@ -144,6 +144,9 @@ func (t *Tail) Clear() {
 	if len(t.row.Row.Forgotten) > 0 {
 		t.row.Edit().Forgotten = nil
 	}
+	if len(t.row.Row.Histories) > 0 {
+		t.row.Edit().Histories = nil
+	}
 }
 
 // Audit answers without decoding an entry.
@@ -174,6 +177,9 @@ func (t *Tail) Name(loss *wire.Lacking) (entries []*wire.Confirmed) {
 		for _, id := range loss.Ids[from:to] {
 			if i, found := slices.BinarySearch(named.Ids, id); !found {
 				named.Ids, entries = slices.Insert(named.Ids, i, id), append(entries, decoded[id-p.First])
+				if c := decoded[id-p.First]; ProvesHistories(t.log) {
+					c.Place = cmp.Or(c.Place, id)
+				}
 			}
 		}
 	}
@@ -194,9 +200,9 @@ func (t *Tail) namedIn(p *wire.TailPage, database string) *wire.Lacking {
 
 // Report takes word that a database has only got as far as r. It reports whether that is news,
 // and if so, how many of the numbers after r the tail has forgotten.
-func (t *Tail) Report(r *wire.Reach) (news bool, forgotten uint64) {
+func (t *Tail) Report(r *wire.Reach, belowFloor bool) (news bool, forgotten uint64) {
 	row := t.row.Edit()
-	if known := r.In(row.Reported); known != nil && known.Number <= r.Number {
+	if known := r.In(row.Reported); known != nil && known.Number <= r.Number && !belowFloor {
 		return false, 0
 	}
 	row.Reported = raise(row.Reported, r)

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"testing"
 
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/cluster"
 	"sluice/internal/txn/table"
@@ -46,7 +47,7 @@ func TestTheTailIsBoundedAndKnowsWhatItHasForgotten(t *testing.T) {
 		t.Fatalf("got %v", reply.Forgotten)
 	}
 	for _, want := range []uint64{5, 0} {
-		if _, forgotten := tail.Report(at(2)); forgotten != want {
+		if _, forgotten := tail.Report(at(2), false); forgotten != want {
 			t.Fatalf("%d are forgotten, want %d", forgotten, want)
 		}
 	}
@@ -76,5 +77,18 @@ func BenchmarkAppend(b *testing.B) {
 	_, tail := open(table.Memory{})
 	for c := intent(1, 200); b.Loop(); c.Number++ {
 		tail.Append(c)
+	}
+}
+
+func TestEveryLostCommitIsNamed(t *testing.T) {
+	if knownbug.Open(t, "lost-commits-beyond-the-tail", "lost commits are named") {
+		return
+	}
+	_, tail := open(table.Memory{})
+	for number := range uint64(5) {
+		tail.Append(intent(number+1, TailBytes/4))
+	}
+	if named := tail.Name(&wire.Lacking{Database: "db", Ids: []uint64{1, 2, 3, 4, 5}}); len(named) != 5 {
+		t.Fatalf("only %d of 5 lost commits are named", len(named))
 	}
 }

@@ -19,12 +19,13 @@ const keptSystems = 16
 //
 // Timelines order only the servers of one system. A server of another is used, and its audit shows what it lacks.
 type Timelines struct {
+	log  *cluster.State
 	rows *table.Table[string, wire.TimelineRow, *wire.TimelineRow]
 }
 
 // LoadTimelines opens it.
-func LoadTimelines(set *table.Set) *Timelines {
-	return &Timelines{rows: table.Resident[string, wire.TimelineRow](set, '|')}
+func LoadTimelines(set *table.Set, log *cluster.State) *Timelines {
+	return &Timelines{log: log, rows: table.Resident[string, wire.TimelineRow](set, '|')}
 }
 
 // IsOutdated reports whether a server was reached through a url that has since been changed.
@@ -38,6 +39,9 @@ func (t *Timelines) IsOutdated(r *wire.Reached) bool {
 func (t *Timelines) Note(r *wire.Reached) (newest *wire.Timeline, promoted bool) {
 	isOwn := func(known *wire.Timeline) bool { return known.System == r.Timeline.GetSystem() }
 	reached := &wire.Timeline{System: strings.Clone(r.Timeline.GetSystem()), Number: r.Timeline.GetNumber(), Mark: r.Timeline.GetMark()}
+	if ProvesHistories(t.log) {
+		reached.Server = strings.Clone(r.Timeline.GetServer())
+	}
 	if row := t.rows.Get(r.Database); r.Unapplied && r.Url != row.GetUrl() {
 		if i := slices.IndexFunc(row.GetNewest(), isOwn); i >= 0 {
 			return row.Newest[i], false
@@ -59,7 +63,12 @@ func (t *Timelines) Note(r *wire.Reached) (newest *wire.Timeline, promoted bool)
 		row.Newest = cluster.KeepLast(row.Newest, reached, keptSystems)
 		return reached, false
 	}
-	if known := row.Newest[i]; r.Timeline.GivesWayTo(known) || reached.Number == known.Number && reached.Mark == known.Mark {
+	switch known := row.Newest[i]; {
+	case t.winsByItsNumber(reached, known):
+	case r.Timeline.GivesWayTo(known), reached.IsOnServerOf(known):
+		return known, false
+	case reached.Number == known.Number && reached.Mark == known.Mark:
+		known.Server = reached.Server
 		return known, false
 	}
 	row.Newest[i] = reached

@@ -329,6 +329,7 @@ func (j *joint) verdicts() []*wire.Verdict {
 		for _, p := range j.parts {
 			if p.accepted(i) {
 				v.Rows = append(v.Rows, p.verdicts[i].Rows...)
+				v.Overwritten = append(v.Overwritten, p.verdicts[i].Overwritten...)
 			}
 		}
 		v.Number, verdicts[i] = j.batch.Intents[i].Number, v

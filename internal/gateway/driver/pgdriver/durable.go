@@ -47,6 +47,9 @@ const durabilitySQL = `SELECT CASE
 
 // Durability says whether the database can lose commits that it has confirmed. It returns "" if the database does not answer.
 func (d *Driver) Durability(ctx context.Context) (line string) {
+	if d.primary.hasSeveralHosts() && !d.service.Postgres.AcceptsLostCommits {
+		return "a failover loses no confirmed commit, since commits wait for every standby in the url"
+	}
 	ctx, cancel := context.WithTimeout(ctx, d.service.Timeout)
 	defer cancel()
 	_ = d.ask(ctx, query{sql: durabilitySQL, onRow: scan(&line)}) // Check reports any error

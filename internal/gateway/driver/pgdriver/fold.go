@@ -166,6 +166,7 @@ func (f *fold) judgeIntent(in *foldedIntent, apply func(*driver.Step, *usage, *f
 		if r.state == 0 {
 			continue // a forecast reports nothing
 		}
+		noteOverwritten(verdict, u, before[i].json)
 		if verdict.Kind == wire.Verdict_STALE && !r.unread || err == nil && u.writes && in.Pass.Kind.Writes() {
 			report(verdict, &f.reported, u, r.now.json)
 		}

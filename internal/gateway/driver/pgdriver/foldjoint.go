@@ -58,7 +58,10 @@ func (r *foldRun) commitAcross(ctx context.Context) error {
 		}
 		err := p.send(ctx, append(writes, p.ending()...))
 		p.prepared = p.hasWritten() && (err == nil || errors.Is(err, errUnreplicated))
-		return err
+		if err != nil {
+			return err
+		}
+		return p.awaitPrepared(ctx)
 	})
 	if err != nil {
 		return err

@@ -63,7 +63,7 @@ type foldRun struct {
 // decideFolded is decideOnce for a batch whose first intents fold. Otherwise it
 // fails with errUnfoldable, and leaves no transaction open. It leaves every kind of trouble to the other paths.
 func (d *Driver) decideFolded(ctx context.Context, s *laneSession, batch *driver.Batch) (_ []*wire.Verdict, err error) {
-	if d.neverFolds || batch.After < s.folds.unfolded || d.foldLost.Load() == batch.Intents[0].ID || d.suspects.of(batch).singly {
+	if d.neverFolds || batch.Intents[0].Replay != nil || batch.After < s.folds.unfolded || d.foldLost.Load() == batch.Intents[0].ID || d.suspects.of(batch).singly {
 		return nil, errUnfoldable
 	}
 	if d.contended(batch) {
@@ -190,7 +190,7 @@ func (r *foldRun) follow() (queries []query) {
 }
 
 func (r *foldRun) lookAround(p *foldPart) []query {
-	return p.session.lookAroundFolded(p.driver, r.batch.Intents[len(r.earlier):r.size()])
+	return append(p.driver.proofFor(r.batch), p.session.lookAroundFolded(p.driver, r.batch.Intents[len(r.earlier):r.size()])...)
 }
 
 // record returns the queries that store the verdicts.

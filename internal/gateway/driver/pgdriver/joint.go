@@ -168,6 +168,8 @@ func (j *joint) begin(ctx context.Context) error {
 func (j *joint) checkSubordinates(ctx context.Context) (driver.Answer, error) {
 	for _, p := range j.parts[1:] {
 		switch {
+		case errors.Is(p.err, errBehind):
+			return p.driver.failed(driver.Retry, p.err), nil
 		case p.err == nil && p.at.grant > j.batch.Grant:
 			return driver.Answer{Kind: driver.Refused, Reason: "a later grant has taken the lane over"}, nil
 		case p.err == nil && p.decision == nil:
@@ -255,10 +257,14 @@ func (j *joint) decisions() (marks []query) {
 // commitSubordinates follows the coordinator's COMMIT, and takes its error.
 func (j *joint) commitSubordinates(ctx context.Context, verdicts []*wire.Verdict, err error) {
 	prepared := slices.DeleteFunc(slices.Clone(j.parts), func(p *part) bool { return !p.prepared })
+	var lag error
+	if coordinator := j.parts[0]; err == nil && len(prepared) > 0 { // a failover must not take back a decision that has been followed
+		lag = coordinator.driver.primary.awaitStandbys(ctx, coordinator.session.conn)
+	}
 	inEach(prepared, func(p *part) error {
 		p.prepared = false
-		if err != nil {
-			return nil // only the coordinator can say how it must end
+		if err != nil || lag != nil {
+			return lag // only the coordinator can say how it must end
 		}
 		return p.endPrepared(ctx, "COMMIT")
 	})

@@ -121,6 +121,11 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 		if rollbackErr := session.rollBack(ctx); rollbackErr != nil {
 			err = rollbackErr
 		}
+		if len(verdicts) > 0 && answer.Kind == driver.Done {
+			if lag := d.primary.awaitStandbys(ctx, session.conn); lag != nil {
+				verdicts, answer = nil, d.failed(driver.NoAnswer, lag)
+			}
+		}
 		if err == nil {
 			d.returnSession(session)
 			return verdicts, answer
@@ -169,7 +174,7 @@ func (d *Driver) decideOnce(ctx context.Context, s *laneSession, batch *driver.B
 	}
 	t := d.newTransaction(s)
 	t.early = d.readEarly(batch.Intents)
-	at, unnamable, err := s.begin(ctx, t, len(batch.Intents) > 1)
+	at, unnamable, err := s.begin(ctx, t, len(batch.Intents) > 1, d.proofFor(batch)...)
 	if err != nil {
 		return nil, driver.Answer{}, err
 	}

@@ -3,9 +3,11 @@ package pgdriver
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"sluice/internal/gateway/driver"
@@ -13,7 +15,11 @@ import (
 
 const (
 	allProgressSQL = `SELECT lane, decided, intent_id FROM sluice_progress`
-	unansweredSQL  = `SELECT asked FROM json_array_elements_text($1::json) asked WHERE (SELECT answer FROM sluice_calls WHERE key = asked) IS NULL`
+	// unansweredSQL takes a list of driver.Key. The call that deletes an expired answer leaves one that expires later.
+	unansweredSQL = `SELECT "Name" FROM json_to_recordset($1::json) asked ("Name" text, "EndsWallMs" float8)
+		WHERE (SELECT answer FROM sluice_calls WHERE key = "Name") IS NULL
+		AND "EndsWallMs" >= 1000 * extract(epoch FROM least(now(), (SELECT coalesce(max(expires), 'epoch') FROM sluice_calls)))`
+	storeAnswerSQL = `INSERT INTO sluice_calls VALUES ($1, $2, now() + make_interval(secs => $3)) ON CONFLICT (key) DO UPDATE SET expires = excluded.expires`
 )
 
 var _ driver.Replicated = (*Driver)(nil)
@@ -45,7 +51,7 @@ func (d *Driver) coordinates(lane string) bool {
 }
 
 // Unanswered implements driver.Replicated.
-func (d *Driver) Unanswered(ctx context.Context, deadline time.Time, keys []string) (unanswered []string, _ driver.Answer) {
+func (d *Driver) Unanswered(ctx context.Context, deadline time.Time, keys []driver.Key) (unanswered []string, _ driver.Answer) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	list, _ := json.Marshal(keys) // strings always can be
@@ -53,7 +59,9 @@ func (d *Driver) Unanswered(ctx context.Context, deadline time.Time, keys []stri
 		unanswered = append(unanswered, string(c[0]))
 	}})
 	if hasCode(err, undefinedTable) {
-		unanswered = keys
+		for _, key := range keys {
+			unanswered = append(unanswered, key.Name)
+		}
 	} else if err != nil {
 		return nil, d.failed(driver.Retry, err)
 	}
@@ -81,4 +89,39 @@ func (d *Driver) Abandon(ctx context.Context, deadline time.Time, lane string) d
 		return d.failed(driver.Retry, err)
 	}
 	return driver.Answer{Kind: driver.Done}
+}
+
+// CloseVote implements driver.Replicated. A relay that still reaches an old coordinator could otherwise commit a subordinate at any time.
+func (d *Driver) CloseVote(ctx context.Context, deadline time.Time, lane string) driver.Answer {
+	prepared, answer := d.Prepared(ctx, deadline)
+	if answer.Kind != driver.Done {
+		return answer
+	}
+	if slices.ContainsFunc(prepared, func(s driver.Subordinate) bool { return s.Lane == lane }) {
+		return driver.Answer{Kind: driver.Retry, Reason: "a transaction of the lane " + lane + " is still prepared"}
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	err := d.borrow(ctx, func(conn *pgconn.PgConn) error {
+		if err := createOwnTables(ctx, conn); err != nil {
+			return err
+		}
+		if _, err := closeLane(ctx, conn, voteName(d.service.Name, lane)); err != nil {
+			return err
+		}
+		return d.primary.vouchFor(ctx, conn)
+	})
+	if err != nil {
+		return d.failed(driver.Retry, err)
+	}
+	return driver.Answer{Kind: driver.Done}
+}
+
+// StoreAnswer implements driver.Replicated.
+func (d *Driver) StoreAnswer(ctx context.Context, deadline time.Time, key string, value []byte) driver.Answer {
+	return d.transact(ctx, deadline, pgx.ReadWrite, func(ctx context.Context, tx pgx.Tx) (driver.Answer, error) {
+		answer := driver.Answer{Kind: driver.Done, Value: value}
+		_, err := tx.Exec(ctx, storeAnswerSQL, key, encodeAnswer(answer), d.service.KeyLifetime.Seconds())
+		return answer, err
+	})
 }

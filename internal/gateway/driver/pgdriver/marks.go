@@ -6,15 +6,20 @@ import (
 	"math/rand/v2"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"sluice/internal/transport/wire"
 )
 
-// A timeline's number does not always tell two servers apart. Two standbys that are both promoted get the same number, often at
-// the same point of the same history. Aurora tells no number at all. So Sluice stores a random **mark** on such a server, before the
+// A timeline's number does not always tell two servers apart. Two standbys that are both promoted get the same number, or
+// with a shared archive the second gets a higher one. Aurora tells no number at all. So Sluice stores a random **mark** on such a server, before the
 // witness hears of it. Whatever succeeds that server inherits the mark, and a rival or an old primary lacks it.
 
 const (
 	markSQL  = `INSERT INTO sluice_progress (lane, intent_id) VALUES ($1, $2) ON CONFLICT DO NOTHING`
 	marksSQL = `SELECT lane, intent_id FROM sluice_progress WHERE starts_with(lane, 'mark ')`
+	// keepMarkSQL writes nothing while the mark is there.
+	keepMarkSQL = `INSERT INTO sluice_progress (lane, intent_id) SELECT $1::text, $2::numeric
+		WHERE NOT EXISTS (SELECT FROM sluice_progress WHERE lane = $1 AND intent_id = $2) ON CONFLICT (lane) DO UPDATE SET intent_id = excluded.intent_id`
 	// flushOnlySQL lets a promoted server be read before it has a synchronous standby of its own. A standby that has any later commit has the mark.
 	flushOnlySQL = `SELECT set_config('synchronous_commit', 'local', true)`
 )
@@ -28,14 +33,11 @@ func (p *primary) mark(ctx context.Context, conn *pgconn.PgConn, found server) e
 	if witness == nil || timeline.Number == 1 { // no promotion leads to the first
 		return nil
 	}
-	name := fmt.Sprint("mark of timeline ", timeline.Number)
-	if timeline.Number == 0 { // any start may then have been a promotion
-		name = "mark of start " + found.started
-	}
+	name := markName(timeline)
 	read := query{sql: marksSQL, parseAgain: true, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
 		if string(c[0]) == name {
 			timeline.Mark = parseNumber(c[1])
-		} else if timeline.Number == 0 {
+		} else {
 			timeline.Inherited = append(timeline.Inherited, parseNumber(c[1]))
 		}
 	}}
@@ -48,4 +50,21 @@ func (p *primary) mark(ctx context.Context, conn *pgconn.PgConn, found server) e
 		return err
 	}
 	return nil
+}
+
+func markName(timeline *wire.Timeline) string {
+	if timeline.Number == 0 { // any start may then have been a promotion
+		return "mark of start " + timeline.Server
+	}
+	return fmt.Sprint("mark of timeline ", timeline.Number)
+}
+
+// keepMark stores the present server's mark again if a restored dump has removed it. After its next restart the server would be taken for a rival.
+func (p *primary) keepMark(ctx context.Context, conn *pgconn.PgConn) error {
+	present := p.present()
+	if present.timeline.GetMark() == 0 || present.started != preparedOn(conn).server {
+		return nil
+	}
+	_, err := exchange(ctx, conn, query{sql: keepMarkSQL, params: texts(markName(present.timeline), number(present.timeline.Mark))}, query{sql: flushOnlySQL})
+	return err
 }

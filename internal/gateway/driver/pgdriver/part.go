@@ -86,7 +86,7 @@ func (p *part) within(ctx context.Context, quarters time.Duration, request func(
 func (p *part) begin(ctx context.Context, also ...query) (err error) {
 	var unnamable string
 	p.t = p.driver.newTransaction(p.session)
-	p.at, unnamable, err = p.session.begin(ctx, p.t, p.joint.size > 1, also...)
+	p.at, unnamable, err = p.session.begin(ctx, p.t, p.joint.size > 1, append(also, p.driver.proofFor(p.joint.batch)...)...)
 	p.singly = unnamable != ""
 	return err
 }
@@ -141,6 +141,7 @@ func (p *part) prepare(ctx context.Context) error {
 		switch {
 		case err == nil:
 			p.prepared, p.session.redescribed, p.session.replaced = p.hasWritten(), 0, 0
+			return p.awaitPrepared(ctx)
 		case hasCode(err, guardFailed) && p.session.altersItsTables(p.t):
 			return failedBatch{alteredEachTime()}
 		case hasCode(err, guardFailed):
@@ -150,6 +151,19 @@ func (p *part) prepare(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// awaitPrepared precedes the decision, which a participant must be able to follow after a failover too.
+func (p *part) awaitPrepared(ctx context.Context) error {
+	if !p.prepared {
+		return nil
+	}
+	err := p.within(ctx, 1, func(ctx context.Context) error { return p.driver.primary.awaitStandbys(ctx, p.session.conn) })
+	if err != nil {
+		p.driver.noteAbsence(p.driver.reason(err))
+		return errRedo
+	}
+	return nil
 }
 
 func (p *part) hasWritten() bool {
@@ -166,8 +180,8 @@ func (p *part) ending() []query {
 	if !p.hasWritten() {
 		return []query{{sql: "ROLLBACK"}}
 	}
-	return []query{p.joint.mark(p.voteName()), {sql: durableSessionSQL},
-		{sql: "PREPARE TRANSACTION " + subordinateLiteral(p.voteName(), p.joint.token), parseAgain: true}}
+	return append(p.listWritten(), p.joint.mark(p.voteName()), query{sql: durableSessionSQL},
+		query{sql: "PREPARE TRANSACTION " + subordinateLiteral(p.voteName(), p.joint.token), parseAgain: true})
 }
 
 // unprepared returns the verdict on an intent whose subordinate the server would not prepare.
@@ -184,7 +198,10 @@ func (d *Driver) unprepared(err error) *wire.Verdict {
 // endPrepared is given COMMIT or ROLLBACK.
 func (p *part) endPrepared(ctx context.Context, how string) error {
 	return p.within(ctx, 1, func(ctx context.Context) error {
-		return endPrepared(ctx, p.session.conn, how, p.voteName(), p.joint.token)
+		if err := endPrepared(ctx, p.session.conn, how, p.voteName(), p.joint.token); err != nil || how != "COMMIT" {
+			return err
+		}
+		return p.driver.primary.awaitStandbys(ctx, p.session.conn)
 	})
 }
 

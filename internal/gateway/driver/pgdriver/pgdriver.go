@@ -175,6 +175,11 @@ func (d *Driver) transact(ctx context.Context, deadline time.Time, mode pgx.TxAc
 	if err := checkReplicated(conn.Conn().PgConn(), tx.Commit(ctx)); err != nil {
 		return d.failed(driver.NoAnswer, err)
 	}
+	if mode == pgx.ReadWrite {
+		if err := d.primary.awaitStandbys(ctx, conn.Conn().PgConn()); err != nil {
+			return d.failed(driver.NoAnswer, err)
+		}
+	}
 	answer.Server = preparedOn(conn.Conn().PgConn()).server
 	return answer
 }
@@ -252,6 +257,15 @@ func (d *Driver) failed(kind driver.Kind, err error) driver.Answer {
 	}
 	if errors.Is(err, errMisfit) || errors.Is(err, errCancelUnseen) {
 		return driver.Answer{Kind: kind, Reason: err.Error()}
+	}
+	if errors.Is(err, errBehind) {
+		return driver.Answer{Kind: kind, Behind: true, Reason: fmt.Sprintf("service %s: %v", d.service.Name, errBehind)}
+	}
+	if lagging, ok := errors.AsType[laggingHost](err); ok {
+		return driver.Answer{Kind: kind, Reason: fmt.Sprintf("service %s: %v", d.service.Name, lagging)}
+	}
+	if kind != driver.Refused && hasCode(err, undefinedTable) {
+		d.prepared.Store(false) // a restore may have taken the driver's own
 	}
 	for _, own := range []error{errSharedSession, errSucceeded, errUnwitnessed, errNotPrimary, errOldServer, errUnreplicated} {
 		if errors.Is(err, own) { // whose wrapping may quote the url

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -53,6 +54,8 @@ type primary struct {
 	config     *pgconn.Config // of a plain connection, which is of no term
 	pooler     poolerCheck
 	startWatch func()
+	hosts      []*host                     // if the url has several (standbys.go)
+	waits      atomic.Pointer[func() bool] // whether commits wait for those
 
 	mu        sync.Mutex
 	server    server
@@ -71,7 +74,13 @@ func newPrimary(life context.Context, service string, config *pgconn.Config) *pr
 	p := &primary{service: service, config: config.Copy(), pooler: poolerCheck{service: service}, sockets: map[*socket]struct{}{}}
 	p.config.AfterConnect = nil
 	config.DialFunc, config.ValidateConnect = p.dial, p.admit
-	p.startWatch = sync.OnceFunc(func() { go p.watch(life) })
+	p.hosts = p.listHosts()
+	p.startWatch = sync.OnceFunc(func() {
+		go p.watch(life)
+		for _, h := range p.hosts {
+			go p.tendHost(life, h)
+		}
+	})
 	return p
 }
 
@@ -110,7 +119,7 @@ func (p *primary) identify(ctx context.Context, conn *pgconn.PgConn) (found serv
 	if present := p.present(); present.started == found.started {
 		return present, pid, nil
 	}
-	found.timeline = &wire.Timeline{}
+	found.timeline = &wire.Timeline{Server: found.started}
 	_, err = exchange(ctx, conn, query{sql: lineageSQL, parseAgain: true, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
 		found.timeline.System, found.timeline.Number = string(c[0]), uint32(parseNumber(c[1]))
 	}})

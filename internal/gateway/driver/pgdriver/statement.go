@@ -61,6 +61,9 @@ func (d *Driver) sendOnce(ctx context.Context, deadline time.Time, call *driver.
 		return d.transact(ctx, deadline, pgx.ReadOnly, run), false
 	}
 	answer := d.transact(ctx, deadline, pgx.ReadWrite, func(ctx context.Context, tx pgx.Tx) (driver.Answer, error) {
+		if err := d.proveOn(ctx, tx.Conn().PgConn(), call.Floor); err != nil {
+			return driver.Answer{}, err
+		}
 		var first *string
 		if err := tx.QueryRow(ctx, lockCallSQL, call.Key, d.service.KeyLifetime.Seconds()).Scan(&first); err != nil {
 			return driver.Answer{}, err

@@ -302,6 +302,7 @@ func (s *stepper) verdict(accepted bool) *wire.Verdict {
 		}
 	}
 	for _, u := range s.distinct {
+		noteOverwritten(v, u, s.records[u].initial)
 		if !accepted {
 			s.report(v, u, s.records[u].initial)
 		} else if u.writes && s.Pass.Kind.Writes() {
@@ -382,6 +383,8 @@ func (s *stepper) apply(ctx context.Context, step *driver.Step, u *usage) error 
 		return s.repeatReadApart(ctx, step)
 	case step.Result != nil:
 		return s.repeatRead(ctx, step)
+	case step.Call != nil && s.mustBeExact():
+		return inexact("the SQL of %s may store other values than it did, or overwrite newer ones", step.Call.Tool.Name)
 	case step.Call != nil:
 		if step.Call.Tool.Collection() != "" {
 			clear(s.seen)
@@ -495,6 +498,9 @@ func (s *stepper) write(ctx context.Context, u *usage, after value) error {
 	}
 	if (before.value == nil) == (after == nil) && len(changed) == 0 {
 		return nil
+	}
+	if err := s.checkReplayed(ctx, rowWrite{u, before.value, after, changed}); err != nil {
+		return err
 	}
 	s.outdate()
 	if err := s.executor.writeRow(ctx, rowWrite{u, before.value, after, changed}, &r.stored); err != nil {

@@ -51,6 +51,9 @@ func (p *primary) askWitness(ctx context.Context) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.newest = wire.Copy(newest)
+	if p.server.timeline.IsOnServerOf(newest) && p.server.timeline.Mark != newest.Mark { // this gateway has come after a restore: see keepMark
+		p.server.timeline = p.newest
+	}
 	if p.server.timeline.GivesWayTo(newest) {
 		p.startTerm(server{timeline: p.newest})
 	}
@@ -89,6 +92,9 @@ func (p *primary) confirmTerm(ctx context.Context, term uint64) error {
 //
 //	a promoted coordinator commits A, and its subordinate stays prepared     a sweep asks the old primary, and rolls that back
 func (p *primary) vouchFor(ctx context.Context, conn *pgconn.PgConn) error {
+	if err := p.awaitStandbys(ctx, conn); err != nil {
+		return err
+	}
 	p.mu.Lock()
 	term := socketOf(conn).term
 	p.mu.Unlock()

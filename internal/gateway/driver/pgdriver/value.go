@@ -89,7 +89,9 @@ type usage struct {
 	row
 	firstStep int
 	writes    bool
-	wasRead   bool // by the run, before it wrote to the record
+	// overwrites says that the intent puts or deletes the record without having read it.
+	overwrites bool
+	wasRead    bool // by the run, before it wrote to the record
 	// unknown marks the columns that were added to the configuration after the run had read the record.
 	// The run neither saw them nor meant to reset them. It is nil if there are none.
 	unknown []bool
@@ -224,6 +226,7 @@ func usages(steps []driver.Step, tableOf func(*driver.Step) (*table, error)) (of
 			u.saw(before)
 		}
 		u.writes = u.writes || record.Writes(step.Op) || step.Reservation == wire.Reservation_SHARED
+		u.overwrites = u.overwrites || (step.Op.Kind == wire.Op_PUT || step.Op.Kind == wire.Op_DELETE) && !steps[u.firstStep].Exact
 		ofStep[i] = u
 	}
 	return ofStep, distinct, 0, nil

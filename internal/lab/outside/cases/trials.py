@@ -6,6 +6,7 @@ from . import http_services as http
 from . import servers, stories, submissions
 from .scene import play
 
+LOSSY = {'"${LAB_POSTGRES}",': '"${LAB_POSTGRES}", accept_lost_commits = true,'}
 SERVERS = [
     servers.littered_sessions,
     servers.cancelled_wait,
@@ -20,7 +21,7 @@ CASES = {name: (cases, {}) for name, cases in stories.CASES.items()} | {
         {"words": http.WORDS},
     ),
     "cases_servers": (SERVERS, {"words": servers.WORDS, "standby": "sync"}),
-    "cases_split": ([servers.late_word_of_an_old_primary], {"words": servers.WORDS, "standby": "sync"}),
+    "cases_split": ([servers.late_word_of_an_old_primary], {"words": servers.WORDS | LOSSY, "standby": "sync"}),
     "cases_queue": (QUEUE, {"words": submissions.BOUNDED}),
     "cases_memory": ([submissions.forgotten_results, submissions.second_signals], {"words": submissions.FORGETFUL}),
 }

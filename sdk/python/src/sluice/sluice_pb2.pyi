@@ -447,7 +447,7 @@ class CallResponse(_message.Message):
     def __init__(self, answer: _Optional[_Union[Answer, _Mapping]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ...) -> None: ...
 
 class Answer(_message.Message):
-    __slots__ = ("kind", "value_json", "error", "tag", "order_independent", "receipt", "failure_counts", "waits", "status", "lost", "tool_kind", "collection", "headroom")
+    __slots__ = ("kind", "value_json", "error", "tag", "order_independent", "receipt", "waits", "status", "lost", "tool_kind", "collection", "headroom")
     class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         KIND_UNSPECIFIED: _ClassVar[Answer.Kind]
@@ -474,7 +474,6 @@ class Answer(_message.Message):
     TAG_FIELD_NUMBER: _ClassVar[int]
     ORDER_INDEPENDENT_FIELD_NUMBER: _ClassVar[int]
     RECEIPT_FIELD_NUMBER: _ClassVar[int]
-    FAILURE_COUNTS_FIELD_NUMBER: _ClassVar[int]
     WAITS_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     LOST_FIELD_NUMBER: _ClassVar[int]
@@ -487,14 +486,13 @@ class Answer(_message.Message):
     tag: int
     order_independent: bool
     receipt: bytes
-    failure_counts: bool
     waits: _containers.RepeatedCompositeFieldContainer[ServiceWait]
     status: int
     lost: str
     tool_kind: Answer.ToolKind
     collection: str
     headroom: _containers.RepeatedCompositeFieldContainer[Headroom]
-    def __init__(self, kind: _Optional[_Union[Answer.Kind, str]] = ..., value_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., tag: _Optional[int] = ..., order_independent: bool = ..., receipt: _Optional[bytes] = ..., failure_counts: bool = ..., waits: _Optional[_Iterable[_Union[ServiceWait, _Mapping]]] = ..., status: _Optional[int] = ..., lost: _Optional[str] = ..., tool_kind: _Optional[_Union[Answer.ToolKind, str]] = ..., collection: _Optional[str] = ..., headroom: _Optional[_Iterable[_Union[Headroom, _Mapping]]] = ...) -> None: ...
+    def __init__(self, kind: _Optional[_Union[Answer.Kind, str]] = ..., value_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., tag: _Optional[int] = ..., order_independent: bool = ..., receipt: _Optional[bytes] = ..., waits: _Optional[_Iterable[_Union[ServiceWait, _Mapping]]] = ..., status: _Optional[int] = ..., lost: _Optional[str] = ..., tool_kind: _Optional[_Union[Answer.ToolKind, str]] = ..., collection: _Optional[str] = ..., headroom: _Optional[_Iterable[_Union[Headroom, _Mapping]]] = ...) -> None: ...
 
 class Headroom(_message.Message):
     __slots__ = ("tool", "max_amount", "tag")
@@ -1567,7 +1565,7 @@ class Parked(_message.Message):
     def __init__(self, effect: _Optional[int] = ..., workflow: _Optional[str] = ..., service: _Optional[str] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., compensation: bool = ..., in_doubt: bool = ..., lost: bool = ..., reason: _Optional[str] = ..., followers: _Optional[_Iterable[int]] = ..., round: _Optional[int] = ..., key: _Optional[str] = ..., call_result_json: _Optional[str] = ..., has_followers_in_run: bool = ...) -> None: ...
 
 class ResolveRequest(_message.Message):
-    __slots__ = ("service", "effect", "action", "result_json", "round", "by")
+    __slots__ = ("service", "effect", "action", "result_json", "round", "by", "inexact")
     class Action(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ACTION_UNSPECIFIED: _ClassVar[ResolveRequest.Action]
@@ -1592,25 +1590,29 @@ class ResolveRequest(_message.Message):
     RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
     ROUND_FIELD_NUMBER: _ClassVar[int]
     BY_FIELD_NUMBER: _ClassVar[int]
+    INEXACT_FIELD_NUMBER: _ClassVar[int]
     service: str
     effect: int
     action: ResolveRequest.Action
     result_json: str
     round: int
     by: str
-    def __init__(self, service: _Optional[str] = ..., effect: _Optional[int] = ..., action: _Optional[_Union[ResolveRequest.Action, str]] = ..., result_json: _Optional[str] = ..., round: _Optional[int] = ..., by: _Optional[str] = ...) -> None: ...
+    inexact: bool
+    def __init__(self, service: _Optional[str] = ..., effect: _Optional[int] = ..., action: _Optional[_Union[ResolveRequest.Action, str]] = ..., result_json: _Optional[str] = ..., round: _Optional[int] = ..., by: _Optional[str] = ..., inexact: bool = ...) -> None: ...
 
 class ResolveResponse(_message.Message):
-    __slots__ = ("replayed", "found", "kept", "in_doubt")
+    __slots__ = ("replayed", "found", "kept", "in_doubt", "stopped")
     REPLAYED_FIELD_NUMBER: _ClassVar[int]
     FOUND_FIELD_NUMBER: _ClassVar[int]
     KEPT_FIELD_NUMBER: _ClassVar[int]
     IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
+    STOPPED_FIELD_NUMBER: _ClassVar[int]
     replayed: int
     found: int
     kept: int
     in_doubt: int
-    def __init__(self, replayed: _Optional[int] = ..., found: _Optional[int] = ..., kept: _Optional[int] = ..., in_doubt: _Optional[int] = ...) -> None: ...
+    stopped: str
+    def __init__(self, replayed: _Optional[int] = ..., found: _Optional[int] = ..., kept: _Optional[int] = ..., in_doubt: _Optional[int] = ..., stopped: _Optional[str] = ...) -> None: ...
 
 class GetConfigurationRequest(_message.Message):
     __slots__ = ()

@@ -2,6 +2,7 @@ package pgtest
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/rand"
 	_ "embed"
@@ -141,4 +142,28 @@ func (d *Database) Text(t testing.TB, sql string, params ...any) string {
 		t.Fatalf("pgtest: %s: %v", sql, err)
 	}
 	return strings.Join(lines, ";")
+}
+
+// Dump returns what pg_dump makes of the database.
+func (d *Database) Dump(t testing.TB) []byte {
+	t.Helper()
+	return runProgram(t, nil, "pg_dump", "-Fc", d.URL)
+}
+
+// Restore has pg_restore put a dump back, while the server runs.
+func (d *Database) Restore(t testing.TB, dump []byte) {
+	t.Helper()
+	runProgram(t, dump, "pg_restore", "--clean", "--if-exists", "--single-transaction", "-d", d.URL+"&options=-cdeadlock_timeout%3D1h")
+}
+
+func runProgram(t testing.TB, input []byte, args ...string) []byte {
+	t.Helper()
+	var complaint strings.Builder
+	program := exec.CommandContext(t.Context(), "sh", append([]string{"-c", script, "postgres.sh", "run"}, args...)...)
+	program.Stdin, program.Stderr = bytes.NewReader(input), &complaint
+	output, err := program.Output()
+	if err != nil {
+		t.Fatalf("pgtest: %s: %v: %s", args[0], err, &complaint)
+	}
+	return output
 }

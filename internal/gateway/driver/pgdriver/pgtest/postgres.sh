@@ -5,6 +5,7 @@
 #   postgres.sh serve PORT   serves postgres://postgres@127.0.0.1:PORT/postgres, prints that URL
 #                            once it is ready, and removes it all when its standard input closes
 #   postgres.sh serve PORT URL   does the same for a standby of the server at URL
+#   postgres.sh run PROGRAM ARGS...   runs one of PostgreSQL's own programs
 set -eu
 
 find_bin() {
@@ -56,5 +57,6 @@ serve() {
 case "${1-}" in
 install) install ;;
 serve) serve "$2" "${3-}" ;;
-*) echo "usage: postgres.sh install | serve PORT [URL]" >&2 && exit 2 ;;
+run) find_bin && program=$2 && shift 2 && exec "$bin/$program" "$@" ;;
+*) echo "usage: postgres.sh install | serve PORT [URL] | run PROGRAM ARGS..." >&2 && exit 2 ;;
 esac

@@ -18,7 +18,7 @@ CONFIG = (
 def story(lab):
     primary = _lab.Postgres(lab, SCHEMA)
     standby = _lab.Postgres(lab, follows=primary)
-    lab.configure(CONFIG + _lab.database("a", primary, standby), a=primary)
+    lab.configure(CONFIG + _lab.database("a", primary, standby, lossy=True), a=primary)
     gateway = _lab.Cluster(lab).gateway()
     client = gateway.client()
     move = lambda tx: tx.call("put_customers", {"key": "ann", "value": {"address": tx.id}})

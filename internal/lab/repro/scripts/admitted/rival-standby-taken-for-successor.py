@@ -24,7 +24,7 @@ def story(lab):
     primary = _lab.Postgres(lab, "CREATE TABLE orders (id text PRIMARY KEY, qty bigint NOT NULL)", **shared)
     heir, rival = (_lab.Postgres(lab, follows=primary, **shared) for _ in range(2))
     web = _shop.Services()
-    lab.configure(CONFIG + web.config + _lab.database("a", primary, heir, rival), a=primary)
+    lab.configure(CONFIG + web.config + _lab.database("a", primary, heir, rival, lossy=True), a=primary)
     gateway = _lab.Cluster(lab).gateway()
     client = gateway.client()
 

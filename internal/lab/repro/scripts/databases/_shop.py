@@ -27,7 +27,7 @@ request.path = "/mail"
 """
 
 
-def start(lab, config, gateways=1, standby=None, **schemas):
+def start(lab, config, gateways=1, standby=None, lossy="", **schemas):
     """Three replicas, gateways and one server for each schema, which `sluice tools check` finds sound. Returns a client and the servers."""
     import _lab
     import sluice
@@ -39,6 +39,7 @@ def start(lab, config, gateways=1, standby=None, **schemas):
         + SERVICES
         + "".join(
             f'[services.{n}]\ndriver = "postgres"\nurl = "${{PG_{n.upper()}}}"\n'
+            + "accept_lost_commits = true\n" * (n in lossy)
             for n in schemas
             if f"[services.{n}]" not in config
         )

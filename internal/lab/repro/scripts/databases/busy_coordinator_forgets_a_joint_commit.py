@@ -29,7 +29,7 @@ def story(lab, control):
     client, a, b = _shop.start(
         lab,
         CONFIG,
-        standby="sync",
+        standby="sync", lossy="b",
         a="CREATE TABLE accounts (name text PRIMARY KEY, cents bigint NOT NULL); INSERT INTO accounts VALUES ('ann', 900)",
         b="CREATE TABLE stock (sku text PRIMARY KEY, qty bigint NOT NULL); INSERT INTO stock VALUES ('pallet', 9)",
     )
@@ -47,11 +47,11 @@ def story(lab, control):
         0.02,
     )
     lab.kill(b.primary, number=signal.SIGQUIT), lab.cut("a")
-    for thread in [
+    others = [
         _lab.Later(lambda i: [client.run(credit, id=f"c{i}-{n}") for n in range(2 if control else 50)], i)
         for i in range(50)
-    ]:
-        assert thread.get(90), thread.error
+    ]
+    _lab.until(lambda: all(thread.value for thread in others), 20)  # they may wait for the order, which is in doubt
     b.promote()
     assert _lab.until(lambda: _shop.parked(lab), 20)
     said = [lab.cli("replay", name)[1].strip().replace("\n", " ") for name in "bab"]
@@ -63,6 +63,8 @@ def story(lab, control):
         print("resolve:", lab.cli("resolve", f"{effect['effect']}.{effect['round']}", "retry")[1].strip())
         second.get(20)
         got += f", and {rows()} after a retry"
+    for thread in others:
+        assert thread.get(90), thread.error
     return after == (700, 7) and not parked, "700 cents and 7 pallets after the replay", got
 
 

@@ -28,7 +28,7 @@ def story(lab, control):
     client, b, a = _shop.start(
         lab,
         CONFIG,
-        standby="sync",
+        standby="sync", lossy="b",
         b="CREATE TABLE orders (id text PRIMARY KEY, state text)",
         a="CREATE TABLE accounts (name text PRIMARY KEY, cents bigint NOT NULL); INSERT INTO accounts VALUES ('ann', 9000)",
     )
@@ -51,11 +51,12 @@ def story(lab, control):
         )
         lab.kill(b.primary, number=signal.SIGQUIT), lab.cut("a"), b.promote(), lab.cut("b")
         assert _lab.until(lambda: [(p["workflow"], p["service"]) for p in _shop.parked(lab)] == [("pay-" + n, "a")], 20)
-        client.run(mark("unrelated", n), id="unrelated-" + n, give_up_after=20)
+        unrelated = _lab.Later(_shop.attempt, client, "unrelated-" + n, mark("unrelated", n), 40)
+        unrelated.get(1)  # it may wait for the payment, which is in doubt
         cancel = _lab.Later(_shop.attempt, client, "cancel-" + n, mark(n, "cancelled"))
         for name in "ba" if control else "ab":
             time.sleep(1), print(lab.cli("replay", name)[1].splitlines()[0])
-        assert pay.get(20) and cancel.get(20)
+        assert pay.get(20) and cancel.get(20) and unrelated.get(20) == "committed"
         epochs = (
             pay.value.epoch,
             client.run(mark(n, "cancelled"), id="cancel-" + n).epoch,

@@ -29,7 +29,7 @@ def story(lab, control):
     client, db = _shop.start(
         lab,
         config,
-        standby="async",
+        standby="async", lossy="a",
         a="CREATE TABLE orders (id text PRIMARY KEY, cents bigint); CREATE TABLE invoices (id text)",
     )
     order = lambda tx: (

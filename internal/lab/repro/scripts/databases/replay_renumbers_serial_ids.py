@@ -34,7 +34,7 @@ request = { sql = "UPDATE orders SET state = 'cancelled' WHERE id = $1", params 
 
 def story(lab, control):
     lab.network()
-    client, db = _shop.start(lab, CONFIG, standby="async", a=SCHEMA)
+    client, db = _shop.start(lab, CONFIG, standby="async", lossy="a", a=SCHEMA)
     order = lambda name, pallets: _shop.attempt(
         client, name, lambda tx: tx.call("order", {"customer": name, "pallets": pallets}) and None
     )

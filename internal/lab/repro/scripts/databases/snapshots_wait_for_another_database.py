@@ -1,5 +1,6 @@
 """A participant crashes between its PREPARE and its COMMIT PREPARED. The other database is healthy, and its workflows go on committing.
 But every snapshot of it, even of a table that the joint commit never touched, waits for the whole outage.
+Both may wait while the joint commit is in doubt, but a snapshot must not wait where commits do not.
 (The coordinator's synchronous standby is held up for a moment, only to hit that instant.)
 --control: the participant crashes just after the joint commit."""
 
@@ -52,12 +53,16 @@ def story(lab, control):
         assert _lab.until(lambda: b.sql("SELECT 1 FROM pg_prepared_xacts"), 10, 0.02)
         time.sleep(0.1)
     lab.kill(b.primary, number=signal.SIGQUIT), lab.cut("wal"), time.sleep(3)
-    assert _shop.attempt(client, "box", price) == "committed"
+    box = _lab.Later(_shop.attempt, client, "box", price, 90)
     report = lambda tx: tx.call("price_list")
-    during = _shop.attempt(client, "report", report, 30)
+    goes_on = box.get(15) == "committed"
+    reporting = _lab.Later(_shop.attempt, client, "report", report, 90)
+    during = reporting.get(30 if goes_on else 3)
     lab.start(b.primary), b.wait()
-    print("once the other database is back:", _shop.attempt(client, "later", report, 30))
-    return during == "committed", "a snapshot of the healthy database within 30 s", during
+    after = box.get(40), reporting.get(40)
+    return (after == ("committed",) * 2 and (during == "committed" if goes_on else not control),
+            "a snapshot within 30 s if commits go on, and both once the other database is back",
+            f"commits went on: {goes_on}; the snapshot meanwhile: {during}; afterwards: {after}")
 
 
 _lab.main(story)

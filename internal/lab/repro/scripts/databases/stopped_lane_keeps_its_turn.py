@@ -27,7 +27,7 @@ def story(lab, control):
     client, a, b = _shop.start(
         lab,
         CONFIG,
-        standby="async",
+        standby="async", lossy="a",
         a="CREATE TABLE accounts (name text PRIMARY KEY, cents bigint NOT NULL); INSERT INTO accounts VALUES ('ann', 900)",
         b="CREATE TABLE stock (sku text PRIMARY KEY, qty bigint NOT NULL); INSERT INTO stock VALUES ('pallet', 9), ('crate', 9)",
     )

@@ -30,7 +30,7 @@ def story(lab, control):
 
     lab.stubs()
     db = _lab.Postgres(lab, "a", SCHEMA, "async")
-    lab.write_config(_shop.SERVICES + CONFIG), lab.cluster()
+    lab.write_config(_shop.SERVICES.replace('"${PG_A}"', '"${PG_A}", accept_lost_commits = true') + CONFIG), lab.cluster()
     client = sluice.Client(lab.addr("g1"))
 
     def sell(owner, seat, order):

@@ -1,0 +1,80 @@
+package pgdriver
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"sluice/internal/gateway/driver"
+)
+
+// A server that keeps running can still lose commits, as when a dump is restored on it. So each transaction first checks that
+// the database has the end of its confirmed history. The check locks Sluice's tables against a restore until the transaction ends.
+
+const (
+	hasNumberSQL  = `SELECT sluice_unexpected() WHERE coalesce((SELECT decided FROM sluice_progress WHERE lane = $1), 0) < $2::numeric`
+	hasAnswersSQL = `SELECT sluice_unexpected() WHERE EXISTS (` + unansweredSQL + `)`
+	// restoredSQL is false while pg_restore is at work, which makes the indexes once it has loaded all rows.
+	restoredSQL = `SELECT count(*) = 2 FROM pg_class WHERE oid IN (to_regclass('sluice_progress'), to_regclass('sluice_calls')) AND relhasindex`
+)
+
+var errBehind = errors.New("it lacks commits that it has confirmed; see `sluice replay --help`")
+
+// rowOf names the row that has this database's progress in a lane.
+func (d *Driver) rowOf(lane string) string {
+	if d.coordinates(lane) {
+		return lane
+	}
+	return voteName(d.service.Name, lane)
+}
+
+// proofOf returns queries that fail with errBehind unless the database has a floor.
+func (d *Driver) proofOf(floor driver.Floor) (queries []query) {
+	for lane, least := range floor.Lanes {
+		queries = append(queries, query{sql: hasNumberSQL, params: texts(d.rowOf(lane), number(least)), guards: errBehind})
+	}
+	if len(floor.Keys) > 0 {
+		list, _ := json.Marshal(floor.Keys) // strings always can be
+		queries = append(queries, query{sql: hasAnswersSQL, params: [][]byte{list}, guards: errBehind})
+	}
+	return queries
+}
+
+func (d *Driver) proofFor(batch *driver.Batch) []query {
+	return d.proofOf(batch.Floors[d.service.Name])
+}
+
+func (d *Driver) proveOn(ctx context.Context, conn *pgconn.PgConn, floor driver.Floor) (err error) {
+	if proof := d.proofOf(floor); len(proof) > 0 {
+		_, err = exchange(ctx, conn, proof...)
+	}
+	return err
+}
+
+// Prove implements driver.Replicated. It also puts back a mark that a restore has removed.
+func (d *Driver) Prove(ctx context.Context, deadline time.Time, floor driver.Floor) driver.Answer {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	var restored string
+	err := d.borrowBy(ctx, d.pool.Acquire, func(conn *pgconn.PgConn) error {
+		if _, err := exchange(ctx, conn, query{sql: restoredSQL, onRow: scan(&restored)}); err != nil || restored != "t" {
+			return err
+		}
+		if err := d.primary.keepMark(ctx, conn); err != nil {
+			return err
+		}
+		return d.proveOn(ctx, conn, floor)
+	})
+	switch {
+	case errors.Is(err, errBehind):
+		return d.failed(driver.Mismatch, err)
+	case err != nil:
+		return d.failed(driver.Retry, err)
+	case restored != "t" && len(d.proofOf(floor)) > 0:
+		return d.failed(driver.Retry, errBehind)
+	}
+	return driver.Answer{Kind: driver.Done}
+}

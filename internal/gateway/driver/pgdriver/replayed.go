@@ -1,0 +1,98 @@
+package pgdriver
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"sluice/internal/transport/wire"
+)
+
+// That a database accepts a lost intent again does not show that it has stored the same. Otherwise:
+//
+//	Ann's order draws the id 2, and a later workflow cancels order 2     the replay gives Ann 1 and Bob 2, and cancels Bob's
+//
+// So a replay makes only the writes that are known to be exact: those to a record that is as the intent first found it, or adds, if the
+// database contributes nothing to them but constants. Any other refuses its intent, which stops the replay and asks the operator.
+
+// variableSQL lists the columns of the table $1 whose defaults may differ from one time to the next. A default is constant
+// if its parsed expression has only the kinds of node that are listed here, and only immutable functions.
+const variableSQL = `SELECT attname FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+		LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum), coalesce(adbin::text, typdefaultbin::text, '') tree
+	WHERE attrelid = $1::regclass AND attnum > 0 AND attgenerated = '' AND (attidentity <> ''
+		OR EXISTS (SELECT FROM regexp_matches(tree, '[{]([A-Z]+)', 'g') node
+			WHERE node[1] NOT IN ('CONST', 'FUNCEXPR', 'OPEXPR', 'RELABELTYPE', 'ARRAYEXPR', 'COERCETODOMAIN'))
+		OR EXISTS (SELECT FROM regexp_matches(tree, 'funcid ([0-9]+)', 'g') id JOIN pg_proc p ON p.oid = id[1]::oid WHERE provolatile <> 'i'))`
+
+// deleteSpreadsSQL is true if a foreign key passes on a delete from the table $1.
+const deleteSpreadsSQL = `SELECT EXISTS (SELECT FROM pg_constraint WHERE confrelid = $1::regclass AND confdeltype NOT IN ('a', 'r'))`
+
+// noteOverwritten has an accepted verdict keep what a record held before the intent overwrote it unread.
+func noteOverwritten(v *wire.Verdict, u *usage, before []byte) {
+	if u.overwrites && v.Kind == wire.Verdict_ACCEPTED {
+		v.Overwritten = append(v.Overwritten, digestOfRecord(u, before))
+	}
+}
+
+func digestOfRecord(u *usage, value []byte) uint64 {
+	return xxhash.Sum64(slices.Concat([]byte(u.resource()), []byte{0}, value))
+}
+
+func inexact(format string, args ...any) error {
+	return misfitf(format+"; `sluice replay --inexact` applies it all the same", args...)
+}
+
+func (s *stepper) mustBeExact() bool { return s.Replay != nil && !s.Replay.Inexact }
+
+// checkReplayed precedes each write to a record. It refuses one that a replay must not make.
+func (s *stepper) checkReplayed(ctx context.Context, w rowWrite) error {
+	switch u := w.u; {
+	case s.Replay == nil || !s.Pass.Kind.Writes():
+		return nil
+	case u.overwrites && len(s.Replay.Overwritten) > 0 && !slices.Contains(s.Replay.Overwritten, digestOfRecord(u, s.records[u].initial)):
+		return misfitf("%s has changed", u.resource())
+	case !s.mustBeExact():
+		return nil
+	case u.overwrites && len(s.Replay.Overwritten) == 0:
+		return inexact("it is not known what %s held before, so it may have a newer value", u.resource())
+	case u.Triggers || u.Rules || u.Cascades:
+		return inexact("a trigger, a rule or a foreign key of %s may store other values than it did", u.name)
+	case w.after == nil:
+		return s.checkReplayedDelete(ctx, u)
+	}
+	var variable []string
+	list := query{sql: variableSQL, params: texts(w.u.Qualified), onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
+		variable = append(variable, string(c[0]))
+	}}
+	if _, err := s.send(ctx, list); err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(variable, w.takesDefault); i >= 0 {
+		return inexact("the column %s of %s may get another default than it did", variable[i], w.u.resource())
+	}
+	return nil
+}
+
+func (w rowWrite) takesDefault(name string) bool {
+	isIt := func(c *column) bool { return c.Name == name }
+	if i := slices.IndexFunc(w.u.columns, isIt); i >= 0 {
+		return w.after[i] == "" && (w.before == nil || slices.Contains(w.changed, i))
+	}
+	return w.before == nil && !slices.ContainsFunc(w.u.key, isIt)
+}
+
+func (s *stepper) checkReplayedDelete(ctx context.Context, u *usage) error {
+	var spreads string
+	if _, err := s.send(ctx, query{sql: deleteSpreadsSQL, params: texts(u.Qualified), onRow: scan(&spreads)}); err != nil {
+		return err
+	}
+	isUnseen := func(c *column) bool {
+		return !c.Generated && !slices.Contains(u.key, c) && !slices.Contains(u.columns, c)
+	}
+	if spreads == "t" || slices.ContainsFunc(u.All, isUnseen) {
+		return inexact("to delete %s also removes other columns or rows, which may be newer", u.resource())
+	}
+	return nil
+}

@@ -1,0 +1,250 @@
+package pgdriver
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"sluice/internal/gateway/driver"
+)
+
+// Sluice may move to any host of its url, so it confirms no commit until each of them has it on disk. Otherwise:
+//
+//	a primary commits A, and A's mail goes out     its standby, which PostgreSQL by default does not wait for, is promoted without A
+//
+// It asks the hosts themselves, since no setting shows which standby is which host. Only two kinds of host need not have a commit:
+// a server that Sluice would refuse as a rival, and a primary that has been superseded. A row of sluice_progress names each host
+// that has been the primary. A successor inherits that row, and it is deleted once the host is seen to be a standby again.
+
+const (
+	// flushedSQL returns the end of all that has been committed, and the hosts that have been the primary.
+	flushedSQL = `SELECT pg_catalog.pg_current_wal_flush_lsn() - '0/0', lane FROM (SELECT) one LEFT JOIN sluice_progress ON starts_with(lane, 'primary at ')`
+	// receivedSQL says which run of which system a server is, and how much it has on disk. That is NULL unless it is a standby.
+	receivedSQL = `SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time()), system_identifier, CASE WHEN pg_catalog.pg_is_in_recovery()
+		THEN greatest(pg_catalog.pg_last_wal_receive_lsn(), pg_catalog.pg_last_wal_replay_lsn()) - '0/0' END FROM pg_catalog.pg_control_system()`
+	hasMarkSQL   = `SELECT EXISTS (SELECT FROM sluice_progress WHERE starts_with(lane, 'mark ') AND intent_id = $1)`
+	deleteRowSQL = `DELETE FROM sluice_progress WHERE lane = $1`
+
+	firstHostPause, longestHostPause = 200 * time.Microsecond, 50 * time.Millisecond
+)
+
+var _ driver.Replicator = (*Driver)(nil)
+
+// AwaitStandbysIf implements driver.Replicator.
+func (d *Driver) AwaitStandbysIf(required func() bool) { d.primary.waits.Store(&required) }
+
+func (p *primary) waitsForHosts() bool {
+	required := p.waits.Load()
+	return len(p.hosts) > 0 && required != nil && (*required)()
+}
+
+// laggingHost is the place in the url, from 1, of a host that may lack a commit. Its name may be a secret.
+type laggingHost int
+
+func (h laggingHost) Error() string {
+	return fmt.Sprintf("commits wait for host %d of its url, which does not answer, or is no standby that has them. "+
+		"Mend that host, take it out of the url, or set accept_lost_commits = true", int(h))
+}
+
+// host is one of a url's.
+type host struct {
+	row    string // of sluice_progress, if the host has been the primary
+	config *pgconn.Config
+	turn   chan *hostState // holds its state while nobody asks the host
+
+	standbyOf atomic.Value // the last run of a primary during which it has answered as a standby
+}
+
+func (h *host) isStandbyOf(s server) bool { return h.standbyOf.Load() == s.started }
+
+// hostState is a connection to a host, and what it last said.
+type hostState struct {
+	conn     *pgconn.PgConn
+	follows  string // the run of the primary whose mark it has shown on this connection
+	received uint64 // of that primary's log
+}
+
+// standing is how a host stands to the present server.
+type standing int
+
+const (
+	unknown standing = iota // it is silent, follows another server, or may be the successor
+	itself
+	following
+	rival
+)
+
+func (p *primary) listHosts() (hosts []*host) {
+	if !p.hasSeveralHosts() {
+		return nil
+	}
+	for _, listed := range hostsOf(p.config) {
+		_, name := pgconn.NetworkAddress(listed.Host, listed.Port)
+		h := &host{row: "primary at " + name, config: p.config.Copy(), turn: make(chan *hostState, 1)}
+		if slices.ContainsFunc(hosts, func(other *host) bool { return other.row == h.row }) {
+			continue
+		}
+		h.config.RuntimeParams["application_name"] = "sluice watch"
+		setHosts(h.config, slices.DeleteFunc(hostsOf(p.config), func(other *pgconn.FallbackConfig) bool {
+			return other.Host != listed.Host || other.Port != listed.Port
+		}))
+		h.turn <- &hostState{}
+		hosts = append(hosts, h)
+	}
+	return hosts
+}
+
+// awaitStandbys returns once every host that needs it has all that a session's server has committed or prepared. The session must be idle.
+func (p *primary) awaitStandbys(ctx context.Context, conn *pgconn.PgConn) error {
+	if !p.waitsForHosts() {
+		return nil
+	}
+	present := p.present()
+	if present.started != preparedOn(conn).server {
+		return errOldServer
+	}
+	var flushed uint64
+	var primaries []string
+	_, err := exchange(ctx, conn, query{sql: flushedSQL, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
+		flushed, primaries = parseNumber(c[0]), append(primaries, string(c[1]))
+	}})
+	if err != nil {
+		return err
+	}
+	for i, h := range p.hosts {
+		change := query{sql: deleteRowSQL, params: texts(h.row)}
+		switch wasPrimary := slices.Contains(primaries, h.row); {
+		case wasPrimary && !h.isStandbyOf(present):
+			continue
+		case !wasPrimary:
+			found := p.awaitHost(ctx, h, present, flushed)
+			if found == unknown {
+				return laggingHost(i + 1)
+			} else if found != itself {
+				continue
+			}
+			change.sql = createRowSQL
+		}
+		if _, err := exchange(ctx, conn, change, query{sql: flushOnlySQL}); err != nil {
+			return err
+		}
+		return p.awaitStandbys(ctx, conn) // so that the standbys have the change too
+	}
+	return nil
+}
+
+// awaitHost asks a host until it is known, and if it follows the present server, until it has received so much.
+func (p *primary) awaitHost(ctx context.Context, h *host, present server, flushed uint64) standing {
+	for wait := firstHostPause; p.present().started == present.started; wait = min(2*wait, longestHostPause) {
+		if found := p.askHost(ctx, h, present, flushed); found != unknown || !pause(ctx, wait) {
+			return found
+		}
+	}
+	return unknown
+}
+
+// askHost takes a standby that is behind for unknown. With a flushed of 0 it always asks.
+func (p *primary) askHost(ctx context.Context, h *host, present server, flushed uint64) standing {
+	var s *hostState
+	select {
+	case s = <-h.turn:
+		defer func() { h.turn <- s }()
+	case <-ctx.Done():
+		return unknown
+	}
+	if flushed > 0 && s.follows == present.started && s.received >= flushed {
+		return following
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*lookTimeout)
+	defer cancel()
+	found, err := p.examine(ctx, h, s, present)
+	if err != nil {
+		s.drop()
+	}
+	if err != nil || found == following && s.received < flushed {
+		return unknown
+	}
+	return found
+}
+
+func (s *hostState) drop() {
+	if s.conn != nil {
+		closeConnection(s.conn)
+	}
+	*s = hostState{}
+}
+
+func (p *primary) examine(ctx context.Context, h *host, s *hostState, present server) (_ standing, err error) {
+	if s.conn == nil {
+		if s.conn, err = pgconn.ConnectConfig(ctx, h.config); err != nil {
+			return unknown, err
+		}
+	}
+	var started, system, received string
+	if _, err := exchange(ctx, s.conn, query{sql: receivedSQL, onRow: scan(&started, &system, &received)}); err != nil {
+		return unknown, err
+	}
+	if received != "" {
+		h.standbyOf.Store(present.started)
+	}
+	switch {
+	case started == present.started:
+		return itself, nil
+	case received == "":
+		other, _, err := p.identify(ctx, s.conn)
+		if err != nil || !other.timeline.GivesWayTo(present.timeline) {
+			return unknown, err
+		}
+		return rival, nil
+	case system != present.timeline.GetSystem():
+		return unknown, nil
+	}
+	// The positions of a standby that still follows an old primary are those of another history.
+	if mark := present.timeline.GetMark(); mark != 0 && s.follows != present.started {
+		var has string
+		if _, err := exchange(ctx, s.conn, query{sql: hasMarkSQL, params: texts(number(mark)), onRow: scan(&has)}); err != nil || has != "t" {
+			return unknown, err
+		}
+		s.follows, s.received = present.started, 0
+		return p.examine(ctx, h, s, present)
+	}
+	s.follows, s.received = present.started, parseNumber([]byte(received))
+	return following, nil
+}
+
+// tendHost notices what no commit does: that a superseded primary has become a standby, and that an idle host is the primary. It runs until ctx ends.
+func (p *primary) tendHost(ctx context.Context, h *host) {
+	for noted := ""; pause(ctx, lookInterval); {
+		present := p.present()
+		if present.started == "" || present.started == noted || !p.waitsForHosts() {
+			continue
+		}
+		if found := p.askHost(ctx, h, present, 0); found == itself && h.notePrimary(ctx) == nil {
+			noted = present.started
+		} else if found != following {
+			pause(ctx, lookTimeout-lookInterval)
+		}
+	}
+	s := <-h.turn
+	s.drop()
+	h.turn <- s
+}
+
+func (h *host) notePrimary(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*lookTimeout)
+	defer cancel()
+	conn, err := pgconn.ConnectConfig(ctx, h.config)
+	if err != nil {
+		return err
+	}
+	defer closeConnection(conn)
+	if err := createOwnTables(ctx, conn); err != nil {
+		return err
+	}
+	_, err = exchange(ctx, conn, query{sql: createRowSQL, params: texts(h.row)}, query{sql: flushOnlySQL})
+	return err
+}

@@ -1,0 +1,125 @@
+package txn
+
+import (
+	"cmp"
+	"slices"
+
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/attempts"
+	"sluice/internal/txn/losses"
+)
+
+// This file tells package losses what the databases have committed, and tells gateways what each database must therefore show.
+
+// rememberCommit adds an entry to the tail, and to the floor of each of its databases.
+func (m *Machine) rememberCommit(c *wire.Confirmed) {
+	m.tail.Append(c)
+	for _, database := range c.Databases {
+		m.tail.Require(database, c)
+	}
+}
+
+// rememberIn is rememberCommit for one of an entry's databases. It changes c.
+func (m *Machine) rememberIn(database string, c *wire.Confirmed) {
+	c.Others = slices.DeleteFunc(slices.Concat(c.Others, c.Databases), func(other string) bool { return other == database })
+	c.Databases = []string{database}
+	m.rememberCommit(c)
+}
+
+// rememberVerdict takes each verdict of a lane.
+func (m *Machine) rememberVerdict(t *attempts.Attempt, v *wire.Verdict) {
+	if v.Kind == wire.Verdict_ACCEPTED {
+		m.confirmIntent(t, v)
+		m.intents.NoteWritten(t.Seal(), v)
+	} else if m.intents.IsContested(t) {
+		m.ruleOut(t)
+	}
+}
+
+// confirmIntent adds to the tail an intent that its lane has accepted. A participant that was only read has no record of it.
+func (m *Machine) confirmIntent(t *attempts.Attempt, v *wire.Verdict) {
+	if !m.keepsTail() || t.Seal().Decline != nil {
+		return
+	}
+	c, contested := &m.scratch.confirmed, m.intents.IsContested(t)
+	m.intents.Describe(t, c)
+	if c.Overwritten = nil; losses.ProvesHistories(m.log) {
+		c.Overwritten = v.Overwritten
+	}
+	m.tail.Append(c)
+	for _, database := range c.Databases {
+		if database != c.Lane && !slices.Contains(v.Written, database) {
+			continue
+		}
+		m.tail.Require(database, c)
+		if contested {
+			m.tail.Contest(database, c)
+		}
+	}
+}
+
+// ruleOut notes that no database may have an intent which some server may have accepted.
+func (m *Machine) ruleOut(t *attempts.Attempt) {
+	if t.Seal().Decline != nil {
+		return
+	}
+	c := &wire.Confirmed{Surplus: true}
+	m.intents.Describe(t, c)
+	for _, database := range c.Databases {
+		m.tail.Contest(database, c)
+	}
+}
+
+// rememberReceipts takes the end of any effect. What an operator has made by hand can be lost again, and only its receipt shows that.
+// A stopped intent that is retried or given up may still be on a server to which the operator goes back.
+func (m *Machine) rememberReceipts(e *wire.Effect, result *wire.Result) {
+	made, done := e.Links.Lost, result.GetKind() == wire.Result_DONE && result.GetVerdict() == nil
+	if e.Links.Intent != 0 && m.intents.StoppedIntent(e) != nil {
+		t := m.attempts.BornAt(e.Links.Intent)
+		if !done {
+			m.ruleOut(t)
+		} else if t.Seal().Decline == nil {
+			made = &wire.Confirmed{}
+			m.intents.Describe(t, made)
+		}
+	}
+	if made == nil || !done {
+		return
+	}
+	for _, receipt := range e.Links.Receipts {
+		for _, database := range receipt.Databases {
+			m.rememberIn(database, made.Under(receipt))
+		}
+	}
+}
+
+// Floor implements intents.Owner.
+func (m owner) Floor(database string) *wire.Floor { return m.tail.Floor(database) }
+
+// floorOf returns a copy of a database's floor, with what is not stored.
+func (m *Machine) floorOf(database string) *wire.Floor {
+	floor := wire.Copy(cmp.Or(m.tail.Floor(database), &wire.Floor{Database: database}))
+	floor.Barred = m.losses.Get(database) != nil
+	floor.HoldsUp = floor.Barred && len(m.intents.HoldingUp(database)) > 0
+	return floor
+}
+
+// floors is for a heartbeat.
+func (m *Machine) floors() (floors []*wire.Floor) {
+	for _, database := range m.tail.Databases() {
+		floors = append(floors, m.floorOf(database))
+	}
+	return floors
+}
+
+func (m *Machine) audit(a *wire.Audit) *wire.AuditReply {
+	reply := m.tail.Audit(a)
+	if a.Before != 0 || !losses.ProvesHistories(m.log) {
+		return reply
+	}
+	reply.Floor, reply.Promotions = m.floorOf(a.Database), m.timelines.Promotions()
+	if !a.OnlyFloor {
+		reply.Contested, reply.HoldingUp = m.tail.Contested(a.Database), m.intents.HoldingUp(a.Database)
+	}
+	return reply
+}

@@ -1,0 +1,11 @@
+# async-standby-loses-half: with PostgreSQL's default replication, a failover drops a confirmed sale's rows
+
+**Fixed.** A model that turned the documents' admissions into scripts found it. The money and the mail stood, and the stock was back.
+
+**Cause.** Sluice confirmed a commit as soon as the primary had, although it would move to any host of its `url`.
+
+**Fix.** A commit is confirmed once every listed host has flushed it, but for a rival and a superseded primary. `accept_lost_commits` turns that off. See [proving a history](../proving-a-history.md).
+
+**Test.** `TestByDefaultNothingIsConfirmedThatAStandbyLacks`.
+
+**Cost.** Two more round trips and the standby's lag for each batch or statement, and three such waits for a joint batch. Commits stop while a listed standby is down. Standbys behind a single name cannot be seen.

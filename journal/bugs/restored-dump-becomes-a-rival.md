@@ -1,0 +1,11 @@
+# restored-dump-becomes-a-rival: a restored database works until the next restart
+
+**Fixed.** A model that turned the documents' admissions into scripts found it. A dump from before the promotion was restored. The next gateway to start took the only live server for a rival.
+
+**Cause.** The dump lacked the mark, and the gateway made up a new one.
+
+**Fix.** The log keeps the server's start time with its mark. The same run of a server is never a rival, and gateways put its mark back within a second. See [proving a history](../proving-a-history.md).
+
+**Test.** `TestAMarkThatARestoreHasRemovedIsPutBack`.
+
+**Cost.** One query a second. A restore and a restart of the server that no gateway saw in between look just like a rival, and are still refused.
