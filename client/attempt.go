@@ -274,7 +274,7 @@ func (t *attempt) sendCommit() {
 		Workflow: t.workflow.ID, Attempt: t.info.ID, Run: t.run.number, Calls: new(uint32(len(t.run.calls))),
 		ResultJson: t.commit.result, Made: t.run.unseenBy(t.stream), SlowestStepMs: milliseconds(t.slowestStep),
 		Decline: t.commit.decline, Submissions: t.run.layer.submissions, ReliedOn: t.run.reliedOn(), Steps: t.stepsForHistory(),
-		Covered: t.covered, Unseen: t.run.unseen,
+		Covered: t.covered, Unseen: t.run.unseen, Skipped: t.run.skipped,
 	}
 	t.send(&api.Request{Body: &api.Request_Commit{Commit: request}}, t.handleCommit)
 }

@@ -44,11 +44,20 @@ func (r *run) checkLateRepeats() {
 
 // Repeated returns the answer of the run's earlier call that this one would repeat: one with the same tool and
 // arguments, which has changed something, of a tool that does not declare `repeat`. Give that to a model which repeats itself.
+//
+// If the run has changed the call's resources since, the model may have meant a new call. The attempt then aborts at its commit.
 func (tx *Tx) Repeated(tool string, arguments json.RawMessage) (first Answer, found bool) {
 	tx.locked(func() {
 		if c := tx.run.original(tx.run.newCall(signatureOf(tool, arguments)), tx.run.calls); c != nil && c.answer != nil {
 			first, _ = c.result() // it has changed something, so it has no error
 			found = true
+			if after := uint32(len(tx.run.calls)); c.index+1 < after {
+				tx.run.skipped = append(tx.run.skipped, &api.SkippedRepeat{Calls: []uint32{c.index}, AfterCalls: after})
+				// A gateway of 0.2.0 does not list a put as `repeat`, so "put 5, put 6, put 5" would end at 6.
+				if t := tx.run.attempt; t.client.level.Load() < 4 && c.listed.GetTier() == "bufferable" {
+					_ = t.refuse("a second call of %s cannot be told from a repeat until `sluice upgrade finish`", tool)
+				}
+			}
 		}
 	})
 	return first, found

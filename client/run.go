@@ -33,8 +33,9 @@ type run struct {
 	notedSteps   []notedStep
 	questions    int
 	usesRecords  bool
-	unseen       []string // as in api.CommitRequest
-	moments      int      // counts its readings
+	unseen       []string             // as in api.CommitRequest
+	skipped      []*api.SkippedRepeat // likewise
+	moments      int                  // counts its readings
 	documents    map[address]knownDocument
 	changedAfter map[string]int // by collection, the number of calls up to the last tool that may have changed it
 }

@@ -122,7 +122,8 @@ func (g *Gateway) Grant(ctx context.Context, worker, owner string) (*api.Lease, 
 	if err != nil {
 		return nil, err
 	}
-	return &api.Lease{Id: reply.Lease, ClockUs: reply.ClockUs, Worker: worker, Backlogged: g.anyBacklogged(), CarriesUnset: true, Level: g.View.Status().GetLevel()}, nil
+	return &api.Lease{Id: reply.Lease, ClockUs: reply.ClockUs, Worker: worker, Backlogged: g.anyBacklogged(), CarriesUnset: true,
+		Level: g.View.Status().GetLevel(), HasBeenAtLevel3: g.View.Status().GetHasBeenAtLevel3()}, nil
 }
 
 // Renewals gives the answer to each heartbeat of a batch, by index.
@@ -175,7 +176,8 @@ func (g *Gateway) pulsed(heartbeatBatch *wire.HeartbeatBatch, reply *wire.Reply,
 			return nil, api.Errorf(api.Error_LEASE_LOST, "lease %d is not this caller's", lease)
 		default:
 			return &api.Lease{
-				Id: lease, ClockUs: reply.ClockUs, Backlogged: backlogged, CarriesUnset: true, Level: g.View.Status().GetLevel(),
+				Id: lease, ClockUs: reply.ClockUs, Backlogged: backlogged, CarriesUnset: true,
+				Level: g.View.Status().GetLevel(), HasBeenAtLevel3: g.View.Status().GetHasBeenAtLevel3(),
 				Move: verdict.Sheds(now, lease),
 			}, nil
 		}

@@ -14,7 +14,7 @@ A result was not checked at all. Arguments and children's inputs were searched o
 ## Fix
 
 The gateway [looks for the workflow's nonce](../placeholders.md#a-placeholder-that-is-never-filled-in) in all that a run gives to a service, a record or a child.
-A result is returned as the workflow wrote it. Refusing that was tried, and broke correct programs.
+Refusing every placeholder in a result was tried, and broke correct programs. [A narrower rule](placeholder-as-a-result.md) came later.
 
 ## Tests
 

@@ -460,8 +460,20 @@ var contract = []clause{
 		script: `[` + chargeA + `, ["call","book",{"order":"K"}]]`, effects: "book() charge(a)",
 	},
 	{
-		name:   "so may a submitted workflow, in a longer text",
-		script: `[["booked","K",["text","It is $ref."]]]`, submitTo: "play", effects: "book()",
+		name:   "so may a submitted workflow",
+		script: `[["call","book",{"order":"K"}]]`, submitTo: "play", effects: "book()",
+	},
+	{
+		name:   "but a caller is not given a placeholder for a value [placeholder-as-a-result]",
+		script: `[["booked","K",["text","It is $ref."]]]`, refused: "the result has " + unfilled,
+	},
+	{
+		name:   "nor one that a held call uses too",
+		script: `[["booked","K",["function",[["call","email",{"order":"K","text":"$ref"}], ["text","$ref"]]]]]`, refused: "the result has " + unfilled,
+	},
+	{
+		name:   "nor an altered one, by a submitted workflow",
+		script: `[["booked","K",["text","$url"]]]`, submitTo: "play", refused: "the result has " + unfilled, errorType: "parked",
 	},
 	{
 		name:   "a record cannot keep a placeholder",
@@ -501,7 +513,7 @@ var contract = []clause{
 	},
 	{
 		name:   "a step may record a placeholder",
-		script: `[["booked","K",["step","fresh","$ref"]]]`, effects: "book()",
+		script: `[["booked","K",["quiet",["step","fresh","$ref"]]]]`, effects: "book()",
 	},
 	{
 		name:   "text that looks like a placeholder stays text",

@@ -96,6 +96,12 @@ func (t *Attempt) endRun(r *api.CommitRequest) *api.Error {
 	if err := t.noCallInFlight(); err != nil {
 		return err
 	}
+	if err := t.checkResult(r.ResultJson); err != nil {
+		return err
+	}
+	if err := t.checkSkipped(r.Skipped); err != nil && r.Decline == "" {
+		return err
+	}
 	if err := t.takeCovered(r); err != nil {
 		return err
 	}

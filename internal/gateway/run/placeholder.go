@@ -2,6 +2,7 @@ package run
 
 import (
 	"encoding/hex"
+	"strings"
 
 	"sluice/api"
 	"sluice/internal/catalog/placeholder"
@@ -29,12 +30,37 @@ func (t *Attempt) placeholderPrefix() string {
 // refuseUnfilled is asked of all that a run gives to a service, a record or a child. It refuses text that has more of the
 // workflow's placeholders than will be filled in. Text that only looks like one lacks the nonce.
 //
-// Results, steps and questions are not checked. They go back to the program as it wrote them, and may show its held calls.
+// Steps and questions are not checked. They go back to the program as it wrote them, and may show its held calls.
 func (t *Attempt) refuseUnfilled(what, text string, filled []placeholder.Placeholder) *api.Error {
 	if len(text) < 2*nonceBytes || t.nonce().Count(text) <= len(filled) {
 		return nil
 	}
 	return api.Errorf(api.Error_INVALID, "%s has a placeholder that would never be filled in. %s", what, placeholder.Advice)
+}
+
+// checkResult refuses a result that has a placeholder in place of a value: one for a part of a call's result, or an altered one.
+//
+// A result may show a held call by its whole placeholder, as "return mail(tx)" does. It may then show that call's parts too, as a conversation does.
+// It may also show a later call by all its arguments, as a trace does.
+func (t *Attempt) checkResult(result string) *api.Error {
+	if len(result) < 2*nonceBytes || t.nonce().Count(result) == 0 {
+		return nil
+	}
+	for _, c := range t.calls {
+		if c.stands() && len(c.References) > 0 {
+			result = strings.ReplaceAll(result, string(c.Arguments), "")
+		}
+	}
+	left := t.nonce().Count(result)
+	for i := 0; i < len(t.calls) && left > 0; i++ {
+		if whole := placeholder.For(t.placeholderPrefix(), i); strings.Contains(result, whole) {
+			left -= strings.Count(result, whole) + strings.Count(result, strings.TrimSuffix(whole, "}}")+".")
+		}
+	}
+	if left > 0 {
+		return api.Errorf(api.Error_INVALID, "the result has a placeholder that would never be filled in. %s", placeholder.Advice)
+	}
+	return nil
 }
 
 // nonce is that of the placeholders which the run can have been given. A snapshot has only its caller's.

@@ -62,3 +62,11 @@ func aDroppedCallIsNoRepeat(s *stage) {
 	s.call("commit", nil, statusCommitted)
 	s.expect(5, "charge(kept)", "book(dropped)")
 }
+
+func aRepeatThatMayBeMeantDoesNotCommit(s *stage) {
+	s.call("reserve", object{"key": s.name, "qty": 1}, statusOK)
+	s.call("put", object{"key": s.name, "value": 5}, statusOK)
+	s.call("reserve", object{"key": s.name, "qty": 1}, statusRepeat)
+	s.call("commit", nil, statusAborted, "a repeat or a new call")
+	s.expect(10)
+}

@@ -80,7 +80,8 @@ class Completions(BaseHTTPRequestHandler):
             return turn.status and self.reply(turn.status, '{"error": {"message": "no"}}', turn.headers)
         message, ending = {"role": "assistant", "content": getattr(turn, "text", turn)}, "stop"
         if isinstance(turn, list):
-            functions = enumerate({"name": name, "arguments": json.dumps(arguments)} for name, arguments in turn)
+            texts = [(name, given if isinstance(given, str) else json.dumps(given)) for name, given in turn]
+            functions = enumerate({"name": name, "arguments": text} for name, text in texts)
             calls = [{"index": n, "id": uuid.uuid4().hex, "type": "function", "function": one} for n, one in functions]
             message, ending = {"role": "assistant", "content": None, "tool_calls": calls}, "tool_calls"
         choice = {"index": 0, "finish_reason": "length" if isinstance(turn, Cut) else ending}
@@ -297,7 +298,7 @@ def test_a_models_bad_arguments_do_not_end_its_agent(adapter, play, app, add):
     assert count_of(app, add) == 2
 
 
-def test_an_error_that_is_shown_to_a_model_has_been_caught(client, provider, play, order, ship):
+def test_an_error_that_is_shown_to_a_model_still_ends_its_agent(client, provider, play, order, ship):
     adapter = OpenAIAgents(client, provider)
     agent = adapter.agent([])
     agent.tools += openai_agents.tools(ship, failure_error_function=lambda *_: "Sorry.")
@@ -305,8 +306,9 @@ def test_an_error_that_is_shown_to_a_model_has_been_caught(client, provider, pla
     async def work(tx):
         await adapter.run(tx, agent)
 
-    play(work, [("charge", order.text())], [("ship", {})], "Done.")
-    assert (provider.results()[-1], order.settled()) == ("Sorry.", (10, ["charge()"]))
+    with pytest.raises(sluice.SluiceError, match="its call of ship raised"):
+        play(work, [("charge", order.text())], [("ship", {})], "Done.")
+    assert (provider.results()[-1], order.settled()) == ("Sorry.", UNDONE)
 
 
 def test_a_bare_function_is_refused_as_a_tool(adapter, add):

@@ -164,10 +164,11 @@ def test_a_models_later_call_needs_another_finish(app, add):
     assert count_of(app, add) == 0
 
 
-def test_a_bare_finish_commits_a_loop_that_was_cut_off(app, add):
+def test_a_bare_finish_does_not_commit_a_loop_that_was_cut_off(app, add):
     clerk = create_react_agent(chat_model([ADD, ADD_MORE, "Done."]), tools(add))
-    play(app, sequence(lambda state: clerk.invoke(state, {"recursion_limit": 4}), lambda _: middleware.finish()))
-    assert count_of(app, add) == 1
+    with pytest.raises(sluice.SluiceError, match="last call, of add, was never made"):
+        play(app, sequence(lambda state: clerk.invoke(state, {"recursion_limit": 4}), lambda _: middleware.finish()))
+    assert count_of(app, add) == 0
 
 
 WHOLE = {

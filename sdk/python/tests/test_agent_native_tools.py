@@ -134,8 +134,9 @@ def test_a_tool_that_fails_after_its_charge_aborts(app, order, serve, kind, stre
 def test_a_tool_that_fails_after_its_write_keeps_nothing(app, add, serve, kind, streamed):
     address = serve(CALLS[kind]("1"), CALLS[kind]("2"), say("Done."))
     tool = TOOLS[kind](lambda tx, text: str(add(tx, int(text)) // (int(text) - 1)))
-    app.run(lambda tx: play(tx, address, tool, streamed=streamed))
-    assert count_of(app, add) == 2
+    with pytest.raises(sluice.SluiceError, match="did not finish.*ZeroDivisionError"):
+        app.run(lambda tx: play(tx, address, tool, streamed=streamed))
+    assert count_of(app, add) == 0
 
 
 @each_kind

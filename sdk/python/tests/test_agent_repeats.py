@@ -104,7 +104,45 @@ def test_a_function_that_has_charged_is_no_repeat_once_its_cart_has_changed(adap
         assert order.settled() == (10, ["charge(tea)"])
 
 
-def test_a_services_tool_is_known_by_its_arguments_whatever_has_changed(adapter, provider, play, order):
+def test_a_deposit_is_not_made_again_because_its_account_has_changed(adapter, play, app, order):
+    accounts = app.records("deposit_accounts", dict)
+    app.run(lambda tx: accounts.set(tx, order.id, {"balance": 0}))
+
+    def deposit(tx) -> None:
+        accounts.update(tx, order.id, balance=accounts.get(tx, order.id)["balance"] + 10)
+
+    def note(tx) -> None:
+        accounts.update(tx, order.id, note="paid")
+
+    with pytest.raises(sluice.AbortedError, match="a repeat or a new call"):
+        play(adapter.workflow(deposit, note), [("deposit", {}), ("note", {}), ("deposit", {})], "Done.")
+
+
+def test_a_function_does_not_inherit_repeat_from_the_tools_that_it_calls(adapter, play, order):
+    def pay_order(tx) -> None:
+        tx.call("charge", order.text(), repeat=True)
+
+    play(adapter.workflow(pay_order), [("pay_order", {})], [("pay_order", {})], "Done.")
+    assert order.settled() == (10, ["charge()"])
+
+
+@pytest.mark.parametrize("tool", ["reserve", "checkout"])
+def test_a_call_is_no_repeat_once_a_tool_has_changed_its_resources(adapter, play, order, tool):
+    def checkout(tx, key: str, qty: int) -> None:
+        pay(tx, order.id, str(tx.call("get", order.key())))
+
+    again = (tool, order.key(qty=1))
+    with pytest.raises(sluice.AbortedError, match="a repeat or a new call"):
+        play(adapter.workflow(checkout), [again, ("put", order.key(value=5)), again], "Done.")
+    assert order.settled() == (10, ["charge(10)", "refund(10)"] if tool == "checkout" else [])
+
+
+def test_a_change_after_a_repeat_leaves_it_a_repeat(adapter, play, order):
+    play(adapter.workflow(), [("reserve", order.key(qty=qty)) for qty in (1, 1, 2)], "Done.")
+    assert order.settled() == (7, [])
+
+
+def test_a_services_tool_is_known_by_its_arguments_whatever_else_has_changed(adapter, provider, play, order):
     charge = [("charge", order.text())]
     play(adapter.workflow(), charge, [("put", order.key(value=11))], charge, "Done.")
     assert "Not made again" in provider.results()[-1]
@@ -308,3 +346,13 @@ def test_conversations_side_by_side_are_told_apart_though_their_calls_have_one_i
 
     assert app.run(both).value == [False, True] * 2
     assert sorted(order.settled()[1]) == sorted(f"charge({text})" for text in texts)
+
+
+def test_a_third_put_is_not_dropped_where_the_list_of_tools_may_be_from_0_2_0(adapter, play, app, order, monkeypatch):
+    def listed(frame, tool, original=sluice._tx.frame.Frame.listed):
+        return sluice.sluice_pb2.Tool(name=tool, tier="bufferable") if tool == "put" else original(frame, tool)
+
+    monkeypatch.setattr(sluice._tx.frame.Frame, "listed", listed)
+    monkeypatch.setattr(sluice._wire.level3, "lists_repeat", lambda level: False, raising=False)
+    with pytest.raises(sluice.AbortedError, match="upgrade finish"):
+        play(adapter.workflow(), [("put", order.key(value=value)) for value in (5, 6, 5)], "Done.")

@@ -89,6 +89,43 @@ def test_the_claim_of_an_attempt_that_aborted_holds_up_nobody(middleware, order)
     assert answers(agent) == ["Booked b."]
 
 
+@pytest.mark.parametrize("rerun", ["reaches the agent", "fails before it"])
+def test_nor_after_its_id_has_run_again_and_aborted(client, middleware, order, monkeypatch, rerun):
+    def dies(tx):
+        model = chat_model([[("charge", order.text())], "Charged."])
+        middleware.invoke(tx, create_agent(model, middleware=[middleware], checkpointer=saver), asked, THREAD)
+        raise Death
+
+    def aborts(tx):
+        if rerun == "reaches the agent":
+            middleware.invoke(tx, booker(middleware, order, saver, "a"), asked, THREAD)
+        tx.call("charge", order.text("again"))
+        tx.abort("no")
+
+    saver, asked = InMemorySaver(), {"messages": "First."}
+    if rerun == "fails before it":
+        monkeypatch.setattr("sluice._agents.langchain.claims.GRACE_SECONDS", 0, raising=False)
+    with pytest.raises(Death):
+        client.run(dies, id=order.id)
+    assert order.settled() == (10, ["charge()", "refund()"])
+    with pytest.raises(sluice.AbortedError):
+        client.run(aborts, id=order.id)
+    second_process(middleware, order, saver)(max_attempts=1)
+    assert answers(booker(middleware, order, saver, "")) == ["Booked b."]
+
+
+def test_a_holder_that_is_only_slow_cannot_commit_once_its_claim_is_taken(client, middleware, order, monkeypatch):
+    def slow(tx):
+        middleware.invoke(tx, booker(middleware, order, saver, "a"), {"messages": "First."}, THREAD)
+        second_process(middleware, order, saver)(max_attempts=1)
+
+    saver = InMemorySaver()
+    monkeypatch.setattr("sluice._agents.langchain.claims.GRACE_SECONDS", 0, raising=False)
+    with pytest.raises(sluice.AbortedError, match="its claim on thread"):
+        client.run(slow, id=order.id, max_attempts=1)
+    assert order.settled() == (10, ["book(b)"])
+
+
 def test_workflows_that_race_on_a_thread_each_see_all_earlier_commits(middleware, order):
     storage_lock = threading.Lock()
 

@@ -1,5 +1,7 @@
 import asyncio
 
+import sluice
+
 
 def test_a_branch_that_waits_for_its_turn_uses_up_no_attempt(async_client):
     async def main():
@@ -19,3 +21,20 @@ def test_a_branch_that_waits_for_its_turn_uses_up_no_attempt(async_client):
         )
 
     asyncio.run(main())
+
+
+def test_a_losers_retraction_leaves_the_winners_text(async_client, order):
+    shown, lost = [], asyncio.Event()
+
+    def send(event):
+        shown.clear() if isinstance(event, sluice.Retraction) else shown.append(event)
+
+    async def function(tx):
+        tx.provisional(send)(f"branch {tx.branch}")
+        if tx.branch == 0:
+            lost.set()
+            await asyncio.Event().wait()
+        await lost.wait()
+
+    asyncio.run(async_client.run(function, id=order.id, branches=2))
+    assert shown == ["branch 1"]

@@ -6,6 +6,7 @@ from typing import Annotated, Any
 
 import pydantic
 import pytest
+from support import app, unique  # noqa: F401
 
 from sluice._values.codec import Codec
 from sluice._values.json import decode, encode
@@ -56,3 +57,15 @@ def test_other_decimals_are_still_strings():
     thirds = dict.fromkeys(["annotated", "declared", "decorated", "either"], third)
     order = Order(**thirds, nested=Price(amount=third), short=Decimal("9.90"))
     assert decode(encode(order)) == order.model_dump(mode="json")
+
+
+def test_a_decimal_keeps_its_scale_and_other_numbers_stay_floats():
+    loaded = Codec(tuple[Decimal | None, dict[str, Decimal], float, Any]).load('[10.50, {"a": 2.0}, 10.50, 10.50]')
+    assert repr(loaded) == "(Decimal('10.50'), {'a': Decimal('2.0')}, 10.5, 10.5)"
+
+
+def test_an_update_keeps_the_text_of_other_numbers(app):  # noqa: F811
+    prices, key = app.records("scaled_prices", dict[str, Decimal]), unique()
+    app.run(lambda tx: prices.set(tx, key, {"net": Decimal("10.50")}))
+    app.run(lambda tx: prices.update(tx, key, tax=Decimal("2.10")))
+    assert app.run(lambda tx: list(map(str, prices.get(tx, key).values()))).value == ["10.50", "2.10"]

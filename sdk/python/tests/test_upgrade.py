@@ -2,7 +2,9 @@
 
 import hashlib
 import json
+import os
 import re
+from contextlib import nullcontext
 
 import pytest
 from support import app, unique  # noqa: F401
@@ -90,3 +92,21 @@ def test_a_gateway_of_the_last_release_has_the_unset_fields_in_the_json():
     for response in received:
         level3.extract_unset(response)
     assert received == responses(bare, unset)
+
+
+@pytest.mark.parametrize("declared", [False, True])
+def test_stored_bytes_are_read_only_if_they_cannot_be_text(monkeypatch, declared):
+    assert level3.may_hold_text_bytes(pb.Lease(level=5, has_been_at_level3=True))
+    monkeypatch.setattr(level3, "may_hold_text_bytes", lambda lease: True)
+    app = sluice.App(os.environ["FUNCTIONS_GATEWAYS"], connect_timeout=120, bytes_are_base64=declared)
+    seals = app.records("old_seals", bytes)
+
+    @app.workflow(name=f"remind_{declared}".lower())
+    def remind(tx, seal: bytes) -> str:
+        return seal.decode()
+
+    with app:
+        app.run(lambda tx: seals.set(tx, "a", b"PAID"))
+        for read in remind.start(b"PAID").result, lambda: app.run(lambda tx: seals.get(tx, "a").decode()).value:
+            with nullcontext() if declared else pytest.raises(sluice.SluiceError, match="bytes_are_base64"):
+                assert read() == "PAID"

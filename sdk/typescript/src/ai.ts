@@ -9,12 +9,12 @@ import { jsonSchema, type LanguageModel, type Tool, type ToolSet } from "ai";
 import { Agent } from "./agents/agent.js";
 import { Conversations } from "./agents/conversation.js";
 import { abortTool, type Goal, recordModel } from "./agents/model.js";
-import { type Marked, marks, needsAdapter, Toolbox, txOf, withTx } from "./agents/toolbox.js";
+import { type Marked, type Marks, marks, needsAdapter, Toolbox, txOf, withTx } from "./agents/toolbox.js";
 import type { HostedFunction } from "./app/functions.js";
 import { AbortedError, SluiceError } from "./errors.js";
 import { handleOf, type TxHandle } from "./handle/handle.js";
 import type { Tx } from "./run/tx.js";
-import { jsonSchemaOf } from "./values/schema.js";
+import { jsonSchemaOf, parse } from "./values/schema.js";
 import type { Client } from "./worker/client.js";
 
 export { txOf };
@@ -25,7 +25,9 @@ export function tools(...functions: HostedFunction<any, any>[]): ToolSet {
     const { $schema: _, $defs, ...own } = jsonSchemaOf(fn.schema, `the input of ${fn.tool}`);
     const isObject = own.type === "object";
     const schema = { ...(isObject ? own : { type: "object", properties: { input: own }, required: ["input"] }), $defs };
-    return [fn.tool, sluiceTool(fn, schema, (tx, input) => fn(tx, isObject ? input : input.input))];
+    const inputOf = (given: any) => (isObject ? given : given.input);
+    const more = { changesNothing: fn.changesNothing, validate: async (given: unknown) => parse(fn.schema, inputOf(given)) };
+    return [fn.tool, sluiceTool(fn, schema, (tx, given) => fn(tx, inputOf(given)), more)];
   });
   return Object.fromEntries(entries);
 }
@@ -40,8 +42,8 @@ export function catalogTools(client: Client, names = client.tools.map((tool) => 
   return Object.fromEntries(entries);
 }
 
-function sluiceTool({ description, repeat }: { description: string; repeat?: boolean }, schema: object, call: (tx: Tx, input: any) => Promise<unknown>): Marked {
-  return { [marks]: { kind: "sluice", repeat }, description, inputSchema: jsonSchema(schema), needsApproval: needsAdapter, execute: (input, options) => call(txOf(options), input) };
+function sluiceTool({ description, repeat }: { description: string; repeat?: boolean }, schema: object, call: (tx: Tx, input: any) => Promise<unknown>, more?: Partial<Marks>): Marked {
+  return { [marks]: { kind: "sluice", repeat, ...more }, description, inputSchema: jsonSchema(schema), needsApproval: needsAdapter, execute: (input, options) => call(txOf(options), input) };
 }
 
 /**

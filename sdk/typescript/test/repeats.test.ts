@@ -126,6 +126,34 @@ test("a second checkout is not taken for a repeat once its cart has changed", as
   await Promise.all([changed.settlesAs("charge()", "refund()"), same.settlesAs("charge()")]);
 });
 
+test("a deposit is not made again because its account has changed", async () => {
+  const order = unique();
+  await assert.rejects(play(scripted([["count", { order, n: 1 }], ["set", { order, n: 5 }], ["count", { order, n: 1 }]], "Done.")), /a repeat or a new call/);
+});
+
+test("a function does not inherit repeat from the tools that it calls", async () => {
+  const order = new Order();
+  await play(scripted([["pay", {}]], [["pay", {}]], "Done."), {}, { pay: withTx((tx) => tx.call("charge", { order: order.id }, { repeat: true })) });
+  await order.settlesAs("charge()");
+});
+
+test("a call is no repeat once a tool has changed its resources, but a later change leaves it one", async () => {
+  const key = unique();
+  const checkout = withTx(async (tx) => (await tx.call("get", { key }), tx.call("charge", { order: key })));
+  for (const tool of ["reserve", "checkout"]) {
+    await assert.rejects(play(scripted([[tool, { key, qty: 1 }], ["put", { key, value: 5 }], [tool, { key, qty: 1 }]], "Done."), {}, { checkout }), /a repeat or a new call/);
+  }
+  await play(scripted([1, 1, 2].map((qty): [string, object] => ["reserve", { key, qty }]), "Done."));
+  assert.equal((await app.run((tx) => tx.call("get", { key }))).value, 7);
+});
+
+test("a repeat may spell out a default", async () => {
+  const order = unique();
+  const more = tools(app.transactional("tally", z.object({ order: z.string(), n: z.number().default(1) }), count));
+  await play(scripted([["tally", { order }]], [["tally", { order, n: 1 }]], "Done."), {}, more);
+  assert.equal(await stored(order), 1);
+});
+
 test("a read and a refused call are run again", async () => {
   const order = new Order();
   const take: Turn = [["take", { order: order.id, n: 1 }]];

@@ -7,6 +7,7 @@ result = await runner.run(tx, agent, "We sold 3 crates.")
 
 import asyncio
 import copy
+import inspect
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Any, overload
@@ -16,12 +17,13 @@ from agents.run_internal.items import run_items_to_input_items
 from agents.tool_context import ToolContext
 
 from ._agents.alone import run_alone, split_tx
+from ._agents.arguments import leave_out_all_nones, leave_out_nones, validate_unrounded
 from ._agents.functions import Function, Work, catalog_work, choose_tools, names_of
 from ._agents.loan import Loan, lend
 from ._agents.openai.items import members_of
 from ._agents.openai.models import recording
 from ._agents.openai.run import RunnerRun
-from ._agents.run import NothingChanged, current_use, tell_refusal
+from ._agents.run import NothingChanged, current_use, tell_refusal, written_arguments
 from ._errors import Code, MissingTx, SluiceError
 from ._tx.handle import AsyncTx, Tx
 from ._types import Options, Result, Tool
@@ -63,7 +65,14 @@ def tools(*functions: Callable[..., Any], **settings: Any) -> list[agents.Tool]:
             raise error
         return tell(context, error)
 
-    made = [Function(each).with_context(agents.RunContextWrapper, "context", _make, ToolContext) for each in functions]
+    def mend(bound: inspect.BoundArguments) -> None:
+        validate_unrounded(bound, written_arguments())
+        if settings.get("strict_mode", True):
+            leave_out_all_nones(bound)
+        else:
+            leave_out_nones(bound, written_arguments())
+
+    made = [Function(f).with_context(agents.RunContextWrapper, "context", _make, mend, ToolContext) for f in functions]
     return [agents.function_tool(each, failure_error_function=on_failure, **settings) for each in made]
 
 

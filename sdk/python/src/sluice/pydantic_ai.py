@@ -5,6 +5,7 @@ result = await run(tx, agent, "We sold 3 crates.")
 """
 
 import dataclasses
+import inspect
 import json
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
@@ -19,10 +20,11 @@ from pydantic_ai.tools import ToolDefinition
 from pydantic_ai.toolsets import AbstractToolset, FunctionToolset
 
 from . import _types
+from ._agents.arguments import as_written, has_long_number, leave_out_nones, unrounded
 from ._agents.functions import ABORT_TOOL, Function, Work, catalog_work, choose_tools, names_of
 from ._agents.loan import lend
 from ._agents.pydantic.run import HookedArguments, PydanticRun, RecordedModel, WatchedTools
-from ._agents.run import current_use, describe
+from ._agents.run import current_use, describe, written_arguments
 from ._tx.handle import AsyncTx, BaseTx, Tx
 from ._wire.style import AWAITING, BLOCKING, Job, Style, finish
 from ._worker.client import BaseClient
@@ -40,7 +42,8 @@ def tools(*functions: Callable[..., Any], **settings: Any) -> list[Tool[Any]]:
     Each call has a `tx` of its own, and happens whole or not at all. The settings are those of `Tool`.
     """
     return [
-        Tool(Function(each).with_context(RunContext, "deps", _make), takes_ctx=True, **settings) for each in functions
+        Tool(Function(each).with_context(RunContext, "deps", _make, _mend), takes_ctx=True, **settings)
+        for each in functions
     ]
 
 
@@ -118,6 +121,10 @@ def _recording(tx: BaseTx, style: Style, require: Iterable[Any]) -> AbstractAsyn
     return recording()
 
 
+def _mend(bound: inspect.BoundArguments) -> None:
+    leave_out_nones(bound, written_arguments())
+
+
 async def _make(context: RunContext[Any], work: Work) -> Any:
     use = current_use(context.run_id, work.name, _NEW_LINE)
     return await use.run.make(AWAITING, use, work)
@@ -174,6 +181,8 @@ class _Recorded(AbstractCapability[Any]):
     async def before_tool_validate(self, ctx: RunContext[Any], *, call: ToolCallPart, tool_def: Any, args: Any) -> Any:
         """Notes what the other capabilities' hooks have made of the model's arguments."""
         given = dataclasses.replace(call, args=args).args_as_dict()
+        if has_long_number(written := as_written(call.args)):
+            args = given = unrounded(given, written)
         self._run.arguments[call.tool_call_id] = HookedArguments(describe(given))
         return args
 

@@ -11,6 +11,10 @@ export interface ToolUse {
   /** These two are as the model gave them until the tool is run, and then as the tool was given them. */
   tool: string;
   argumentsJson: string;
+  /** Its arguments with their defaults, if the tool is one of an app's functions. */
+  validatedJson?: string;
+  /** The error of a tool that was to change something, unless that was a refusal. */
+  thrown?: { error: unknown };
   /** Is set once the tool has returned. It has no layer if the call was not made again. */
   done?: { value: unknown; layer?: Layer };
   /** It did nothing, and output says why. */
@@ -37,6 +41,13 @@ export class Turn {
 
   knows(other: Turn): boolean {
     return other === this || this.earlier.has(other);
+  }
+
+  /** Finds a call of its conversation that has thrown, and has not been made again with success. */
+  leftUndone(): ToolUse | undefined {
+    const uses = [...this.earlier, this].flatMap((turn) => turn.uses);
+    const follows = (later: ToolUse, use: ToolUse) => (later.turn === use.turn ? uses.indexOf(later) > uses.indexOf(use) : later.turn.knows(use.turn));
+    return uses.find((use) => use.thrown && !use.done && !uses.some((later) => later.done && follows(later, use) && isSameCall(use, later)));
   }
 
   hasDone(tool: string): boolean {
@@ -93,21 +104,29 @@ export class Conversations {
     const twin = [...this.#entered.values()].findLast((made) => hasChanged(made) && use.turn.knows(made.turn) && isSameCall(made, use));
     const layer = twin?.done?.layer;
     if (!layer) return undefined;
-    return (await this.#runsAgain(twin, layer, now)) ? undefined : twin;
+    const entered = [...this.#entered.keys()];
+    const later = entered.slice(entered.indexOf(layer)).filter(({ chain }) => !chain.some((each) => each === layer || each.dropped));
+    if (await this.#runsAgain(twin, layer, later, now)) return undefined;
+    const [calls, afterCalls, written] = [layer.toolCalls(), now.run.calls.length, later.flatMap((each) => [...each.written.keys()])];
+    if (calls.length === 0 || (calls.at(-1)! + 1 === afterCalls && written.length === 0)) return twin;
+    now.run.skipped.push({ calls, afterCalls, written });
+    // A gateway of 0.2.0 does not list a put as repeat, so "put 5, put 6, put 5" would end at 6.
+    if (now.run.owner.job.link.level < 4 && now.run.listed(use.tool)?.tier === "bufferable") {
+      now.run.refuse(`a second call of ${use.tool} cannot be told from a repeat until \`sluice upgrade finish\``);
+    }
+    return twin;
   }
 
   /** "Open, close, open" must end open, and "add, total, add, total" with the second total. A call that has charged never runs again. */
-  async #runsAgain(first: ToolUse, layer: Layer, now: Layer): Promise<boolean> {
-    const [{ written, seen }, entered] = [layer, [...this.#entered.keys()]];
-    const later = entered.slice(entered.indexOf(layer)).filter(({ chain }) => !chain.some((each) => each === layer || each.dropped));
+  async #runsAgain(first: ToolUse, layer: Layer, later: Layer[], now: Layer): Promise<boolean> {
+    const { written, seen } = layer;
     const isFound = (record: Write) => seen.searches.some((finds) => finds(record));
     const buildsOn = (other: Layer) => [...other.written].some(([resource, write]) => seen.records.has(resource) || isFound(write));
-    if (layer.effects().some((effect) => !effect.repeat)) {
+    if (layer.effects().some(({ call }) => !call?.forRecords)) {
       if (!later.some(buildsOn)) return false;
     } else {
-      if (written.size === 0 || (await anyDiffers(written, now))) return true;
       const isOutdated = later.some((each) => [...each.written.values()].some(isFound)) || (await anyDiffers(new Map([...seen.records, ...written]), now));
-      if (!isOutdated || !buildsOn(layer)) return isOutdated; // a second run that read what the first wrote might add to it
+      if (!isOutdated || !buildsOn(layer)) return isOutdated; // a second run that read what the first wrote might add to it, as a deposit would
     }
     const advice = "Give the tool an argument that says what it acts on, or declare repeat: true";
     return now.run.refuse(`the model called ${first.tool} again with the same arguments, but a record that it read has changed, so that may be a repeat or a new call. ${advice}`);
@@ -140,6 +159,7 @@ async function anyDiffers(records: ReadonlyMap<string, Write>, now: Layer): Prom
   return false;
 }
 
+/** The given arguments are the same although a default is a new id each time. The validated ones are although one call spells a default. */
 function isSameCall(a: ToolUse, b: ToolUse): boolean {
-  return a.tool === b.tool && sameValue(a.argumentsJson, b.argumentsJson);
+  return a.tool === b.tool && (sameValue(a.argumentsJson, b.argumentsJson) || (!!a.validatedJson && !!b.validatedJson && sameValue(a.validatedJson, b.validatedJson)));
 }

@@ -21,8 +21,12 @@ export interface Goal {
   output?: { parseCompleteOutput(...args: any[]): Promise<unknown> };
 }
 
-/** Says which of the required tools a conversation has not called with success. */
+/** Says which call a conversation lacks. The SDK shows a booking's error to the model, which apologises, and the charge before it must not commit. */
 export function unmet({ required }: Goal, turn: Turn): string | undefined {
+  const undone = turn.leftUndone();
+  if (undone) {
+    return `its call of ${undone.tool} threw "${describe(undone.thrown!.error)}", and was not made again with success. To let an agent go on without a call, have the tool throw Refused`;
+  }
   const tool = required.find((name) => !turn.hasDone(name));
   return tool && `it never called ${tool}, or that call did nothing`;
 }

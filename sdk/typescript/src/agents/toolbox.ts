@@ -4,10 +4,11 @@ import { asSchema, parsePartialJson, type Tool, type ToolExecutionOptions } from
 import { Turns } from "../context.js";
 import { BadKey, CallError, causeOf, describe, Fail, MissingTx, Refused, RefusedError } from "../errors.js";
 import type { TxHandle } from "../handle/handle.js";
+import { explain } from "../handle/held.js";
 import { onSluicesBehalf } from "../handle/unadapted.js";
 import { Placeholder } from "../run/answer.js";
 import type { Tx } from "../run/tx.js";
-import { decode, encode } from "../values/json.js";
+import { decode, encode, snapshot } from "../values/json.js";
 import { Agent } from "./agent.js";
 import { Conversations, hasChanged, type ToolUse } from "./conversation.js";
 import { type Goal, notFinal, nothingChanged } from "./model.js";
@@ -15,9 +16,18 @@ import { type Goal, notFinal, nothingChanged } from "./model.js";
 const notMadeAgain = "Not made again. You made this very call earlier, and this is what it returned then.";
 
 export const marks = Symbol("how a tool is run");
-export type Marked = Tool & { [marks]?: { kind: "sluice" | "recorded" | "pure"; repeat?: boolean } };
+export type Marked = Tool & { [marks]?: Marks };
+
+export interface Marks {
+  kind: "sluice" | "recorded" | "pure";
+  repeat?: boolean;
+  changesNothing?: boolean;
+  /** Resolves with what a function's own schema makes of a model's arguments. */
+  validate?: (given: any) => Promise<unknown>;
+}
 
 const ownTx = Symbol("the tx of one call of a tool");
+const taken = new WeakSet<Tx>(); // by txOf. A tool that never asks for its tx changes nothing through Sluice
 
 /** Returns options, for a tool or for prepareStep, in which txOf finds a tx. */
 export function withTx<T>(options: T, tx: Tx): T {
@@ -26,7 +36,10 @@ export function withTx<T>(options: T, tx: Tx): T {
 
 /** Returns the tx of one call of a tool of your own, from the second argument of its execute. It also takes the argument of prepareStep. */
 export function txOf(options: object): Tx {
-  if (ownTx in options) return options[ownTx] as Tx;
+  if (ownTx in options) {
+    taken.add(options[ownTx] as Tx);
+    return options[ownTx] as Tx;
+  }
   throw new MissingTx("this tool has no tx: pass its agent's settings through recorded(tx, settings). A recordedTool is a step, and gets none");
 }
 
@@ -91,6 +104,8 @@ export class Toolbox {
       const isOurs = tool[marks]?.kind === "sluice";
       const given = isOurs ? exactly(use.argumentsJson, input) : await argumentsOf(conversations, use, name, tool, input);
       [use.tool, use.argumentsJson] = [name, encode(given, `the arguments of ${name}`)];
+      const { misfit, json } = await validated(tool, given);
+      use.validatedJson = json;
       const repeat = this.repeatable.has(name) || tool[marks]?.repeat;
       const twin = repeat ? undefined : await conversations.standingTwin(use, tx.layer);
       if (twin) {
@@ -99,7 +114,12 @@ export class Toolbox {
       }
       const body = async (own: TxHandle) => {
         conversations.enter(use, own.layer);
-        return { layer: own.layer, value: await this.#run(own, use, tool, isOurs ? given : input, options) };
+        try {
+          return { layer: own.layer, value: await this.#run(own, use, tool, isOurs ? given : input, options) };
+        } catch (error) {
+          if (taken.has(own) && !tool[marks]?.changesNothing && !misfit && !isAnAnswer(error)) use.thrown = { error };
+          throw error;
+        }
       };
       const done = await tx.enter(`the tool ${name}`, body, repeat || conversations.isSeparate(tx.layer));
       if (!(done.value instanceof Refusal)) use.done = done;
@@ -124,7 +144,9 @@ export class Toolbox {
       return tx.record({ name: `tool ${use.tool}`, inputJson: encode([use.id, args], use.tool), pure: kind === "pure", fn: () => lastOf(tool.execute!(input, options)) });
     }
     const value = await lastOf(tool.execute(input, withTx(options, tx)));
-    return value instanceof Placeholder ? describeHeld(value) : value;
+    if (!(value instanceof Placeholder)) return value;
+    tx.state.explained.push(value);
+    return explain(value);
   }
 
   #refusalOf(error: unknown): Refusal {
@@ -139,6 +161,18 @@ export class Toolbox {
     if (error instanceof CallError || error instanceof BadKey) return new Refusal(message);
     throw error;
   }
+}
+
+function isAnAnswer(error: unknown): boolean {
+  return error instanceof CallError ? !causeOf(error)?.raised : [Refused, RefusedError, BadKey].some((kind) => error instanceof kind);
+}
+
+/** Arguments that do not fit are the model's mistake, and their function never starts. */
+async function validated(tool: Marked, given: unknown): Promise<{ misfit?: boolean; json?: string }> {
+  const validate = tool[marks]?.validate;
+  if (!validate) return {};
+  const spell = (value: unknown) => ({ json: encode(value, "the arguments") });
+  return validate(snapshot(given)).then(spell, () => ({ misfit: true })).catch(() => ({})); // a schema may make what has no JSON
 }
 
 /** A tool may yield preliminary results. Only its last is kept. */
@@ -209,8 +243,4 @@ async function present(tool: Marked, call: Parameters<NonNullable<Tool["toModelO
   if (typeof output === "string") return { type: "text", value: output };
   if (tool[marks]?.kind === "sluice") return { type: "text", value: encode(output ?? null, "a tool's result") }; // which rounds no number
   return { type: "json", value: JSON.parse(JSON.stringify(output) ?? "null") };
-}
-
-function describeHeld(held: Placeholder): string {
-  return `Held: this takes effect when you finish. In a later held call, ${held.toString()} stands for its result, and ${held.ref("FIELD")} for one field of it.`;
 }

@@ -199,7 +199,7 @@ export class App {
   /** Runs fn as one workflow, in this process: all that is given its tx commits together. It is Client.run, but makes up an id if there is none. */
   async run<T>(fn: (tx: Tx) => T | Promise<T>, workflow: Partial<Workflow> = {}): Promise<Result<T>> {
     refuseInsideAWorkflow("app.run", "pass that workflow's tx on instead");
-    return (await this.client()).run({ ...workflow, id: workflow.id ?? randomUUID() }, fn);
+    return (await this.client()).run({ ...workflow, id: workflow.id ?? randomUUID(), anonymous: workflow.id === undefined }, fn);
   }
 
   /** @internal Has the app connect to a test's cluster, or to its own again. */

@@ -98,5 +98,5 @@ export function defineStep(name: string, schema: Schema<any, any>, fn: (input: a
       return caller.record({ name, inputJson: encode(input, path), pure, emit, fn: produce });
     });
   };
-  return Object.assign(call, { tool: name, description, schema, repeat: false });
+  return Object.assign(call, { tool: name, description, schema, repeat: false, changesNothing: true });
 }

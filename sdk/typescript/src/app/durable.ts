@@ -3,6 +3,7 @@ import { SluiceError } from "../errors.js";
 import { handleOf, refuseInsideAWorkflow } from "../handle/handle.js";
 import { digest } from "../link/assignment.js";
 import type { Schedule, Status, SubmitOptions } from "../link/submissions.js";
+import { Placeholder } from "../run/answer.js";
 import type { Tx } from "../run/tx.js";
 import { withSingleDefaults } from "../values/defaults.js";
 import { decode, encode, sameJson, snapshot, throughJson } from "../values/json.js";
@@ -91,7 +92,7 @@ export function defineWorkflow<In, Out, R>(
     const filled = withSingleDefaults(given, input);
     try {
       const result = await fn(tx, input);
-      encodeResult(result, `the result of ${name}`); // which throws unless a Handle would get it back as it is
+      encodeResult(result, `the result of ${name}`, (part) => part instanceof Placeholder); // which throws unless a Handle would get it back as it is
       return result;
     } finally {
       if (assignment.pause && !sameJson(filled, given)) {

@@ -7,7 +7,7 @@ import { valueIn } from "../run/answer.js";
 import type { Tx } from "../run/tx.js";
 import { holesOf, misfitOf, respellings } from "../values/arguments.js";
 import { defaultedMember, withAllDefaults, withItsDefaults } from "../values/defaults.js";
-import { decode, decodeReturned, encode, snapshot, throughJson } from "../values/json.js";
+import { decode, decodeReturned, encode, snapshot, throughJson, wellFormed } from "../values/json.js";
 import { guardLostParts, salvage } from "../values/salvage.js";
 import { jsonSchemaOf, parseInput, type Schema } from "../values/schema.js";
 import { checkInput, encodeResult, finished, refuseGenerator } from "../values/values.js";
@@ -93,6 +93,8 @@ export interface HostedFunction<Input, Result> {
   readonly description: string;
   readonly schema: Schema<Input, unknown>;
   readonly repeat: boolean;
+  /** It is a read or a step. */
+  readonly changesNothing?: boolean;
 }
 
 type Tier = "read" | "reversible" | "irreversible";
@@ -199,7 +201,7 @@ export function addFunction(app: Registry, tier: Tier, name: string, schema: Sch
       return valueIn(await handle.send(tool, { prepare }, { repeat }));
     });
   };
-  return Object.assign(call, { tool, description, schema, repeat });
+  return Object.assign(call, { tool, description, schema, repeat, changesNothing: tier === "read" });
 }
 
 function termsOf({ dedupe, remembersRefusals, neverRefuses, mayRefuse, resources, approvalMs, timeoutMs, keyLifetimeMs, repeat, undoLeavesTrace, isolation }: Options) {
@@ -211,7 +213,7 @@ function termsOf({ dedupe, remembersRefusals, neverRefuses, mayRefuse, resources
 function resultOf(tier: Tier, value: unknown): string {
   try {
     // An irreversible function's result is used only as JSON, through a placeholder.
-    return withinLimit(tier === "irreversible" ? encode(value, "the result") : encodeResult(value, "the result"));
+    return withinLimit(wellFormed(tier === "irreversible" ? encode(value, "the result") : encodeResult(value, "the result"), "the result"));
   } catch (error) {
     const message = error instanceof ResultLost ? error.message : `its result is not JSON: ${describe(error)}`;
     throw new ResultLost(message, tier === "reversible" ? salvage(value, maxResultBytes) : "");

@@ -1,6 +1,7 @@
 // Collections of records, of which code gets frozen copies. docs/records.md is their guide.
 import { BadKey, describe, SluiceError } from "../errors.js";
 import { handleOf, type TxHandle } from "../handle/handle.js";
+import { asHistory } from "../handle/held.js";
 import type { Layer } from "../handle/layer.js";
 import type { Tx } from "../run/tx.js";
 import type { Frozen } from "../values/frozen.js";
@@ -97,7 +98,7 @@ export class Records<T> {
       await this.#requireAsRead(current, key, readings);
       const list = readings.find(Array.isArray);
       if (list && hasUnknown(list, await this.#knownOf(key, list))) throw wouldLoseMembers(`${this.name}/${key}`);
-      return { document: await this.#documentOf(key, taken) };
+      return { document: asHistory(await this.#documentOf(key, taken), handle.state.explained) };
     });
   }
 
@@ -113,8 +114,8 @@ export class Records<T> {
       for (const read of readings) {
         for (const name of Object.keys(taken)) this.#requireUnchanged(key, `its ${name}`, isObject(read) ? read[name] : undefined, now[name]);
       }
-      const spelled = await this.#membersOf(key, now, taken);
-      const edit = (read: unknown) => throughJson({ ...(read as object), ...spelled }, key);
+      const spelled = asHistory(await this.#membersOf(key, now, taken), handle.state.explained);
+      const edit = (read: unknown) => ({ ...(read as object), ...spelled });
       return { document: edit(now), edit };
     });
   }
@@ -170,7 +171,7 @@ export class Records<T> {
   }
 
   #load(what: string, document: unknown): Promise<T> {
-    return parse(this.#schema, snapshot(document)).catch((cause) => {
+    return parse(this.#schema, throughJson(document, what)).catch((cause) => {
       throw new TypeError(`${what} does not fit its collection's schema: ${describe(cause)}`, { cause });
     });
   }

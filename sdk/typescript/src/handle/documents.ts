@@ -1,8 +1,7 @@
 // The records that the gateway has for one run, as JSON. Each is asked for once, and again after a tool that may have changed it.
 import { CallError } from "../errors.js";
-import { valueIn } from "../run/answer.js";
 import type { Call, Run } from "../run/run.js";
-import { encode } from "../values/json.js";
+import { decodeStored, encode } from "../values/json.js";
 
 const pageSize = 1000; // the most records that one call finds
 
@@ -56,7 +55,7 @@ export class Documents {
 
   async load(collection: string, key: string): Promise<void> {
     const call = this.#start(`${collection}.get`, { key });
-    this.#note({ collection, key, document: valueIn(await this.run.answer(call)) }, call);
+    this.#note({ collection, key, document: await this.#stored(call) }, call);
   }
 
   async find(collection: string, search: Search): Promise<Map<string, unknown>> {
@@ -64,7 +63,7 @@ export class Documents {
     for (let { after, limit: wanted = Infinity } = search; wanted > 0; wanted -= pageSize) {
       const limit = Math.min(wanted, pageSize);
       const call = this.#start(`${collection}.find`, { ...search, after, limit });
-      const rows: { key: string; value: unknown }[] = valueIn(await this.run.answer(call));
+      const rows: { key: string; value: unknown }[] = await this.#stored(call);
       for (const { key, value: document } of rows) {
         found.set(key, document);
         if (!this.#changedAt.has("*")) this.#note({ collection, key, document }, call); // a search sees none of the run's SQL statements
@@ -93,10 +92,16 @@ export class Documents {
   async storeIf(expect: unknown, write: Write): Promise<Call | undefined> {
     const call = this.#start(`${write.collection}.put`, { key: write.key, value: write.document, expect });
     this.#wroteAt = call.index;
-    const { error } = await this.run.answer(call);
+    const { error, json } = await this.run.answer(call);
     if (error instanceof CallError) throw error;
-    this.#note(error ? { ...write, document: error.body } : write, call);
+    this.#note(error ? { ...write, document: decodeStored(json) } : write, call);
     return error ? undefined : call;
+  }
+
+  async #stored(call: Call): Promise<any> {
+    const { error, json } = await this.run.answer(call);
+    if (error) throw error;
+    return decodeStored(json);
   }
 
   #start(tool: string, args: object): Call {

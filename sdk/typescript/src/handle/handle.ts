@@ -288,7 +288,7 @@ export class TxHandle implements Tx {
     this.state.check();
     request.workflow ||= `${name}/${digest(owner.job.id, request.inputJson, String(submissions.length))}`;
     submissions.push(request);
-    this.layer.addEffect({ repeat: false });
+    this.layer.addEffect({});
     return request.workflow;
   }
 
@@ -319,6 +319,6 @@ export class TxHandle implements Tx {
     this.#requireOwn("tx.afterCommit");
     refuseInSnapshot(this.state, "tx.afterCommit");
     this.state.afterCommit.push(fn);
-    this.layer.addEffect({ repeat: false });
+    this.layer.addEffect({});
   }
 }

@@ -3,7 +3,7 @@
 // So an error after that ends the workflow.
 import { Turns } from "../context.js";
 import type { Answer } from "../run/answer.js";
-import { type Call, collectionTool, type Run } from "../run/run.js";
+import type { Call, Run } from "../run/run.js";
 import { isObject, sameJson } from "../values/json.js";
 import { Documents, type Search, type Write } from "./documents.js";
 import { Readings } from "./readings.js";
@@ -11,8 +11,6 @@ import { Readings } from "./readings.js";
 /** Something that has left a layer: a call, or with none, a submission or a function for after the commit. */
 export interface Effect {
   call?: Call;
-  /** To do it again doubles nothing, or is meant. */
-  repeat: boolean;
 }
 
 export class Layer {
@@ -45,6 +43,11 @@ export class Layer {
   /** Lists its effects that stand, or still may. */
   effects(): Effect[] {
     return this.#effects.filter(({ call }) => !call || this.run.mayHaveChanged(call));
+  }
+
+  /** Lists the indexes of its calls of tools, whatever came of them. */
+  toolCalls(): number[] {
+    return this.#effects.flatMap(({ call }) => (call && !call.forRecords ? [call.index] : []));
   }
 
   /** Reports whether an error of its function ends the workflow. */
@@ -104,7 +107,7 @@ export class Layer {
   async #callNow(tool: string, argumentsJson: string, repeat: boolean): Promise<Answer> {
     const call = this.run.start({ tool, argumentsJson, mayRepeat: repeat ? Infinity : this.#mayRepeat });
     const noteChange = (collection?: string) => collection && this.run.mayHaveChanged(call) && this.#documents.noteChange(collection, call);
-    this.addEffect({ call, repeat: repeat || collectionTool.test(tool) });
+    this.addEffect({ call });
     noteChange(this.run.collectionOf(tool));
     const answer = await this.run.answer(call);
     noteChange(call.answer?.collection); // the client's list may be out of date
@@ -119,7 +122,7 @@ export class Layer {
         if (collection !== "*" && collection !== write.collection) continue;
         const { call, stored } = this.#documents.store(write);
         layer.#unsent.delete(resource);
-        layer.addEffect({ call, repeat: true });
+        layer.addEffect({ call });
         answers.push(stored);
       }
     }
@@ -139,7 +142,7 @@ export class Layer {
   async writeIf(expect: unknown, write: Write): Promise<boolean> {
     const call = await this.#documents.storeIf(expect, write);
     if (!call) return false;
-    this.addEffect({ call, repeat: true });
+    this.addEffect({ call });
     this.written.set(`${write.collection}/${write.key}`, write);
     return true;
   }

@@ -256,6 +256,7 @@ export class OpenAttempt {
       submissions: this.run.submissions,
       covered: this.covered,
       unseen: [...this.run.unseen],
+      skipped: this.run.skipped,
       reliedOn: this.run.reliedOn(),
       needsWorker: this.run.submitted && this.run.afterCommit.length + this.run.streams.size > 0,
       steps: this.details ? describeSteps(this.run.notedSteps) : [],

@@ -36,6 +36,8 @@ export interface Workflow extends Options {
   id: string;
   /** What it is asked to do, as anything that JSON can hold. The same id with other input is an error. */
   input?: unknown;
+  /** @internal Its id was made up, so nobody can run it again. */
+  anonymous?: boolean;
 }
 
 /** One attempt of a workflow. */
@@ -80,5 +82,6 @@ export interface Job extends Workflow {
   /** Runs a snapshot for one of its attempts, and resolves with the function's value, the resources that it has covered, and its packed reads. */
   snapshot?(attempt: number, signal: AbortSignal, fn: (tx: any) => unknown): Promise<[unknown, string[], string]>;
   caller?: { workflow: string; attempt: number }; // set for a snapshot
+  shown?: Map<(event: any) => void, { by: object; event: unknown }[]>; // what its branches have streamed to each send, and not withdrawn
   operatorsAbort?: SluiceError; // of any branch, after which none is tried again
 }

@@ -7,7 +7,7 @@ import type { Stream } from "../link/stream.js";
 import { type Signature, Transcript } from "../link/transcript.js";
 import { Copies } from "../values/frozen.js";
 import { sameValue } from "../values/json.js";
-import { type Answer, present } from "./answer.js";
+import { type Answer, type Placeholder, present } from "./answer.js";
 import type { NotedStep } from "./history.js";
 import type { Attempt, Job } from "./job.js";
 import { type Change, Retraction } from "./tx.js";
@@ -48,9 +48,11 @@ export class Run {
   readonly calls: Call[] = [];
   readonly submissions: pb.SubmitRequest[] = []; // which its commit makes
   readonly notedSteps: NotedStep[] = []; // for the history
-  readonly streams = new Map<(event: any) => void, { shown: boolean }>();
+  readonly streams = new Set<(event: any) => void>();
   readonly afterCommit: (() => unknown)[] = [];
   readonly unseen = new Set<string>(); // as in CommitRequest
+  readonly skipped: { calls: number[]; afterCalls: number; written: string[] }[] = []; // likewise
+  readonly explained: Placeholder[] = []; // to its models
   readonly copies = new Copies();
   readonly unhandled = new Set<Promise<unknown>>();
   /** Keeps the calls of tx.all in their order while a schema is asked about one, or a parcel could be shipped before it is packed. */
@@ -221,13 +223,15 @@ export class Run {
 
   /** Is Tx.provisional. */
   openStream<T>(send: (event: T | Retraction) => void): (event: T) => void {
+    const shown = (this.owner.job.shown ??= new Map());
+    if (!shown.has(send)) shown.set(send, []);
     if (!this.streams.has(send)) {
-      this.streams.set(send, { shown: false });
+      this.streams.add(send);
       if (this.submitted && this.owner.info.number > 1 && this.run === 1) send(new Retraction()); // for the last worker, which has paused or died
     }
     return (event) => {
       if (this.#phase === "withdrawn") return;
-      this.streams.get(send)!.shown = true;
+      shown.get(send).push({ by: this, event });
       send(event);
     };
   }
@@ -235,9 +239,13 @@ export class Run {
   /** Tells those who have been shown its output that it is not known to commit. */
   withdraw(): void {
     this.#phase = "withdrawn";
-    for (const [send, { shown }] of this.streams) {
+    for (const [send, events] of this.owner.job.shown ?? []) {
+      const kept = events.filter(({ by }) => by !== this);
+      if (kept.length === events.length) continue;
+      this.owner.job.shown!.set(send, kept);
       try {
-        if (shown) send(new Retraction());
+        send(new Retraction());
+        for (const { event } of kept) send(event); // a retraction covers what the other branches have shown too
       } catch (error) {
         process.emitWarning(`sluice: a stream's output could not be retracted: ${describe(error)}`);
       }

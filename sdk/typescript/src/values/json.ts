@@ -37,6 +37,14 @@ export function encode(value: unknown, path: string): string {
   return `{${members.map(([key, member]) => `${JSON.stringify(key)}:${encode(member, `${path}.${key}`)}`).join(",")}}`;
 }
 
+/** Refuses JSON that the cluster would: one with half of a surrogate pair, which JSON.stringify writes as an escape. */
+export function wellFormed(json: string, path: string): string {
+  for (const [, half] of json.matchAll(/\\(?:\\|(ud[89a-f]))/g)) {
+    if (half) throw new TypeError(`${path} has half of a surrogate pair, as when a string is cut inside an emoji: use its toWellFormed()`);
+  }
+  return json;
+}
+
 /** A result of undefined is null with a space after it, which every other language reads as null. The cluster keeps that space. */
 const undefinedResult = "null ";
 
@@ -82,15 +90,20 @@ const stringOrNumber = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[-+.\deE]*/g;
 
 /** Is JSON.parse that rounds no number: a large integer becomes a bigint, and a long fraction an ExactNumber. */
 export function decode(json: string): any {
-  if (!longNumber.test(json)) return JSON.parse(json);
-  // Node 20 does not show a reviver the digits, so such numbers pass through JSON.parse as marked strings.
+  return longNumber.test(json) ? parseWith(json, fitsANumber, (text) => (isInteger(text) ? BigInt(text) : new ExactNumber(text))) : JSON.parse(json);
+}
+
+/** Parses JSON that is only to be encoded again. Each number keeps its text, so 1e16 stays a float, and 10.50 keeps its scale. */
+export function decodeStored(json: string): any {
+  return parseWith(json, (text) => String(Number(text)) === text, (text) => new ExactNumber(text));
+}
+
+/** Node 20 does not show a reviver the digits, so the numbers that are not plain pass through JSON.parse as marked strings. */
+function parseWith(json: string, isPlain: (text: string) => boolean, make: (text: string) => unknown): any {
   const mark = randomUUID();
-  const marked = json.replace(stringOrNumber, (token) => (token.startsWith('"') || fitsANumber(token) ? token : `"${mark}${token}"`));
-  return JSON.parse(marked, (_, value) => {
-    if (typeof value !== "string" || !value.startsWith(mark)) return value;
-    const text = value.slice(mark.length);
-    return isInteger(text) ? BigInt(text) : new ExactNumber(text);
-  });
+  const marked = json.replace(stringOrNumber, (token) => (token.startsWith('"') || isPlain(token) ? token : `"${mark}${token}"`));
+  if (marked.length === json.length) return JSON.parse(json);
+  return JSON.parse(marked, (_, value) => (typeof value === "string" && value.startsWith(mark) ? make(value.slice(mark.length)) : value));
 }
 
 function fitsANumber(text: string): boolean {

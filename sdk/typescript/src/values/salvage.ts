@@ -1,7 +1,7 @@
 // A booking has returned its number, and a label that is too large to send. Its workflow aborts, and its undo needs only the number.
 // So the undo is given every part of such a result that can be sent, and gets an error only if it reads another.
 import { describe } from "../errors.js";
-import { encode, isObject } from "./json.js";
+import { encode, isObject, wellFormed } from "./json.js";
 
 const maxPartBytes = 4 << 10;
 const lostMark = "$lostBySluice";
@@ -19,7 +19,7 @@ export function salvage(result: unknown, maxBytes: number): string {
 function keep(part: unknown, maxBytes: number, within: unknown[] = []): unknown {
   let reason = "it is too large";
   try {
-    if (Buffer.byteLength(encode(part, "it")) <= maxBytes) return part;
+    if (Buffer.byteLength(wellFormed(encode(part, "it"), "it")) <= maxBytes) return part;
   } catch (error) {
     reason = describe(error);
   }
@@ -32,7 +32,7 @@ function keep(part: unknown, maxBytes: number, within: unknown[] = []): unknown 
     }
   };
   if (Array.isArray(part)) return part.map((_, i) => inner(i));
-  const members = Object.fromEntries(namesOf(part).map((name) => [name, inner(name)]));
+  const members = Object.fromEntries(namesOf(part).map((name) => [Buffer.from(name).toString(), inner(name)]));
   return Symbol.iterator in part ? { ...members, length: { [lostMark]: reason } } : members; // or Array.from would find it empty
 }
 

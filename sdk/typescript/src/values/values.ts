@@ -42,11 +42,17 @@ function isSame(given: unknown, back: unknown): boolean {
 }
 
 /** Returns the JSON of a result, which has no schema to restore it, and so must be plain data or bytes. */
-export function encodeResult(value: unknown, path: string): string {
+export function encodeResult(value: unknown, path: string, mayBeText: (part: unknown) => boolean = () => false): string {
   const json = encodeReturned(value, path);
-  const changed = value === undefined ? undefined : difference(value, decode(json), path, (given, back) => types.isUint8Array(given) || isSame(given, back));
+  const changed = value === undefined ? undefined : difference(value, decode(json), path, (given, back) => types.isUint8Array(given) || mayBeText(given) || isSame(given, back));
   if (changed) throw new TypeError(`${changed}: return plain objects, arrays, strings and numbers`);
   return json;
+}
+
+/** Is for a result that its first caller is given as it is, while a repeat of its id is given its JSON. */
+export function refuseDates(value: unknown, path: string): void {
+  if (value instanceof Date) throw new TypeError(`${path} is a Date, which a repeat of the workflow's id would be given as a string: return its text`);
+  if (Array.isArray(value) || isObject(value)) for (const [name, part] of Object.entries(value)) refuseDates(part, `${path}.${name}`);
 }
 
 /** Returns what a schema makes of a value, unless the value does not fit or the schema is asynchronous. */

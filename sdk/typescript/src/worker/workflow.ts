@@ -12,6 +12,7 @@ import type { Call } from "../run/run.js";
 import type { Tx } from "../run/tx.js";
 import { handedOver } from "../run/unhandled.js";
 import { decodeReturned, encode, encodeReturned } from "../values/json.js";
+import { refuseDates } from "../values/values.js";
 import { turnToStart } from "./pace.js";
 
 const defaultMaxAttempts = 5;
@@ -188,6 +189,7 @@ async function runUntilDecided(t: OpenAttempt, fn: Body, context: Context): Prom
       try {
         value = await enterWorkflow(t.run, fn);
         resultJson = t.job.caller ? "" : encodeReturned(value, "the workflow's result");
+        if (!t.job.anonymous) refuseDates(value, "the workflow's result");
         await t.run.seal();
       } catch (error) {
         if (!t.begun.isSet) {

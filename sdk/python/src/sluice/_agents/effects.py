@@ -3,6 +3,7 @@
 from collections.abc import Iterable, Iterator
 from typing import Any
 
+from .. import sluice_pb2 as pb
 from .._runs.run import RecordId
 from .._tx.documents import as_it_is
 from .._tx.frame import Frame
@@ -33,6 +34,14 @@ class Effects:
 
     def _read(self) -> dict[RecordId, Any]:
         return {record: document for frame in self._standing() for record, document in frame.layer.read.items()}
+
+    def skipped_before(self, later: "Effects", after_calls: int) -> pb.SkippedRepeat | None:
+        """Describes a repeat of the call to the gateway, unless nothing can have changed its tools' resources."""
+        calls = [entry.made.index for frame in self._standing() for entry, _ in frame.layer.calls]
+        written = ["/".join(record) for record in later._written()]
+        if not calls or (max(calls) + 1 == after_calls and not written):
+            return None
+        return pb.SkippedRepeat(calls=sorted(set(calls)), after_calls=after_calls, written=written)
 
     async def overwritten(self, reader: Frame, style: Style) -> bool:
         """Reports whether a record that the call wrote now holds something else."""

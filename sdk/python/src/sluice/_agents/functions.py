@@ -16,6 +16,9 @@ from .loan import as_transactional
 
 F = TypeVar("F", bound=Callable[..., Any])
 
+Mend = Callable[[inspect.BoundArguments], None]
+"""Undoes what a framework has done to a model's arguments."""
+
 ABORT_TOOL = Tool(
     name="abort_workflow",
     description="Undo everything done so far, and stop. Use it if the task cannot be completed: "
@@ -36,6 +39,7 @@ class Work:
     repeat: bool = False  # the same call is meant to be made again
     as_json: bool = False  # the framework is given the result's JSON
     configured: bool = False  # the cluster's configuration may say `repeat` too
+    may_change: bool = True  # it is no read and no step
     code: object = None
     context: Any = None  # the user's own part of what the framework supplies
 
@@ -55,9 +59,14 @@ class Function:
         except MissingTx as error:
             raise MissingTx(f"{error}. If it does not use Sluice, give it to the agent as it is") from None
 
-    def work(self, args: Sequence[Any], kwargs: dict[str, Any], supplied: Iterable[str] = ()) -> Work:
+    def work(
+        self, args: Sequence[Any], kwargs: dict[str, Any], supplied: Iterable[str] = (), mend: Mend | None = None
+    ) -> Work:
         """`supplied` names the parameters that the framework fills in, and that a model does not see."""
         bound = self.signature.bind(*args, **kwargs)
+        if mend:
+            mend(bound)
+            args, kwargs = bound.args, bound.kwargs
         bound.apply_defaults()
         arguments = {name: value for name, value in bound.arguments.items() if name not in set(supplied)}
 
@@ -66,7 +75,8 @@ class Function:
 
         known, code = self._declared, getattr(inspect.unwrap(self._function), "__code__", None)
         if known:
-            return Work(self.name, do, arguments, known.repeat, configured=known.kind == "configured", code=code)
+            configured, may_change = known.kind == "configured", known.kind not in ("read", "recorded")
+            return Work(self.name, do, arguments, known.repeat, configured=configured, may_change=may_change, code=code)
         return Work(self.name, as_transactional(self.name, self._function, do), arguments, code=code)
 
     def context_parameter(self, kind: type) -> str | None:
@@ -89,7 +99,9 @@ class Function:
         setattr(wrapper, "__signature__", inspect.Signature(parameters))  # noqa: B010
         return wrapper
 
-    def with_context(self, kind: type, member: str, make: Callable[[Any, Work], Any], asks: type | None = None) -> Any:
+    def with_context(
+        self, kind: type, member: str, make: Callable[[Any, Work], Any], mend: Mend, asks: type | None = None
+    ) -> Any:
         """Returns a tool's function for a framework that passes a context first, with the user's own in `member`.
 
         It `asks` for that subclass.
@@ -98,8 +110,8 @@ class Function:
 
         async def call(context: Any, /, *args: Any, **kwargs: Any) -> Any:
             if not own:
-                return await make(context, self.work(args, kwargs))
-            work = self.work((context, *args), kwargs, [own])
+                return await make(context, self.work(args, kwargs, mend=mend))
+            work = self.work((context, *args), kwargs, [own], mend)
             return await make(context, dataclasses.replace(work, context=getattr(context, member)))
 
         return self.disguise(call, asks or kind, bool(own))

@@ -13,12 +13,16 @@ from typing import Any, NoReturn
 
 import pydantic_core
 
+from .. import sluice_pb2 as pb
 from .._errors import BadKey, CallError, Code, Fail, MissingTx, Refused, RefusedError, SluiceError
+from .._tx.held import explain
 from .._types import Placeholder
 from .._values.codec import contents_of, plain
 from .._values.json import encode
+from .._wire import level3
 from .._wire.event import Event
 from .._wire.style import Style
+from .arguments import as_written
 from .calls import BY_CODE, NOTHING_CHANGED, Asked, Call, OpenCalls, Prompt, State, Turn, Where, identities, nearest
 from .changes import Arguments, Change, Changes, Path, tasks_are_separate
 from .effects import Effects
@@ -53,6 +57,13 @@ class Agents:
 
 
 @dataclass(frozen=True)
+class Raised:
+    tool: str
+    arguments: Arguments
+    error: BaseException
+
+
+@dataclass(frozen=True)
 class Use:
     """One execution of a tool."""
 
@@ -78,6 +89,7 @@ def running() -> "AgentRun | None":
 
 class AgentRun:
     unwinds = False  # whether an error that ends the run crosses the framework as an `Unwinding`
+    deliberate: tuple[type[BaseException], ...] = ()  # by which a tool tells its framework to answer, or to pause
     one_conversation = True  # in a graph, a turn knows only of the calls that were in its prompt
 
     def __init__(self, loan: Loan, required: Sequence[str] = ()):
@@ -90,6 +102,7 @@ class AgentRun:
         self.open_calls, self.responses = OpenCalls(), Responses(loan)
         self.turns: list[Turn] = []
         self.loops: set[Where] = set()  # the subgraphs that are one conversation each
+        self.raised: list[Raised] = []  # the changing calls that have raised, and have not succeeded since
         self._required = required
         self._last_work: Event | None = None  # is set when that has ended
         self._failure: Exception | None = None
@@ -137,6 +150,11 @@ class AgentRun:
         return {call.tool for call in made}.union(*(call.tools_used for call in made))
 
     def _why_incomplete(self) -> str | None:
+        for call in self.raised:
+            return (
+                f"its call of {call.tool} raised {call.error!r:.200}, and was not made again with success. "
+                "To let an agent go on without a call, have the tool raise Refused"
+            )
         missing = [tool for tool in self._required if tool not in self.tools_used()]
         return f"it is required to call {', '.join(missing)}, and no such call succeeded" if missing else None
 
@@ -320,14 +338,28 @@ class AgentRun:
         async with self._alone(style):
             if use.call.id != BY_CODE and (earlier := await self.earlier_answer(style, use, arguments, repeat)):
                 return earlier[0]
-            value, effects = await self.function(style, work)
+            with self._noting_errors(work, arguments):
+                value, effects = await self.function(style, work)
             if isinstance(value, Placeholder):
-                result = value = describe_answer(value)
+                self.loan.run.explained.append(value)
+                result = value = explain(value)
             else:
                 result = encode(value) if work.as_json else value
             use.call.tools_used.add(work.name)
             self.note_change(use, arguments, effects, value, result)
             return result
+
+    @contextmanager
+    def _noting_errors(self, work: Work, arguments: Arguments) -> Iterator[None]:
+        """A hook shows a booking's error to the model, which apologises. The charge before it must not commit."""
+        try:
+            yield
+        except BaseException as error:
+            is_answer = isinstance(error, (Refused, RefusedError, BadKey, *self.deliberate))
+            if work.may_change and (error.raised if isinstance(error, CallError) else not is_answer):
+                self.raised.append(Raised(work.name, arguments, error))
+            raise
+        self.raised[:] = [call for call in self.raised if call.tool != work.name or not call.arguments.same(arguments)]
 
     @asynccontextmanager
     async def _alone(self, style: Style) -> AsyncIterator[None]:
@@ -365,18 +397,24 @@ class AgentRun:
         first = None if repeat else changes.repeated_by(call, arguments)
         if first and not await self._runs_again(style, first, arguments):
             call.tools_used |= first.call.tools_used
+            if skipped := first.effects.skipped_before(changes.after(first), len(self.loan.run.calls)):
+                self._note_skipped(call, skipped)
             return (first.as_repeat(),)
         self._refuse_unknown(use, arguments, repeat)
         return None
+
+    def _note_skipped(self, call: Call, skipped: pb.SkippedRepeat) -> None:
+        self.loan.run.skipped.append(skipped)
+        listed = self.loan.frame.listed(call.tool)
+        if listed and listed.tier == "bufferable" and not level3.lists_repeat(self.loan.state.link.level):
+            self.abort(f"a second call of {call.tool} cannot be told from a repeat until `sluice upgrade finish`")
 
     async def _runs_again(self, style: Style, first: Change, arguments: Arguments) -> bool:
         """Judges a call that has an earlier one's arguments. A tool's other inputs are its context and its records."""
         effects, frame, later = first.effects, self.loan.frame, self.all.changes.after(first)
         if effects.only_writes():
-            if await effects.overwritten(frame, style):
-                return True
-            if await effects.outdated(frame, style, later):
-                if effects.builds_on(effects):
+            if await effects.overwritten(frame, style) or await effects.outdated(frame, style, later):
+                if effects.builds_on(effects):  # as a deposit does, which would be made twice
                     self._refuse_doubt(first.call, "a record that it read")
                 return True
         elif effects.builds_on(later):
@@ -443,6 +481,12 @@ def current_use(context: object, tool: str, new_line: str) -> Use:
     lacks_tx(tool, new_line)
 
 
+def written_arguments() -> dict[str, Any]:
+    """Returns the arguments of the running tool's call, as its model wrote them."""
+    here = place.get()
+    return as_written(here.call.arguments) if isinstance(here, Use) else {}
+
+
 def lacks_tx(tool: str, new_line: str) -> NoReturn:
     message = f"{tool} needs a tx, and its agent was run without one. Write `{new_line}`"
     if run := running():
@@ -484,10 +528,3 @@ def _contents(context: Any) -> object:
 
 def describe_denial(answer: Any) -> str:
     return answer if answer and isinstance(answer, str) else "The call was denied."
-
-
-def describe_answer(placeholder: Placeholder) -> str:
-    return (
-        f"Held: this takes effect when you finish. In a later held call, {placeholder} stands for its result, "
-        f"and {placeholder.ref('FIELD')} for one field of it."
-    )

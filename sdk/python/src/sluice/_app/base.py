@@ -13,9 +13,10 @@ from typing import Any, Self, TypeVar, Unpack
 
 from .. import sluice_pb2 as pb
 from .._errors import ClosedError, Retry, SluiceError
+from .._tx.frame import Frame
 from .._tx.handle import AsyncTx, BaseTx, Tx, refuse_inside_a_workflow
 from .._types import TLS, Options, Result
-from .._values.codec import plain
+from .._values.codec import Codec, plain
 from .._wire.style import Job
 from .._worker.client import AsyncClient, Client
 from .._worker.host import Handler, Host
@@ -40,6 +41,7 @@ class BaseApp:
         connect_timeout: float = 15,
         slots: int = 16,
         workflow_slots: int = DEFAULT_SLOTS,
+        bytes_are_base64: bool = False,
     ):
         """Does not connect, so an app can be made at import time. The arguments are those of `Client`.
 
@@ -47,6 +49,7 @@ class BaseApp:
         Without `tls`, $SLUICE_CA names a file with the cluster's authority, as it does for the `sluice` command.
         `slots` is how many held calls, or undos, of each function this process runs at once.
         `workflow_slots` is how many submitted workflows it runs at once. With 0 it only submits them.
+        `bytes_are_base64` says that no record or input has `bytes` from 0.2.0. Only a cluster that ran it needs that.
         """
         if slots < 1:
             raise ValueError(f"slots must be at least 1, not {slots}")
@@ -62,13 +65,21 @@ class BaseApp:
             connect_timeout=connect_timeout,
         )
         self._connect_timeout, self._slots = connect_timeout, slots
-        self._workflow_slots = workflow_slots
+        self._workflow_slots, self._bytes_are_base64 = workflow_slots, bytes_are_base64
         self._declarations: list[pb.Declaration] = []
         self._handlers: dict[str, Handler] = {}
         self._lock = threading.RLock()
         self._loop: asyncio.AbstractEventLoop | None = None  # that of `async with`
         self._started: tuple[Client, Host] | None = None
         self._stopped = False
+
+    def _require_base64(self, frame: Frame, codec: Codec, what: str) -> None:
+        """Comes before code is given a stored value, whose bytes might be read as others."""
+        if codec.has_bytes and frame.state.link.may_hold_text_bytes and not self._bytes_are_base64:
+            frame.refuse(
+                f"{what} has bytes, which 0.2.0 may have stored in this cluster as text, and which would now be read "
+                "as base64. Declare what 0.2.0 has stored as str. Then pass bytes_are_base64=True to sluice.App"
+            )
 
     @property
     def client(self) -> Client:

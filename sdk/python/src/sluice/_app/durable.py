@@ -245,6 +245,7 @@ class Workflow(Generic[P, T]):
 
     def _offer(self, options: Options, terms: pb.Offer) -> Offer:
         def call(tx: BaseTx, given: pb.Assignment) -> Any:
+            self._app._require_base64(tx._frame, self._signature.parameters.codec, f"the input of {self.name}")
             bound = with_own_defaults(self._signature.load(given.input_json or "{}", given.unset_json))
             return self.function(tx, *bound.args, **bound.kwargs)
 

@@ -12,12 +12,12 @@ from .. import sluice_pb2 as pb
 from .._errors import BadKey, MissingTx
 from .._runs.run import RecordId
 from .._tx import documents
-from .._tx.handle import AsyncTx, Tx, require_tx
+from .._tx.handle import AsyncTx, BaseTx, Tx, require_tx
 from .._values.classes import fields_in, require_storable
 from .._values.codec import HOW_TO_KEEP, Codec, Misnamed, plain
 from .._values.difference import difference, has_unknown, members_of
 from .._values.frozen import freeze
-from .._values.json import decode, encode, same_value
+from .._values.json import decode_stored, encode, same_value
 from .._wire.style import Job
 from .base import BaseApp
 from .search import as_stored, choices_in
@@ -33,8 +33,8 @@ _BAD_KEY = re.compile(r"[\x00-\x1f\x7f-\x9f]|(^|/)\.{0,2}(/|\Z)")
 class Records(Generic[T]):
     """A collection. docs/records.md is its guide. With an `AsyncTx`, await each method."""
 
-    def __init__(self, name: str, kind: Any, index: Sequence[str]):
-        self.name = name
+    def __init__(self, name: str, kind: Any, index: Sequence[str], app: BaseApp):
+        self.name, self._app = name, app
         self._codec = Codec(kind, f"a record of {name}", ordered=True, by_alias=True)
         require_storable(self._codec.core_schema, self._codec.what)
         classes = list(choices_in(kind, outermost=True))
@@ -56,7 +56,7 @@ class Records(Generic[T]):
 
         async def get() -> Any:
             document = await documents.read(tx._frame, tx._style, record)
-            return default if document is None else freeze(self._load(key, document))
+            return default if document is None else self._copy(tx, key, document)
 
         return tx._do(f"{self.name}.get", get, reads=True)
 
@@ -105,7 +105,7 @@ class Records(Generic[T]):
 
         async def find() -> dict[str, T]:
             found = await documents.find(tx._frame, tx._style, self.name, search)
-            return {key: freeze(self._load(key, document)) for key, document in found.items()}
+            return {key: self._copy(tx, key, document) for key, document in found.items()}
 
         return tx._do(f"{self.name}.find", find, reads=True)
 
@@ -177,6 +177,10 @@ class Records(Generic[T]):
             raise TypeError(f"{field} can be searched only for a string, an integer or a boolean, not for {equals!r}")
         return documents.Search(name, equals, prefix, after, limit)
 
+    def _copy(self, tx: BaseTx, key: str, document: Any) -> Any:
+        self._app._require_base64(tx._frame, self._codec, self._codec.what)
+        return freeze(self._load(key, document))
+
     def _load(self, key: str, document: Any) -> Any:
         try:
             return self._codec.load(encode(document, ordered=True))
@@ -202,7 +206,7 @@ class Records(Generic[T]):
         if changed := difference(back, again, resource, plain):
             raise TypeError(f"{changed}: {HOW_TO_KEEP}")
         # A model may give "7" for an int, and no search for 7 would find that. Each read would make a default anew.
-        return decode(settled)
+        return decode_stored(settled)
 
     def _known(self, key: str, stored: Any) -> Any:
         """Returns as much of a record's JSON as its type shows. No value has come of one that does not load."""
@@ -224,7 +228,7 @@ class Records(Generic[T]):
         known = self._known(key, stored)  # it may load only with its new members
         try:
             value = codec.load(encode(known, ordered=True), replacing=copy.deepcopy(given))
-            spelled = decode(codec.dump(value))
+            spelled = decode_stored(codec.dump(value))
             if unknown := given.keys() - spelled.keys():
                 raise TypeError(f"a record of {self.name} has no field {min(unknown)}")
             members = {name: spelled[name] for name in given}
@@ -288,7 +292,7 @@ class Collections(BaseApp):
         """
         if isinstance(index, str):
             raise TypeError("index must be a list of fields, not one string")
-        records: Records[Any] = Records(name, kind, index)
+        records: Records[Any] = Records(name, kind, index, self)
         schema, index = records._codec.schema, records._index
         if "properties" in schema and (unknown := [field for field in index if field not in schema["properties"]]):
             raise ValueError(f"{name} cannot have an index on {unknown[0]}, which is no field of its type")

@@ -9,7 +9,7 @@ import math
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Any, Literal
 
 from .. import sluice_pb2 as pb
 from .._errors import AbortedError, Code, CommitRefusedError, SluiceError, from_wire
@@ -63,6 +63,7 @@ class AttemptState:
         self.stepped = False  # it has begun a model step
         # By id(), the arguments that a transactional function has changed, each with the run in which it did so.
         self.spent: dict[int, tuple[object, Run]] = {}
+        self.audiences: dict[Any, Any] = {}  # shared by its workflow's branches: see _tx/provisional.py
 
         self.started = Event()  # a Begin was acknowledged, or there is a cause
         self.over = Event()  # there is a cause
@@ -281,6 +282,7 @@ class AttemptState:
                 submissions=self.run.submissions,
                 covered=self.covered,
                 unseen=sorted(self.run.unseen),
+                skipped=self.run.skipped,
                 relied_on=self.run.relied_on(),
                 needs_worker=bool(self.assignment and (self.run.after_commit or self.run.streams)),
                 steps=describe_steps(self.run.noted_steps) if self.details else (),

@@ -7,6 +7,7 @@ from typing import Any
 
 from .. import sluice_pb2 as pb
 from .._errors import Code, SluiceError
+from .._types import Placeholder
 from .._values.json import same_value
 from .._wire.event import Event
 from .._wire.link import log
@@ -111,6 +112,8 @@ class Run:
         self.submissions: list[pb.SubmitRequest] = []  # which its commit makes
         self.documents: dict[RecordId, Seen] = {}  # each record that it has read or sent
         self.unseen: set[str] = set()  # as in CommitRequest
+        self.skipped: list[pb.SkippedRepeat] = []  # likewise
+        self.explained: list[Placeholder] = []  # to its models
         self.agents: Any = None  # what its agents have done, if it has any
         self.streams: dict[Any, Any] = {}  # see _tx/provisional.py for these four
         self.on_withdrawal: list[Callable[[], None]] = []

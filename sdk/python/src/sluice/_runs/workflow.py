@@ -78,6 +78,7 @@ class Workflow:
         self._attempts: dict[int, AttemptState] = {}  # the latest of each branch
         self._stopped = Event()
         self._spent: dict[int, tuple[object, Run]] = {}
+        self._audiences: dict[Any, Any] = {}
         self._committed: pb.Outcome | None = None
         self._operators_abort: SluiceError | None = None  # of any branch, after which none is tried again
         self._assignment: Assignment | None = None
@@ -202,7 +203,7 @@ class Workflow:
 
     def _start(self, info: Attempt) -> AttemptState:
         state = AttemptState(self._link, info, self._begin, self._options.get("timeout"), self._give_up_at)
-        state.assignment, state.spent = self._assignment, self._spent
+        state.assignment, state.spent, state.audiences = self._assignment, self._spent, self._audiences
         with self._link.lock:
             self._attempts[info.branch] = state
             self._link.attempts.add(state)

@@ -14,11 +14,12 @@ from typing import Any
 from .. import sluice_pb2 as pb
 from .._errors import Code, SluiceError
 from .._runs.run import RecordId, Seen
-from .._values.json import decode, encode, same_value
+from .._values.json import decode_stored, encode, same_value
 from .._wire import level3
 from .._wire.style import Style
 from .calls import answer_to, call_for_records, confirm_writes, in_order, send_writes, value_of
 from .frame import Frame, Reading
+from .held import as_history
 
 PAGE = 1000  # the most records that one call finds
 UNKNOWN: Any = object()
@@ -95,6 +96,7 @@ async def replace(
 
     `check` is given each reading that the write would replace.
     """
+    document = as_history(document, frame.run.explained)
     turn = await frame.take_turn(style)
     try:
         readings = _readings(frame, record)
@@ -128,7 +130,7 @@ async def update(
             _require_unchanged(
                 record, f"its {name}", [_member(each, name) for each in readings], _member(present, name)
             )
-        changes = spell(present)
+        changes: dict[str, Any] = as_history(spell(present), frame.run.explained)
         if not readings:
             frame.run.unseen.add("/".join(record))
         return changes
@@ -166,7 +168,7 @@ async def _update_unless_changed(
     answer = await answer_to(frame, entry, style)
     with frame.lock:
         if answer.kind == pb.Answer.REFUSED:
-            _remember(frame, record, Seen(decode(answer.value_json), entry.made.index))
+            _remember(frame, record, Seen(decode_stored(answer.value_json), entry.made.index))
         if answer.kind == pb.Answer.OK:
             _remember(frame, record, Seen(document, entry.made.index))
             _note_write(frame, record, document, lambda reading: _with(reading, changes))
@@ -203,7 +205,7 @@ async def _load(frame: Frame, style: Style, record: RecordId) -> None:
 
 async def _ask(frame: Frame, style: Style, tool: str, arguments: dict[str, Any]) -> Seen:
     entry = call_for_records(frame, tool, arguments)
-    return Seen(value_of(tool, await answer_to(frame, entry, style)), entry.made.index)
+    return Seen(value_of(tool, await answer_to(frame, entry, style), decode_stored), entry.made.index)
 
 
 def _remember(frame: Frame, record: RecordId, seen: Seen) -> None:

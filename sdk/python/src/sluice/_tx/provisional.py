@@ -23,7 +23,7 @@ def stream_to(state: AttemptState, run: Run, send: Callable[[Any], object]) -> "
     """Is `Tx.provisional`. A run has one stream for each `send`, so that gets one retraction."""
     if inspect.iscoroutinefunction(send):
         raise TypeError("a stream's events are not awaited: pass a plain function, such as a queue's put_nowait")
-    new = Provisional(send)
+    new = Provisional(state.audiences.setdefault(send, Audience(send)))
     stream: Provisional = run.streams.setdefault(send, new)
     if stream is new:
         run.on_withdrawal.append(stream.withdraw)
@@ -32,34 +32,48 @@ def stream_to(state: AttemptState, run: Run, send: Callable[[Any], object]) -> "
     return stream
 
 
-class Provisional:
+class Audience:
+    """One `send`, with all that a workflow's branches have shown it."""
+
     def __init__(self, send: Callable[[Any], object]):
         self._send = send
-        self._lock = threading.RLock()  # so that no thread's event follows the retraction
-        self._shown: list[tuple[object, Any]] = []  # each event, after its source
-        self._withdrawn = False
+        self.lock = threading.RLock()  # so that no thread's event follows its retraction
+        self._shown: list[tuple[tuple[object, ...], Any]] = []  # each event, after its sources
 
-    def __call__(self, event: Any, source: object = None) -> None:
-        with self._lock:
-            if not self._withdrawn:
-                self._shown.append((source, event))
-                self._send(event)
+    def show(self, event: Any, *sources: object) -> None:
+        self._shown.append((sources, event))
+        self._send(event)
 
-    def withdraw(self) -> None:
-        with self._lock:
-            self._withdrawn = True
-            if self._shown:
-                self._send(Retraction())
-
-    def withdraw_from(self, source: object) -> None:
-        """Takes back the events of an agent that has raised. A retraction covers all, so the rest are sent again."""
-        with self._lock:
-            kept = [shown for shown in self._shown if shown[0] is not source]
-            if len(kept) < len(self._shown) and not self._withdrawn:
+    def withdraw(self, source: object) -> None:
+        """A retraction covers all, so the events of the other sources are sent again."""
+        with self.lock:
+            kept = [shown for shown in self._shown if source not in shown[0]]
+            if len(kept) < len(self._shown):
                 self._shown = kept
                 self._send(Retraction())
                 for _, event in kept:
                     self._send(event)
+
+
+class Provisional:
+    """What one run shows to one audience."""
+
+    def __init__(self, audience: Audience):
+        self._audience, self._withdrawn = audience, False
+
+    def __call__(self, event: Any, source: object = None) -> None:
+        with self._audience.lock:
+            if not self._withdrawn:
+                self._audience.show(event, self, source)
+
+    def withdraw(self) -> None:
+        with self._audience.lock:
+            self._withdrawn = True
+            self._audience.withdraw(self)
+
+    def withdraw_from(self, source: object) -> None:
+        """Takes back the events of an agent that has raised."""
+        self._audience.withdraw(source)
 
 
 def later(function: Callable[P, Any], /, *args: P.args, **kwargs: P.kwargs) -> Callable[[Style], Awaitable[None]]:

@@ -38,7 +38,7 @@ class WithBase64(GenerateJsonSchema):
         return {"type": "string", "contentEncoding": "base64"}
 
 
-class _WithOwnSpellings(WithBase64):
+class WithOwnSpellings(WithBase64):
     def ser_schema(self, schema: Any) -> dict[str, Any] | None:
         return {"type": "string", "own": True} if schema["type"] == "function-plain" else None
 
@@ -52,8 +52,10 @@ class _WithOwnSpellings(WithBase64):
 class Places:
     """Where one type has bytes."""
 
+    generator = WithOwnSpellings
+
     def __init__(self, core_schema: Any, by_alias: bool):
-        schema = _WithOwnSpellings(by_alias).generate(core_schema, "serialization")
+        schema = self.generator(by_alias).generate(core_schema, "serialization")
         self._definitions = schema.get("$defs", {})
         self._root = list(self._choices([schema]))
 

@@ -15,9 +15,10 @@ import pydantic_core
 
 from .binary import WithBase64, places_in, to_base64
 from .classes import fields_in, nodes_of
+from .decimals import decimals_in
 from .difference import as_declared, difference, rounded_number
-from .json import Omit, decode, dump_model, encode, is_plain
-from .parts import parts, unset_fields
+from .json import Omit, decode, decode_stored, dump_model, encode, is_plain
+from .parts import holds_itself, parts, unset_fields
 
 HOW_TO_KEEP = (
     "use plain JSON, or a type that restores it. The members of a union need a Literal field to tell them apart, "
@@ -63,6 +64,8 @@ class Codec:
             ) from error
         self.core_schema = self._adapter.core_schema
         self._bytes = places_in(self.core_schema, by_alias)
+        self._decimals = decimals_in(self.core_schema, by_alias)
+        self.has_bytes = self._bytes is not None
         if self._bytes:
             self._bytes.require_unambiguous(what)
         fields = list(fields_in(self.core_schema))
@@ -127,7 +130,8 @@ class Codec:
         return set()
 
     def _document(self, text: str) -> Any:
-        return self._bytes.decoded(decode(text)) if self._bytes else decode(text)
+        document = self._decimals.scaled(decode(text), decode_stored(text)) if self._decimals else decode(text)
+        return self._bytes.decoded(document) if self._bytes else document
 
     def _validate(self, document: Any, **options: Any) -> Any:
         return self._adapter.validate_python(document, by_alias=self._by_alias, by_name=not self._by_alias, **options)
@@ -212,7 +216,7 @@ def plain(value: Any, *, models: bool = False, omit: Omit | None = None, aliases
 def contents_of(value: Any) -> str | None:
     """Returns something that changes when a value is changed in place, if it has JSON."""
     try:
-        return encode(plain(value), ordered=True)
+        return None if holds_itself(value) else encode(plain(value), ordered=True)
     except (TypeError, ValueError, RecursionError):
         return None
 

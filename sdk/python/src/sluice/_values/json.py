@@ -171,6 +171,11 @@ def decode(text: str, *, unique_names: bool = False) -> Any:
     return _parse(_strict_decoder if unique_names else _decoder, text) if text and text != "null" else None
 
 
+def decode_stored(text: str) -> Any:
+    """Parses JSON that is only to be encoded again. Each fraction keeps its text, so 10.50 does not become 10.5."""
+    return json.loads(text or "null", parse_float=Verbatim, parse_int=_whole_number)
+
+
 def same_value(a: str, b: str) -> bool:
     """Compares two JSON texts as a service would: 1 is 1.0, but is not true."""
     return a == b or bool(_comparable(a) == _comparable(b))

@@ -25,6 +25,13 @@ def parts(value: Any, path: Path = (), outer: tuple[int, ...] = ()) -> Iterator[
             yield from parts(part, (*path, step), (*outer, id(value)))
 
 
+def holds_itself(value: Any, outer: tuple[int, ...] = ()) -> bool:
+    """Reports whether a value has a cycle, as a framework's context does."""
+    if isinstance(value, str | int | float):
+        return False
+    return id(value) in outer or any(holds_itself(part, (*outer, id(value))) for _, part in members(value))
+
+
 def members(value: Any) -> Iterable[tuple[str | int, Any]]:
     if isinstance(value, pydantic.BaseModel):
         return pydantic.BaseModel.__iter__(value)  # its own class may iterate over something else

@@ -18,6 +18,7 @@ from typing import Protocol
 from .. import sluice_pb2 as pb
 from .._errors import ClosedError, Code, SluiceError
 from .._types import TLS
+from . import level3
 from .stream import Stream
 from .websocket import HandshakeError, tls_context
 
@@ -67,6 +68,7 @@ class Link:
         self.stream: Stream | None = None
         self.lease = 0
         self.level = 0  # the protocol level in force, as the last heartbeat was told
+        self.may_hold_text_bytes = True  # likewise
         self.opened = 0  # how many Begins in a row have opened an attempt
         self.details = False  # the cluster has recorded some attempt's details
         self.begins_unawaited = False  # the last of those was answered before its function needed that
@@ -264,6 +266,7 @@ class Link:
         self._clock_us = max(self._clock_us, response.lease.clock_us)
         stream.backlogged = response.lease.backlogged
         self.level = response.lease.level
+        self.may_hold_text_bytes = level3.may_hold_text_bytes(response.lease)
         self._cluster = self._cluster or response.lease.cluster
         if renewed and self.stream is not stream:
             self._heartbeat(stream)  # the one just answered was dated before the outage

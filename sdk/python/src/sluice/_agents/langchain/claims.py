@@ -7,6 +7,7 @@ A checkpointer has no conditional write. But if each process writes its claim an
 sees the other. A claim is an empty checkpoint in a namespace of its own, which the thread's history does not show.
 """
 
+import time
 import uuid
 from contextlib import suppress
 from typing import Any
@@ -17,11 +18,12 @@ from langgraph.checkpoint.base import BaseCheckpointSaver, Checkpoint, empty_che
 from ... import sluice_pb2 as pb
 from ..._errors import Code, SluiceError
 from ..._runs.attempt import AttemptState
-from ..._types import outcome_from_wire
+from ..._types import Outcome, outcome_from_wire
 from ..._wire.request import ask
 from ..._wire.style import Blocking, Style
 
 OUTCOME_SECONDS = 5
+GRACE_SECONDS = 60  # for which the holder of a claim is left alone, although the log does not show it as open
 EMPTY_THREAD = ""  # stands for the id of the latest checkpoint, if there is none
 
 _HELD = {"sluice_claim": "held"}
@@ -30,14 +32,16 @@ _HELD = {"sluice_claim": "held"}
 class ThreadClaims:
     """The claims of one run on a thread.
 
-    A claim has no time limit, because its holder may only be paused. It ends when it is released, when Sluice says that
-    its attempt cannot commit, or when the thread has moved past the checkpoints that it covers.
+    No time limit ends a claim, because its holder may only be paused. It ends when it is released, when Sluice says
+    that its attempt cannot commit, or when the thread has moved past the checkpoints that it covers.
     """
 
     def __init__(self, saver: BaseCheckpointSaver[Any], thread: Any, state: AttemptState, style: Style):
         self._saver, self._thread, self._workflow = saver, thread, state.workflow
-        self._link, self._style = state.link, style
-        self._written: dict[str, Checkpoint] = {}  # by namespace
+        self._link, self._style, self._attempt = state.link, style, state.info.id
+        self._grant = state.assignment.given.grant if state.assignment else 0
+        self._own: list[str] = []  # the namespaces of its claims
+        self._checkpoints: dict[str, Checkpoint] = {}  # of each claim that it has seen, by namespace
 
     async def require_free(self, start: str) -> None:
         """Raises if another workflow may commit a run that the history at the checkpoint `start` lacks."""
@@ -46,10 +50,10 @@ class ThreadClaims:
     async def take(self, attempt_id: int, start: str, unfinished: list[str]) -> None:
         """Claims the thread at `start`, and at the checkpoints that it will pass through while the run is stored."""
         name = f"sluice_claim:{uuid.uuid4()}"
-        self._written[name] = empty_checkpoint()
-        await self._put(
-            name, {**_HELD, "workflow": self._workflow, "attempt": attempt_id, "covers": [start, *unfinished]}
-        )
+        self._own.append(name)
+        self._checkpoints[name] = empty_checkpoint()
+        holder = {"workflow": self._workflow, "attempt": attempt_id, "grant": self._grant, "at": time.time()}
+        await self._put(name, {**_HELD, **holder, "covers": [start, *unfinished]})
         try:
             held = await self._held()
             if name not in held:
@@ -62,7 +66,7 @@ class ThreadClaims:
 
     async def release(self) -> None:
         """Is for a workflow whose history is stored, or that is known not to have committed."""
-        for name in self._written:
+        for name in self._own:
             await self._release(name)
 
     async def _release(self, name: str) -> None:
@@ -70,13 +74,12 @@ class ThreadClaims:
             await self._put(name, {"sluice_claim": "released"})
 
     async def _require_none_of(self, claims: dict[str, Any], start: str) -> None:
-        for claim in claims.values():
-            if claim["workflow"] == self._workflow or start not in claim["covers"]:
-                continue  # an id commits only once, so its attempts need not exclude each other
-            request = pb.Request(outcome=pb.GetOutcomeRequest(workflow=claim["workflow"]))
-            outcome = outcome_from_wire((await ask(self._link, self._style, request, OUTCOME_SECONDS)).outcome)
-            lost = "ABORTED" if outcome.attempt_id == claim["attempt"] else "COMMITTED"
-            if outcome.state != lost:
+        for name, claim in claims.items():
+            if start not in claim["covers"]:
+                continue
+            if await self._has_lost(claim):
+                await self._release(name)  # now, since the next attempt of its id would hide this one's outcome
+            elif claim["workflow"] != self._workflow:  # an id commits once, so its attempts need not exclude each other
                 raise SluiceError(
                     f"workflow {claim['workflow']!r} is committing on thread {self._thread!r}, which does not hold its "
                     "run yet: wait for it. If its worker has died, run that id again, and if it had committed, "
@@ -85,17 +88,53 @@ class ThreadClaims:
                     retryable=True,
                 )
 
+    async def _has_lost(self, claim: Any) -> bool:
+        """Reports whether a claim's attempt can never commit.
+
+        The cluster tells only of an id's latest attempt, and not for ever. So an old claim's attempt, of which it says
+        nothing, is aborted. The clock decides only when that is tried, and the answer says whether a commit came first.
+        """
+        workflow, attempt, is_own = claim["workflow"], claim["attempt"], claim["workflow"] == self._workflow
+        if is_own and (attempt == self._attempt or claim.get("grant", 0) < self._grant):
+            return bool(attempt != self._attempt)  # a later grant has fenced it
+        outcome = await self._ask(pb.Request(outcome=pb.GetOutcomeRequest(workflow=workflow)))
+        if outcome.state == ("ABORTED" if outcome.attempt_id == attempt else "COMMITTED"):
+            return True
+        is_old = time.time() - claim.get("at", 0) >= GRACE_SECONDS
+        # An abort would fail a submitted workflow, whose next run releases its claim.
+        if is_own or outcome.state in ("OPEN", "COMMITTED") or not is_old or await self._is_submitted(workflow):
+            return False
+        reason = f"its claim on thread {self._thread!r} was holding up workflow {self._workflow!r}"
+        outcome = await self._ask(pb.Request(abort=pb.AbortRequest(workflow=workflow, attempt=attempt, reason=reason)))
+        return outcome.state == "ABORTED"
+
+    async def _is_submitted(self, workflow: str) -> bool:
+        """Reports whether the cluster may yet give a workflow to a worker."""
+        request = pb.Request(submission=pb.GetSubmissionRequest(workflow=workflow))
+        try:
+            submission = (await ask(self._link, self._style, request, OUTCOME_SECONDS)).submission
+        except SluiceError as error:
+            if error.code != Code.NOT_FOUND:
+                raise
+            return False
+        return submission.state != pb.Submission.FAILED
+
+    async def _ask(self, request: pb.Request) -> Outcome:
+        return outcome_from_wire((await ask(self._link, self._style, request, OUTCOME_SECONDS)).outcome)
+
     async def _held(self) -> dict[str, Any]:
         config: RunnableConfig = {"configurable": {"thread_id": self._thread}}
         if isinstance(self._style, Blocking):
             found = list(self._saver.list(config, filter=_HELD))
         else:
             found = [saved async for saved in self._saver.alist(config, filter=_HELD)]
-        return {saved.config["configurable"]["checkpoint_ns"]: saved.metadata for saved in found}
+        by_name = {saved.config["configurable"]["checkpoint_ns"]: saved for saved in found}
+        self._checkpoints |= {name: saved.checkpoint for name, saved in by_name.items()}
+        return {name: saved.metadata for name, saved in by_name.items()}
 
     async def _put(self, name: str, metadata: Any) -> None:
         config: RunnableConfig = {"configurable": {"thread_id": self._thread, "checkpoint_ns": name}}
         if isinstance(self._style, Blocking):
-            self._saver.put(config, self._written[name], metadata, {})
+            self._saver.put(config, self._checkpoints[name], metadata, {})
         else:
-            await self._saver.aput(config, self._written[name], metadata, {})
+            await self._saver.aput(config, self._checkpoints[name], metadata, {})

@@ -12,12 +12,12 @@ from weakref import WeakKeyDictionary
 
 from langchain_core.language_models import BaseChatModel
 from langchain_core.load import dumpd
-from langchain_core.messages import BaseMessage, message_to_dict, messages_from_dict
+from langchain_core.messages import AIMessage, BaseMessage, message_to_dict, messages_from_dict
 from langchain_core.outputs import ChatGeneration, ChatResult
 
 from ..._wire.style import AWAITING, BLOCKING, Style, finish
 from ..run import describe, running
-from .arguments import parse_strictly
+from .arguments import keep_long_numbers, parse_strictly, parsed_texts
 from .fallbacks import persist
 from .run import GraphRun
 from .streams import require_whole_streams, watching
@@ -66,8 +66,11 @@ async def _respond(
     with run.responses.exchange("model", key, shown[-1:]) as exchange:
         if exchange.recorded is not None:
             return ChatResult(generations=model._convert_cached_generations(_load(exchange.recorded)))
-        task = getattr(run_manager, "run_id", None)
-        result: ChatResult = await persist(run, style, ask, lambda: task in run.streaming)
+        task: Any = getattr(run_manager, "run_id", None)
+        with parsed_texts() as parsed:
+            result: ChatResult = await persist(run, style, ask, lambda: task in run.streaming)
+        if isinstance(response := result.generations[0].message, AIMessage):
+            keep_long_numbers(response, list(run.streaming.get(task, {}).values()) or parsed)
         exchange.fresh = describe([[message_to_dict(one.message), one.generation_info] for one in result.generations])
         return result
 

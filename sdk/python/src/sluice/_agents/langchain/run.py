@@ -14,7 +14,8 @@ from langchain_core.callbacks import BaseCallbackHandler
 from langchain_core.messages import AIMessage, BaseMessage, ToolCall
 from langchain_core.outputs import LLMResult
 from langchain_core.runnables import RunnableConfig, ensure_config
-from langgraph.errors import ParentCommand
+from langchain_core.tools import ToolException
+from langgraph.errors import GraphBubbleUp, ParentCommand
 
 from ..._errors import MissingTx
 from ..._values.json import encode
@@ -23,7 +24,7 @@ from ..endings import EMPTY_ANSWER
 from ..loan import Loan
 from ..run import AgentRun, Use, lacks_tx, place
 from . import messages as m
-from .arguments import repeats_a_name
+from .arguments import kept_texts, repeats_a_name
 
 NEW_LINE = "middleware.invoke(tx, agent, input)"
 
@@ -40,6 +41,14 @@ class Heard:
 
     response: AIMessage
     turn: Turn
+
+
+tool_names: set[str] = set()
+"""The names of the tools that this process has made of Sluice's. A run cannot see which of them its graph has."""
+
+
+def _has_changed(turns: set[Turn]) -> bool:
+    return any(call.changed for turn in turns for call in turn.calls)
 
 
 def run_in(config: RunnableConfig) -> "GraphRun | None":
@@ -60,6 +69,7 @@ class GraphRun(AgentRun, BaseCallbackHandler):
     """A *task* is what LangChain calls a run: one execution of a graph, node, tool or model."""
 
     run_inline = raise_error = unwinds = True
+    deliberate = (ToolException, GraphBubbleUp)
 
     def __init__(self, loan: Loan, required: Sequence[str], is_agent: bool):
         """`is_agent` says that the graph is the loop of `create_agent`, and not one of the user's own."""
@@ -67,7 +77,9 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self.one_conversation = is_agent
         self.finished = False  # until a model's next call of one of Sluice's tools
         self.final_tools: set[str] = set()  # that end an agent's loop
-        self.streaming: set[UUID] = set()  # the models' tasks that have streamed something
+        # The models' tasks that have streamed something, each with the text of its calls' arguments, by their indexes.
+        self.streaming: dict[UUID, dict[object, str]] = {}
+        self.written: dict[Call, str] = {}  # the text of arguments that may have a long number
         self._heard: dict[str | None, Heard] = {}  # by message id
         self._prompts: dict[UUID, Prompt] = {}  # for each model's task
         self._awaited: dict[str, str] = {}  # by id, the type of each request that is no tool call and has no answer
@@ -148,14 +160,14 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         in_tool = isinstance(place.get(), Use) or any(own in self._tools for own in list(self._ancestors(task))[1:])
         if in_tool or (self.one_conversation and self.is_nested()):
             lacks_tx(tool, NEW_LINE)
-        call = self._taken[task] = self.take(id or self._id_of(tool, given), tool, given)
+        call = self._taken[task] = self.take(id or self.id_of(tool, given), tool, given)
         self._made_in[call] = self.where()
         self._deciders.setdefault(call, task)
         if call.id != BY_CODE:
             self.finished = False
         return call
 
-    def _id_of(self, tool: str, given: Any) -> str:
+    def id_of(self, tool: str, given: Any) -> str:
         """A node may run a model's call with only its arguments, and do so again when it is retried or resumed."""
         here = self.where()
         alike = [call for turn in self.turns for call in turn.calls if (call.tool, call.arguments) == (tool, given)]
@@ -179,7 +191,10 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self.read(self._prompts[run_id])
 
     def on_llm_new_token(self, token: Any, *, run_id: UUID, **details: Any) -> None:
-        self.streaming.add(run_id)
+        texts, message = self.streaming.setdefault(run_id, {}), getattr(details.get("chunk"), "message", None)
+        for piece in getattr(message, "tool_call_chunks", ()):
+            index = object() if piece["index"] is None else piece["index"]
+            texts[index] = texts.get(index, "") + (piece["args"] or "")
 
     def on_llm_error(self, error: BaseException, **details: Any) -> None:
         self.note_failure(error)
@@ -192,6 +207,7 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         m.name_malformed_calls(message, prompt)
         turn = self.hear(m.calls_in(message), prompt)
         self._heard[message.id] = Heard(copy.deepcopy(message), turn)
+        self.written.update(zip(turn.calls, kept_texts(message), strict=False))
         self._deciders |= dict.fromkeys(turn.calls, run_id)
         self._awaited |= m.other_requests(message)
         for id in m.answer_ids(message):  # the provider has made that call itself
@@ -222,6 +238,20 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             self.fail(f"the model did not answer after it had asked for {', '.join(sorted(tools))}")
         if left_open := self.open_calls.why_left_open(heard.turn):
             self.fail(left_open)
+
+    def require_no_dropped_call(self) -> None:
+        """Raises if a loop has run out of turns: its model has changed something, and its next change was never made.
+
+        Only Sluice's tools count, since a structured answer is a call that is never made too.
+        """
+        turns = [heard.turn for heard in self._heard.values()]
+        for turn in turns:
+            if turn.begun or not _has_changed(turn.earlier):
+                continue
+            is_replaced = any(later.earlier >= turn.earlier for later in turns[turns.index(turn) + 1 :])
+            for call in turn.calls:
+                if call.tool in tool_names and not is_replaced:
+                    self.fail(f"its model's last call, of {call.tool}, was never made, and the model was not told so")
 
     def why_unfinished(self) -> str | None:
         return None if self.finished else _NO_EVIDENCE

@@ -1,6 +1,7 @@
 """Tools and nodes that get a `tx` from the run in their config."""
 
 import dataclasses
+import functools
 from collections.abc import Callable
 from contextvars import ContextVar
 from typing import Any
@@ -14,11 +15,12 @@ from pydantic import BaseModel
 from ..._app.declared import is_async
 from ..._types import Tool
 from ..._wire.style import AWAITING, BLOCKING, Style, finish
+from ..arguments import as_written, leave_out_nones, unrounded
 from ..calls import BY_CODE, State
 from ..changes import Arguments
 from ..functions import Function, Work, catalog_work
 from ..run import NothingChanged, Use, placed
-from .run import current
+from .run import current, run_in, tool_names
 
 _asked: ContextVar[tuple[str, Any]] = ContextVar("sluice.asked")
 """The id and the input of the call that is being made. LangChain gives a tool's code neither."""
@@ -27,6 +29,10 @@ _COUNTERS = ("_call_count", "remaining_steps", "is_last_step", "jump_to")  # how
 
 
 class SluiceTool(BaseTool):
+    def model_post_init(self, context: Any, /) -> None:
+        super().model_post_init(context)
+        tool_names.add(self.name)
+
     def run(self, tool_input: Any, *args: Any, **kwargs: Any) -> Any:
         token = _asked.set((kwargs.get("tool_call_id") or "", tool_input))
         try:
@@ -41,10 +47,19 @@ class SluiceTool(BaseTool):
         finally:
             _asked.reset(token)
 
+    def _parse_input(self, tool_input: Any, tool_call_id: str | None) -> Any:
+        run = run_in(ensure_config())
+        if run and run.written and isinstance(tool_input, dict):
+            given = self._filter_injected_args(tool_input)
+            if call := run.find(tool_call_id or run.id_of(self.name, given), self.name, given):
+                tool_input = unrounded(tool_input, as_written(run.written.get(call)))
+        return super()._parse_input(tool_input, tool_call_id)
+
     async def _make(self, style: Style, work: Work) -> Any:
         run, (id, given) = current(self.name), _asked.get()
         given = self._filter_injected_args(given) if isinstance(given, dict) else given
-        use = Use(run, run.take_with_tx(id, self.name, given), given, None)
+        call = run.take_with_tx(id, self.name, given)
+        use = Use(run, call, unrounded(given, as_written(run.written.get(call))), None)
         if self.return_direct:
             run.final_tools.add(self.name)
         try:
@@ -83,7 +98,8 @@ def function_tool(function: Function, settings: dict[str, Any]) -> BaseTool:
     def work(args: Any, kwargs: dict[str, Any]) -> Work:
         supplied = kwargs.keys() - tool._filter_injected_args(kwargs).keys()
         context = [_users_own(kwargs[name]) for name in sorted(supplied - {"callbacks", "run_manager"})]
-        return dataclasses.replace(function.work(args, kwargs, supplied), context=context)
+        mend = functools.partial(leave_out_nones, written=as_written(_asked.get()[1]))
+        return dataclasses.replace(function.work(args, kwargs, supplied, mend), context=context)
 
     def call(*args: Any, **kwargs: Any) -> Any:
         return finish(tool._make(BLOCKING, work(args, kwargs)))

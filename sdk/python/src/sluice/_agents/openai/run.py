@@ -96,7 +96,7 @@ class RunnerRun(AgentRun):
                 return earlier[0]
             self._nested[use.call] = RunnerRun(self.loan)
         nested = self._nested[use.call]
-        nested.responses = self.responses
+        nested.responses, nested.raised = self.responses, self.raised
         try:
             with placed(nested):
                 value = await invoke()

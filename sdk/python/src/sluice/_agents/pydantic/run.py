@@ -9,6 +9,7 @@ from contextlib import AbstractContextManager, AsyncExitStack, asynccontextmanag
 from typing import Any
 
 from pydantic_ai import AgentRunResult, DeferredToolRequests, RunContext
+from pydantic_ai.exceptions import ApprovalRequired, CallDeferred, ModelRetry, ToolFailed
 from pydantic_ai.messages import (
     FilePart,
     ModelMessage,
@@ -60,6 +61,8 @@ class HookedArguments:
 
 
 class PydanticRun(AgentRun):
+    deliberate = (ModelRetry, ToolFailed, ApprovalRequired, CallDeferred)
+
     def __init__(self, loan: Loan, required: Sequence[str]):
         super().__init__(loan, required)
         self.result: AgentRunResult[Any] | None = None
