@@ -18,7 +18,6 @@ from langgraph.checkpoint.base import BaseCheckpointSaver, Checkpoint, empty_che
 from ... import sluice_pb2 as pb
 from ..._errors import Code, SluiceError
 from ..._runs.attempt import AttemptState
-from ..._types import Outcome, outcome_from_wire
 from ..._wire.request import ask
 from ..._wire.style import Blocking, Style
 
@@ -97,30 +96,31 @@ class ThreadClaims:
         workflow, attempt, is_own = claim["workflow"], claim["attempt"], claim["workflow"] == self._workflow
         if is_own and (attempt == self._attempt or claim.get("grant", 0) < self._grant):
             return bool(attempt != self._attempt)  # a later grant has fenced it
-        outcome = await self._ask(pb.Request(outcome=pb.GetOutcomeRequest(workflow=workflow)))
-        if outcome.state == ("ABORTED" if outcome.attempt_id == attempt else "COMMITTED"):
+        outcome = (await self._ask(pb.Request(outcome=pb.GetOutcomeRequest(workflow=workflow)))).outcome
+        if outcome.state == (pb.Outcome.ABORTED if outcome.attempt == attempt else pb.Outcome.COMMITTED):
             return True
+        is_live = outcome.state in (pb.Outcome.OPEN, pb.Outcome.COMMITTED)
         is_old = time.time() - claim.get("at", 0) >= GRACE_SECONDS
         # An abort would fail a submitted workflow, whose next run releases its claim.
-        if is_own or outcome.state in ("OPEN", "COMMITTED") or not is_old or await self._is_submitted(workflow):
+        if is_own or is_live or not is_old or await self._is_submitted(workflow):
             return False
         reason = f"its claim on thread {self._thread!r} was holding up workflow {self._workflow!r}"
-        outcome = await self._ask(pb.Request(abort=pb.AbortRequest(workflow=workflow, attempt=attempt, reason=reason)))
-        return outcome.state == "ABORTED"
+        answer = await self._ask(pb.Request(abort=pb.AbortRequest(workflow=workflow, attempt=attempt, reason=reason)))
+        return answer.abort.state == pb.Outcome.ABORTED
 
     async def _is_submitted(self, workflow: str) -> bool:
         """Reports whether the cluster may yet give a workflow to a worker."""
         request = pb.Request(submission=pb.GetSubmissionRequest(workflow=workflow))
         try:
-            submission = (await ask(self._link, self._style, request, OUTCOME_SECONDS)).submission
+            submission = (await self._ask(request)).submission
         except SluiceError as error:
             if error.code != Code.NOT_FOUND:
                 raise
             return False
-        return submission.state != pb.Submission.FAILED
+        return submission.state not in (pb.Submission.STATE_UNSPECIFIED, pb.Submission.FAILED)
 
-    async def _ask(self, request: pb.Request) -> Outcome:
-        return outcome_from_wire((await ask(self._link, self._style, request, OUTCOME_SECONDS)).outcome)
+    async def _ask(self, request: pb.Request) -> pb.Response:
+        return await ask(self._link, self._style, request, OUTCOME_SECONDS)
 
     async def _held(self) -> dict[str, Any]:
         config: RunnableConfig = {"configurable": {"thread_id": self._thread}}
