@@ -126,7 +126,7 @@ func (st *stream) heartbeat(id uint64, h *api.Heartbeat) {
 		st.hangUp()
 		return
 	}
-	if st.evicts(h) {
+	if st.evicts(h) || st.lacksTokens() {
 		st.hangUp()
 		return
 	}
@@ -151,11 +151,19 @@ func (st *stream) heartbeat(id uint64, h *api.Heartbeat) {
 
 // serve does not wait for a request to be answered, so a heartbeat never queues behind one.
 func (st *stream) serve(request *api.Request) {
+	if st.lacksTokens() {
+		st.hangUp()
+		return
+	}
 	if st.turnsAway(request) {
 		return
 	}
 	if err := st.caller.checkRole(request); err != nil {
 		st.respond(&api.Response{Id: request.Id}, err)
+		return
+	}
+	if why := st.gateway.Inert(); why != nil && request.GetHeartbeat() == nil {
+		st.respond(&api.Response{Id: request.Id}, api.Errorf(api.Error_INVALID, "%v", why))
 		return
 	}
 	st.translate(request)
