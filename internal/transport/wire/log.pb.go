@@ -3815,6 +3815,7 @@ type OpaqueRead struct {
 	Caller        *Attempt               `protobuf:"bytes,1300,opt,name=caller,proto3" json:"caller,omitempty"`                            // which waits for this snapshot, so the read must not wait for its pending calls
 	ClaimMs       uint32                 `protobuf:"varint,1301,opt,name=claim_ms,json=claimMs,proto3" json:"claim_ms,omitempty"`          // unless 0, the resources stay claimed for a read that may take this long
 	EndsClaims    bool                   `protobuf:"varint,1302,opt,name=ends_claims,json=endsClaims,proto3" json:"ends_claims,omitempty"` // as a logged query: that read is over
+	Covers        bool                   `protobuf:"varint,7000,opt,name=covers,proto3" json:"covers,omitempty"`                           // as a logged query: if the read is confirmed, it is a snapshot of its attempt's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3894,6 +3895,13 @@ func (x *OpaqueRead) GetClaimMs() uint32 {
 func (x *OpaqueRead) GetEndsClaims() bool {
 	if x != nil {
 		return x.EndsClaims
+	}
+	return false
+}
+
+func (x *OpaqueRead) GetCovers() bool {
+	if x != nil {
+		return x.Covers
 	}
 	return false
 }
@@ -4154,6 +4162,7 @@ type PendingCall struct {
 	Ceiling              *int64                 `protobuf:"zigzag64,230,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`                                              // for a credit, the balance above which the service refuses it
 	SharesWithOpposites  bool                   `protobuf:"varint,231,opt,name=shares_with_opposites,json=sharesWithOpposites,proto3" json:"shares_with_opposites,omitempty"` // since level 3, an entry without it waits for those of the other sign
 	HasNeighbours        bool                   `protobuf:"varint,950,opt,name=has_neighbours,json=hasNeighbours,proto3" json:"has_neighbours,omitempty"`                     // of a purchase's hold: another purchase may have a hold on its resources at the same time
+	UndoTarget           uint64                 `protobuf:"fixed64,7000,opt,name=undo_target,json=undoTarget,proto3" json:"undo_target,omitempty"`                            // with leaves_trace: see catalog.Undo. It is 0 below level 5
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -4377,6 +4386,13 @@ func (x *PendingCall) GetHasNeighbours() bool {
 	return false
 }
 
+func (x *PendingCall) GetUndoTarget() uint64 {
+	if x != nil {
+		return x.UndoTarget
+	}
+	return 0
+}
+
 // Undo compensates pending calls, and replies when that is delivered.
 type Undo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4457,9 +4473,13 @@ type Seal struct {
 	Unchecked    []string `protobuf:"bytes,1000,rep,name=unchecked,proto3" json:"unchecked,omitempty"` // of a decline: see Outcome.unchecked
 	Told         []*Told  `protobuf:"bytes,1001,rep,name=told,proto3" json:"told,omitempty"`           // the answers of its opaque reads and its refusals
 	// Accounts whose balances are not known to have been true together, so the seal is stale: see gateway/together.go.
-	Unsteady      []string `protobuf:"bytes,1220,rep,name=unsteady,proto3" json:"unsteady,omitempty"`
-	Snapshot      bool     `protobuf:"varint,1300,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                       // it only reads, and skips the gate
-	FoundStale    bool     `protobuf:"varint,1301,opt,name=found_stale,json=foundStale,proto3" json:"found_stale,omitempty"` // set by the log: its decider has found it stale, and it waits for a rest before it asks again
+	Unsteady   []string `protobuf:"bytes,1220,rep,name=unsteady,proto3" json:"unsteady,omitempty"`
+	Snapshot   bool     `protobuf:"varint,1300,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                       // it only reads, and skips the gate
+	FoundStale bool     `protobuf:"varint,1301,opt,name=found_stale,json=foundStale,proto3" json:"found_stale,omitempty"` // set by the log: its decider has found it stale, and it waits for a rest before it asks again
+	Caller     *Attempt `protobuf:"bytes,7000,opt,name=caller,proto3" json:"caller,omitempty"`                            // of a snapshot. `told` is then judged under that workflow's id
+	Covered    []string `protobuf:"bytes,7001,rep,name=covered,proto3" json:"covered,omitempty"`                          // in order: by this snapshot, or else by those of the run's that its gateway knows of
+	// The covered resources that its opaque calls change, and that it has not read. `since` is 0 unless the gateway knows when they were covered.
+	UnreadWrites  []*OpaqueRead `protobuf:"bytes,7002,rep,name=unread_writes,json=unreadWrites,proto3" json:"unread_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4716,6 +4736,27 @@ func (x *Seal) GetFoundStale() bool {
 		return x.FoundStale
 	}
 	return false
+}
+
+func (x *Seal) GetCaller() *Attempt {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+func (x *Seal) GetCovered() []string {
+	if x != nil {
+		return x.Covered
+	}
+	return nil
+}
+
+func (x *Seal) GetUnreadWrites() []*OpaqueRead {
+	if x != nil {
+		return x.UnreadWrites
+	}
+	return nil
 }
 
 // Told is the answer of an opaque read or a refused call, which may show the trace of an undo: see package txn/traces.
@@ -5486,6 +5527,8 @@ type Stale struct {
 	Yes              uint64                 `protobuf:"varint,230,opt,name=yes,proto3" json:"yes,omitempty"`                                                      // unless 0, the position of a yes after which the opaque reads must be made again, with
 	ReadDigests      [][]byte               `protobuf:"bytes,231,rep,name=read_digests,json=readDigests,proto3" json:"read_digests,omitempty"`                    // those of the seal that put its approval request
 	Changing         *Changing              `protobuf:"bytes,1130,opt,name=changing,proto3" json:"changing,omitempty"`
+	Covered          []string               `protobuf:"bytes,7000,rep,name=covered,proto3" json:"covered,omitempty"`     // by snapshots of the attempt's that the seal left out
+	Overtaken        []string               `protobuf:"bytes,7001,rep,name=overtaken,proto3" json:"overtaken,omitempty"` // the resources of its unread_writes on which another workflow may have committed
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -5614,6 +5657,20 @@ func (x *Stale) GetReadDigests() [][]byte {
 func (x *Stale) GetChanging() *Changing {
 	if x != nil {
 		return x.Changing
+	}
+	return nil
+}
+
+func (x *Stale) GetCovered() []string {
+	if x != nil {
+		return x.Covered
+	}
+	return nil
+}
+
+func (x *Stale) GetOvertaken() []string {
+	if x != nil {
+		return x.Overtaken
 	}
 	return nil
 }
@@ -6989,6 +7046,7 @@ type Step struct {
 	// The collection of a search that stands in its place among the writes. The value of its result
 	// is the search.Digest of what the run was told. An earlier step has the same search's committed records.
 	Searched      string `protobuf:"bytes,7,opt,name=searched,proto3" json:"searched,omitempty"`
+	InPlace       bool   `protobuf:"varint,7000,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"` // a SQL read that stands in its place among the writes. An earlier step has the same read
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7077,6 +7135,13 @@ func (x *Step) GetSearched() string {
 		return x.Searched
 	}
 	return ""
+}
+
+func (x *Step) GetInPlace() bool {
+	if x != nil {
+		return x.InPlace
+	}
+	return false
 }
 
 // Verdict is a deciding service's answer to one intent.
@@ -11926,7 +11991,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aWatched\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12+\n" +
 	"\x06bounds\x18\x02 \x01(\v2\x13.sluice.wire.AccessR\x06bounds\x12+\n" +
-	"\x06search\x18\x03 \x01(\v2\x13.sluice.wire.SearchR\x06search\"\xfc\x01\n" +
+	"\x06search\x18\x03 \x01(\v2\x13.sluice.wire.SearchR\x06search\"\x95\x02\n" +
 	"\n" +
 	"OpaqueRead\x12\x1c\n" +
 	"\tresources\x18\x01 \x03(\tR\tresources\x12\x14\n" +
@@ -11939,7 +12004,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\rR\aclaimMs\x12 \n" +
 	"\vends_claims\x18\x96\n" +
 	" \x01(\bR\n" +
-	"endsClaims\"\xc4\x02\n" +
+	"endsClaims\x12\x17\n" +
+	"\x06covers\x18\xd86 \x01(\bR\x06covers\"\xc4\x02\n" +
 	"\tLaneState\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -11956,7 +12022,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\binformed\x18x \x01(\bR\binformed\x12,\n" +
 	"\abeneath\x18\xe8\a \x03(\v2\x11.sluice.wire.ToldR\abeneath\"&\n" +
 	"\fErasingTools\x12\x16\n" +
-	"\x06routes\x18\x01 \x03(\tR\x06routes\"\x87\a\n" +
+	"\x06routes\x18\x01 \x03(\tR\x06routes\"\xa9\a\n" +
 	"\vPendingCall\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
 	"\rmade_clock_us\x18\xc8\x06 \x01(\x03R\vmadeClockUs\x12\x17\n" +
@@ -11991,12 +12057,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05floor\x18> \x01(\x12H\x00R\x05floor\x88\x01\x01\x12\x1e\n" +
 	"\aceiling\x18\xe6\x01 \x01(\x12H\x01R\aceiling\x88\x01\x01\x123\n" +
 	"\x15shares_with_opposites\x18\xe7\x01 \x01(\bR\x13sharesWithOpposites\x12&\n" +
-	"\x0ehas_neighbours\x18\xb6\a \x01(\bR\rhasNeighboursB\b\n" +
+	"\x0ehas_neighbours\x18\xb6\a \x01(\bR\rhasNeighbours\x12 \n" +
+	"\vundo_target\x18\xd86 \x01(\x06R\n" +
+	"undoTargetB\b\n" +
 	"\x06_floorB\n" +
 	"\n" +
 	"\b_ceiling\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xd9\t\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xe2\n" +
+	"\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -12034,7 +12103,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\bR\bsnapshot\x12 \n" +
 	"\vfound_stale\x18\x95\n" +
 	" \x01(\bR\n" +
-	"foundStaleB\x0f\n" +
+	"foundStale\x12-\n" +
+	"\x06caller\x18\xd86 \x01(\v2\x14.sluice.wire.AttemptR\x06caller\x12\x19\n" +
+	"\acovered\x18\xd96 \x03(\tR\acovered\x12=\n" +
+	"\runread_writes\x18\xda6 \x03(\v2\x17.sluice.wire.OpaqueReadR\funreadWritesB\x0f\n" +
 	"\r_reread_after\"h\n" +
 	"\x04Told\x12\x14\n" +
 	"\x05route\x18\x01 \x01(\tR\x05route\x12\x1c\n" +
@@ -12124,7 +12196,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"request_ms\x18\xfc\a \x01(\x03R\trequestMs\x12\x18\n" +
 	"\alead_ms\x18\xfd\a \x01(\x03R\x06leadMs\x12%\n" +
 	"\x0eclock_error_ms\x18\xfe\a \x01(\x03R\fclockErrorMs\x12\x1a\n" +
-	"\brate_key\x18\xc2\f \x01(\x06R\arateKey\"\xdf\x03\n" +
+	"\brate_key\x18\xc2\f \x01(\x06R\arateKey\"\x99\x04\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"had_claims\x18\xf0\x01 \x01(\bR\thadClaims\x12-\n" +
@@ -12141,7 +12213,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\x12\x11\n" +
 	"\x03yes\x18\xe6\x01 \x01(\x04R\x03yes\x12\"\n" +
 	"\fread_digests\x18\xe7\x01 \x03(\fR\vreadDigests\x122\n" +
-	"\bchanging\x18\xea\b \x01(\v2\x15.sluice.wire.ChangingR\bchanging\"h\n" +
+	"\bchanging\x18\xea\b \x01(\v2\x15.sluice.wire.ChangingR\bchanging\x12\x19\n" +
+	"\acovered\x18\xd86 \x03(\tR\acovered\x12\x1d\n" +
+	"\tovertaken\x18\xd96 \x03(\tR\tovertaken\"h\n" +
 	"\bChanging\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x1b\n" +
@@ -12263,7 +12337,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06probed\x18\xaa\v \x01(\bR\x06probed\"b\n" +
 	"\x05Steps\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.sluice.wire.StepR\x05steps\x120\n" +
-	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\"\x91\x02\n" +
+	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\"\xad\x02\n" +
 	"\x04Step\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x1f\n" +
 	"\x02op\x18\x02 \x01(\v2\x0f.sluice.wire.OpR\x02op\x12\x16\n" +
@@ -12273,7 +12347,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\x0e2\x18.sluice.wire.ReservationR\vreservation\x12\x18\n" +
 	"\apayload\x18\x05 \x01(\fR\apayload\x12+\n" +
 	"\x06result\x18\x06 \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1a\n" +
-	"\bsearched\x18\a \x01(\tR\bsearched\"\xaa\x03\n" +
+	"\bsearched\x18\a \x01(\tR\bsearched\x12\x1a\n" +
+	"\bin_place\x18\xd86 \x01(\bR\ainPlace\"\xaa\x03\n" +
 	"\aVerdict\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Verdict.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
@@ -13077,105 +13152,107 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	57,  // 139: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
 	41,  // 140: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
 	39,  // 141: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	39,  // 142: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	116, // 143: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	159, // 144: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	26,  // 145: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	45,  // 146: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	160, // 147: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
-	2,   // 148: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	67,  // 149: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	48,  // 150: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	140, // 151: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	94,  // 152: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	140, // 153: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	57,  // 154: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	161, // 155: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	120, // 156: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	57,  // 157: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	32,  // 158: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	108, // 159: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	162, // 160: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	3,   // 161: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	62,  // 162: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	61,  // 163: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	158, // 164: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
-	163, // 165: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	67,  // 166: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	61,  // 167: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	66,  // 168: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 169: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	45,  // 170: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	160, // 171: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	108, // 172: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 173: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	68,  // 174: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	84,  // 175: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	83,  // 176: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	164, // 177: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	84,  // 178: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	71,  // 179: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	81,  // 180: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 181: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	72,  // 182: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	86,  // 183: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	165, // 184: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	80,  // 185: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	81,  // 186: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 187: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	71,  // 188: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	73,  // 189: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	166, // 190: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	75,  // 191: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
-	77,  // 192: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
-	76,  // 193: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
-	166, // 194: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	84,  // 195: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	79,  // 196: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	87,  // 197: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	86,  // 198: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	85,  // 199: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	52,  // 200: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	167, // 201: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	89,  // 202: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	110, // 203: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	111, // 204: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	90,  // 205: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	168, // 206: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	169, // 207: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	105, // 208: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	101, // 209: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 210: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 211: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	97,  // 212: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	98,  // 213: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	108, // 214: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	107, // 215: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	96,  // 216: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	45,  // 217: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	124, // 218: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	124, // 219: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
-	36,  // 220: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 221: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	95,  // 222: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	60,  // 223: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	91,  // 224: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 225: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	103, // 226: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	108, // 227: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	106, // 228: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	107, // 229: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	108, // 230: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 231: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	67,  // 232: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 233: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 234: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	108, // 235: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	236, // [236:236] is the sub-list for method output_type
-	236, // [236:236] is the sub-list for method input_type
-	236, // [236:236] is the sub-list for extension type_name
-	236, // [236:236] is the sub-list for extension extendee
-	0,   // [0:236] is the sub-list for field type_name
+	24,  // 142: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
+	32,  // 143: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
+	39,  // 144: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	116, // 145: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	159, // 146: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	26,  // 147: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	45,  // 148: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	160, // 149: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	2,   // 150: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	67,  // 151: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	48,  // 152: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	140, // 153: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	94,  // 154: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	140, // 155: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	57,  // 156: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	161, // 157: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	120, // 158: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	57,  // 159: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	32,  // 160: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	108, // 161: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	162, // 162: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	3,   // 163: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	62,  // 164: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	61,  // 165: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	158, // 166: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
+	163, // 167: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	67,  // 168: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	61,  // 169: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	66,  // 170: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 171: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	45,  // 172: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	160, // 173: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	108, // 174: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 175: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	68,  // 176: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	84,  // 177: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	83,  // 178: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	164, // 179: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	84,  // 180: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	71,  // 181: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	81,  // 182: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 183: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	72,  // 184: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	86,  // 185: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	165, // 186: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	80,  // 187: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	81,  // 188: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 189: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	71,  // 190: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	73,  // 191: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	166, // 192: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	75,  // 193: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
+	77,  // 194: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
+	76,  // 195: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
+	166, // 196: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	84,  // 197: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	79,  // 198: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	87,  // 199: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	86,  // 200: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	85,  // 201: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	52,  // 202: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	167, // 203: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	89,  // 204: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	110, // 205: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	111, // 206: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	90,  // 207: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	168, // 208: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	169, // 209: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	105, // 210: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	101, // 211: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 212: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 213: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	97,  // 214: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	98,  // 215: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	108, // 216: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	107, // 217: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	96,  // 218: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	45,  // 219: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	124, // 220: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	124, // 221: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
+	36,  // 222: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 223: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	95,  // 224: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	60,  // 225: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	91,  // 226: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 227: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	103, // 228: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	108, // 229: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	106, // 230: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	107, // 231: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	108, // 232: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 233: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	67,  // 234: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 235: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 236: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	108, // 237: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	238, // [238:238] is the sub-list for method output_type
+	238, // [238:238] is the sub-list for method input_type
+	238, // [238:238] is the sub-list for extension type_name
+	238, // [238:238] is the sub-list for extension extendee
+	0,   // [0:238] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }

@@ -4134,6 +4134,20 @@ func (m *OpaqueRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Covers {
+		i--
+		if m.Covers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb5
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.EndsClaims {
 		i--
 		if m.EndsClaims {
@@ -4457,6 +4471,16 @@ func (m *PendingCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UndoTarget != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UndoTarget))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb5
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.OverByUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverByUs))
 		i--
@@ -4774,6 +4798,49 @@ func (m *Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnreadWrites) > 0 {
+		for iNdEx := len(m.UnreadWrites) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnreadWrites[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xb5
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
+	if len(m.Covered) > 0 {
+		for iNdEx := len(m.Covered) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Covered[iNdEx])
+			copy(dAtA[i:], m.Covered[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Covered[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xb5
+			i--
+			dAtA[i] = 0xca
+		}
+	}
+	if m.Caller != nil {
+		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb5
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.KeepsClaims {
 		i--
@@ -6023,6 +6090,32 @@ func (m *Stale) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Overtaken) > 0 {
+		for iNdEx := len(m.Overtaken) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Overtaken[iNdEx])
+			copy(dAtA[i:], m.Overtaken[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Overtaken[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xb5
+			i--
+			dAtA[i] = 0xca
+		}
+	}
+	if len(m.Covered) > 0 {
+		for iNdEx := len(m.Covered) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Covered[iNdEx])
+			copy(dAtA[i:], m.Covered[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Covered[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xb5
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.Checked {
 		i--
@@ -7631,6 +7724,20 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InPlace {
+		i--
+		if m.InPlace {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb5
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Reservation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reservation))
@@ -14259,6 +14366,9 @@ func (m *OpaqueRead) SizeVT() (n int) {
 	if m.EndsClaims {
 		n += 3
 	}
+	if m.Covers {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -14451,6 +14561,9 @@ func (m *PendingCall) SizeVT() (n int) {
 	if m.OverByUs != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.OverByUs))
 	}
+	if m.UndoTarget != 0 {
+		n += 11
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -14627,6 +14740,22 @@ func (m *Seal) SizeVT() (n int) {
 	}
 	if m.KeepsClaims {
 		n += 4
+	}
+	if m.Caller != nil {
+		l = m.Caller.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Covered) > 0 {
+		for _, s := range m.Covered {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.UnreadWrites) > 0 {
+		for _, e := range m.UnreadWrites {
+			l = e.SizeVT()
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15028,6 +15157,18 @@ func (m *Stale) SizeVT() (n int) {
 	}
 	if m.Checked {
 		n += 4
+	}
+	if len(m.Covered) > 0 {
+		for _, s := range m.Covered {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Overtaken) > 0 {
+		for _, s := range m.Overtaken {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15611,6 +15752,9 @@ func (m *Step) SizeVT() (n int) {
 	}
 	if m.Reservation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Reservation))
+	}
+	if m.InPlace {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -26413,6 +26557,26 @@ func (m *OpaqueRead) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EndsClaims = bool(v != 0)
+		case 7000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Covers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Covers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27606,6 +27770,16 @@ func (m *PendingCall) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7000:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoTarget", wireType)
+			}
+			m.UndoTarget = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UndoTarget = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28822,6 +28996,108 @@ func (m *Seal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsClaims = bool(v != 0)
+		case 7000:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Caller == nil {
+				m.Caller = &Attempt{}
+			}
+			if err := m.Caller.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7001:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Covered", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Covered = append(m.Covered, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 7002:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadWrites", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreadWrites = append(m.UnreadWrites, &OpaqueRead{})
+			if err := m.UnreadWrites[len(m.UnreadWrites)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -31421,6 +31697,70 @@ func (m *Stale) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Checked = bool(v != 0)
+		case 7000:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Covered", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Covered = append(m.Covered, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 7001:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overtaken", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Overtaken = append(m.Overtaken, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -34993,6 +35333,26 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InPlace", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InPlace = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1386,6 +1386,7 @@ func _(m *PendingCall) {
 		m.Ceiling,
 		m.SharesWithOpposites,
 		m.HasNeighbours,
+		m.UndoTarget,
 		nil, 0,
 	}
 }
@@ -1417,7 +1418,8 @@ func (m *PendingCall) Append(b []byte) []byte {
 		m.Floor != nil ||
 		m.Ceiling != nil ||
 		m.SharesWithOpposites ||
-		m.HasNeighbours {
+		m.HasNeighbours ||
+		m.UndoTarget != 0 {
 		return Append(b, m)
 	}
 	if len(m.Name) > 0 {
