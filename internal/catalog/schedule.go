@@ -21,9 +21,9 @@ const (
 	maxScheduledName = 200
 )
 
-// cronParser reads days as crontab(5) does: if both kinds of day are given, either will do. Two leap days may be eight years apart.
+// cronParser reads days as crontab(5) does: if neither kind of day starts with *, either will do. Two leap days may be eight years apart.
 var cronParser = cron.MustNewParser(
-	cron.SecondOptional | cron.Minute | cron.Hour | cron.Dom | cron.Month | cron.Dow | cron.Descriptor | cron.DowOrDom,
+	cron.SecondOptional | cron.Minute | cron.Hour | cron.Dom | cron.Month | cron.Dow | cron.Descriptor | cron.DowOrDom | cron.StepWildcard,
 ).WithMaxSearchYears(50)
 
 // Schedule submits a workflow at the times of a cron expression.
@@ -42,20 +42,56 @@ type Schedule struct {
 // A tick in the hour that daylight saving leaves out comes an hour later. One in the hour that it repeats
 // comes only the first time, unless the schedule ticks in every hour of the day.
 func (s *Schedule) Next(after time.Time) time.Time {
+	for from := after.Truncate(time.Second).Add(time.Second); ; {
+		period := periodAt(from.In(s.zone))
+		if next := s.firstIn(period, from); next.IsZero() || period.end.IsZero() || next.Before(period.end) {
+			return next
+		}
+		from = period.end
+	}
+}
+
+// zonePeriod is a time in which a zone's clocks are not changed.
+type zonePeriod struct {
+	start, end     time.Time // zero if there is none
+	offset, before int       // in seconds east of UTC: its own, and that of the period before
+}
+
+func periodAt(t time.Time) (p zonePeriod) {
+	p.start, p.end = t.ZoneBounds()
+	if !p.end.IsZero() && !p.end.After(t) { // beyond its table of changes, Go takes each year to have 365 days
+		p.end = t.Add(time.Hour)
+	}
+	_, p.offset = t.Zone()
+	_, p.before = p.start.Add(-time.Second).Zone()
+	return p
+}
+
+// firstIn returns the first tick at or after a time of a period, as if that period never ended.
+func (s *Schedule) firstIn(p zonePeriod, from time.Time) time.Time {
 	const everyHour = 1<<24 - 1
-	next := s.times.Next(after.In(s.zone))
-	for s.times.Hour&everyHour != everyHour && isRepeated(next) {
-		next = s.times.Next(next)
+	first := func(from time.Time, offset int) time.Time {
+		return s.times.Next(from.Add(-time.Second).In(time.FixedZone("", offset)))
+	}
+	next, settled := first(from, p.offset), p.start.Add((time.Duration(p.offset-p.before) * time.Second).Abs())
+	switch {
+	case !from.Before(settled):
+	case p.offset < p.before && s.times.Hour&everyHour != everyHour:
+		return first(settled, p.offset)
+	case p.offset > p.before:
+		if leftOut := first(from, p.before); leftOut.Before(settled) && leftOut.Before(next) {
+			return leftOut
+		}
 	}
 	return next
 }
 
-// isRepeated reports whether the clocks of t's zone have shown t before, and have been put back since.
-func isRepeated(t time.Time) bool {
-	changed, _ := t.ZoneBounds()
-	_, before := changed.Add(-time.Second).Zone()
-	_, after := t.Zone()
-	return t.Sub(changed) < time.Duration(before-after)*time.Second
+// Count returns how many ticks there are from one up to a time, which is left out. It stops at most.
+func (s *Schedule) Count(first, until time.Time, most int) (n int) {
+	for tick := first; tick.Before(until) && n < most; tick = s.Next(tick) {
+		n++
+	}
+	return n
 }
 
 // Latest returns the last tick up to now. first is one such tick.
@@ -68,7 +104,7 @@ func (s *Schedule) Latest(first, now time.Time) time.Time {
 func (s *Schedule) Run(at time.Time) *api.SubmitRequest {
 	return &api.SubmitRequest{
 		Workflow: s.owner + s.name + "@" + at.UTC().Format(time.RFC3339), Name: s.owner + s.workflow,
-		InputJson: s.input, Key: s.name, Priority: s.priority,
+		InputJson: s.input, Priority: s.priority,
 	}
 }
 

@@ -22,6 +22,10 @@ func TestTicksFollowTheirZone(t *testing.T) {
 	const layout = "2006-01-02T15:04"
 	for _, c := range []struct{ what, cron, zone, utc string }{
 		{"an hour is left out", "30 2 * * *", "Europe/Berlin", "2027-03-27T01:30 2027-03-28T01:30 2027-03-29T00:30"},
+		{"it has two ticks", "0,30 2 * * *", "Europe/Berlin", "2027-03-27T01:30 2027-03-28T01:00 2027-03-28T01:30 2027-03-29T00:00"},
+		{"one of half an hour passes another", "15,40 2 * * *", "Australia/Lord_Howe", "2027-10-01T16:10 2027-10-02T15:40 2027-10-02T15:45"},
+		{"a far leap year ends", "@daily", "Europe/Berlin", "2040-12-29T23:00 2040-12-30T23:00 2040-12-31T23:00 2041-01-01T23:00"},
+		{"a step is a star", "0 9 1-7 * */7", "UTC", "2027-01-03T09:00 2027-02-07T09:00"},
 		{"two ticks fall together", "0 2,3 * * *", "Europe/Berlin", "2027-03-27T02:00 2027-03-28T01:00 2027-03-29T00:00"},
 		{"an hour is repeated", "0,30 2 * * *", "Europe/Berlin", "2027-10-30T00:30 2027-10-31T00:00 2027-10-31T00:30 2027-11-01T01:00"},
 		{"likewise in the west", "30 1 * * *", "America/New_York", "2027-11-06T05:30 2027-11-07T05:30 2027-11-08T06:30"},
@@ -45,6 +49,12 @@ func TestTicksFollowTheirZone(t *testing.T) {
 			}
 			last = want
 		}
+	}
+}
+
+func TestAScheduledRunSharesTheLimitOfWorkflowsWithNoKey(t *testing.T) {
+	if key := scheduleOf(t, "@daily", "UTC").Run(time.Unix(0, 0)).Key; key != "" {
+		t.Errorf("it has the key %q", key)
 	}
 }
 

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"sluice/internal/catalog"
@@ -29,7 +31,7 @@ func (g *Gateway) TickSchedules(ctx context.Context) error {
 		return err
 	}
 	for _, due := range reply.DueSchedules.GetSchedules() {
-		tick := g.tickOf(tools.Schedules[due.Name], due, reply.DueSchedules.Now)
+		tick := g.tickOf(tools.Schedules[due.Name], due, reply.DueSchedules)
 		tick.ConfigurationVersion = tools.Version
 		if _, err := g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Tick{Tick: tick}}); err != nil {
 			return err
@@ -38,14 +40,20 @@ func (g *Gateway) TickSchedules(ctx context.Context) error {
 	return nil
 }
 
-func (g *Gateway) tickOf(schedule *catalog.Schedule, due *wire.DueSchedule, moment *wire.Moment) *wire.Tick {
+// maxMissed bounds the work of counting the ticks that an outage has missed.
+const maxMissed = 1 << 20
+
+// tickOf returns a schedule's next tick. That is the last of those that fell in an outage, or else the first that is due.
+func (g *Gateway) tickOf(schedule *catalog.Schedule, due *wire.DueSchedule, all *wire.DueSchedules) *wire.Tick {
 	if g.Identity.GetThrowaway() { // so that a test can use the production's file
 		schedule = schedule.Disowned()
 	}
-	now := time.UnixMilli(moment.TimeOfDayMs)
-	tick := &wire.Tick{Schedule: due.Name, Revision: due.Revision, Now: moment, NextMs: schedule.Next(now).UnixMilli()}
+	now := time.UnixMilli(all.Now.TimeOfDayMs)
+	tick := &wire.Tick{Schedule: due.Name, Revision: due.Revision, Now: all.Now, NextMs: schedule.Next(now).UnixMilli()}
 	if due.FromMs != 0 {
-		at := schedule.Latest(time.UnixMilli(due.FromMs), now)
+		first, outageEndMs := time.UnixMilli(due.FromMs), min(cmp.Or(all.HealthySinceMs, math.MaxInt64), now.UnixMilli())
+		at := schedule.Latest(first, time.UnixMilli(max(due.FromMs, outageEndMs)))
+		tick.Missed, tick.NextMs = uint32(schedule.Count(first, at, maxMissed)), schedule.Next(at).UnixMilli()
 		run := schedule.Run(at)
 		tick.AtMs, tick.Run, tick.Digest = at.UnixMilli(), run, g.Runner.InputDigest(run.Workflow, run.Name, run.InputJson)
 	}

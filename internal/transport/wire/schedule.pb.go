@@ -79,11 +79,12 @@ func (x *Moment) GetDueClockMs() int64 {
 
 // DueSchedules is those that need a Tick.
 type DueSchedules struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Now           *Moment                `protobuf:"bytes,1,opt,name=now,proto3" json:"now,omitempty"`
-	Schedules     []*DueSchedule         `protobuf:"bytes,2,rep,name=schedules,proto3" json:"schedules,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Now            *Moment                `protobuf:"bytes,1,opt,name=now,proto3" json:"now,omitempty"`
+	Schedules      []*DueSchedule         `protobuf:"bytes,2,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	HealthySinceMs int64                  `protobuf:"varint,7900,opt,name=healthy_since_ms,json=healthySinceMs,proto3" json:"healthy_since_ms,omitempty"` // as in ClusterRow
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DueSchedules) Reset() {
@@ -128,6 +129,13 @@ func (x *DueSchedules) GetSchedules() []*DueSchedule {
 		return x.Schedules
 	}
 	return nil
+}
+
+func (x *DueSchedules) GetHealthySinceMs() int64 {
+	if x != nil {
+		return x.HealthySinceMs
+	}
+	return 0
 }
 
 type DueSchedule struct {
@@ -201,6 +209,7 @@ type Tick struct {
 	Run                  *api.SubmitRequest     `protobuf:"bytes,6,opt,name=run,proto3" json:"run,omitempty"`
 	Digest               uint64                 `protobuf:"fixed64,7,opt,name=digest,proto3" json:"digest,omitempty"` // as in Submit
 	NextMs               int64                  `protobuf:"varint,8,opt,name=next_ms,json=nextMs,proto3" json:"next_ms,omitempty"`
+	Missed               uint32                 `protobuf:"varint,7900,opt,name=missed,proto3" json:"missed,omitempty"` // from level 5: how many ticks before this one fell in an outage, and are left out
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -287,6 +296,13 @@ func (x *Tick) GetDigest() uint64 {
 func (x *Tick) GetNextMs() int64 {
 	if x != nil {
 		return x.NextMs
+	}
+	return 0
+}
+
+func (x *Tick) GetMissed() uint32 {
+	if x != nil {
+		return x.Missed
 	}
 	return 0
 }
@@ -537,14 +553,15 @@ const file_internal_transport_wire_schedule_proto_rawDesc = "" +
 	"\x06Moment\x12#\n" +
 	"\x0etime_of_day_ms\x18\x01 \x01(\x03R\vtimeOfDayMs\x12 \n" +
 	"\fdue_clock_ms\x18\x02 \x01(\x03R\n" +
-	"dueClockMs\"m\n" +
+	"dueClockMs\"\x98\x01\n" +
 	"\fDueSchedules\x12%\n" +
 	"\x03now\x18\x01 \x01(\v2\x13.sluice.wire.MomentR\x03now\x126\n" +
-	"\tschedules\x18\x02 \x03(\v2\x18.sluice.wire.DueScheduleR\tschedules\"V\n" +
+	"\tschedules\x18\x02 \x03(\v2\x18.sluice.wire.DueScheduleR\tschedules\x12)\n" +
+	"\x10healthy_since_ms\x18\xdc= \x01(\x03R\x0ehealthySinceMs\"V\n" +
 	"\vDueSchedule\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x17\n" +
-	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\"\x8c\x02\n" +
+	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\"\xa5\x02\n" +
 	"\x04Tick\x12\x1a\n" +
 	"\bschedule\x18\x01 \x01(\tR\bschedule\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12%\n" +
@@ -553,7 +570,8 @@ const file_internal_transport_wire_schedule_proto_rawDesc = "" +
 	"\x05at_ms\x18\x05 \x01(\x03R\x04atMs\x12*\n" +
 	"\x03run\x18\x06 \x01(\v2\x18.sluice.v1.SubmitRequestR\x03run\x12\x16\n" +
 	"\x06digest\x18\a \x01(\x06R\x06digest\x12\x17\n" +
-	"\anext_ms\x18\b \x01(\x03R\x06nextMs\"9\n" +
+	"\anext_ms\x18\b \x01(\x03R\x06nextMs\x12\x17\n" +
+	"\x06missed\x18\xdc= \x01(\rR\x06missed\"9\n" +
 	"\x04Skip\x12\x1d\n" +
 	"\n" +
 	"skipped_ms\x18\x01 \x01(\x03R\tskippedMs\x12\x12\n" +

@@ -94,6 +94,15 @@ func (m *DueSchedules) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HealthySinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HealthySinceMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xed
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Schedules) > 0 {
 		for iNdEx := len(m.Schedules) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Schedules[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -198,6 +207,15 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Missed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Missed))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xed
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.NextMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextMs))
@@ -493,6 +511,9 @@ func (m *DueSchedules) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HealthySinceMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.HealthySinceMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -555,6 +576,9 @@ func (m *Tick) SizeVT() (n int) {
 	}
 	if m.NextMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextMs))
+	}
+	if m.Missed != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Missed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -833,6 +857,25 @@ func (m *DueSchedules) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HealthySinceMs", wireType)
+			}
+			m.HealthySinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HealthySinceMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1199,6 +1242,25 @@ func (m *Tick) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Missed", wireType)
+			}
+			m.Missed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Missed |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -50,7 +50,7 @@ func (s *Table) TakeSettings() {
 //	most clocks read 2099 for a while, and a schedule ticks     they are corrected, and its next tick is still in 2099
 func (s *Table) Due() *wire.DueSchedules {
 	now := &wire.Moment{TimeOfDayMs: s.log.LastTimeOfDayMs(), DueClockMs: s.log.DueClockMs()}
-	due := &wire.DueSchedules{Now: now}
+	due := &wire.DueSchedules{Now: now, HealthySinceMs: s.log.HealthySinceMs}
 	for _, schedule := range s.log.Settings.Schedules {
 		switch row := s.rows.Get(schedule.Name); {
 		case row.NextMs == 0 || now.TimeOfDayMs < row.SetMs:
@@ -60,6 +60,23 @@ func (s *Table) Due() *wire.DueSchedules {
 		}
 	}
 	return due
+}
+
+// outageMs is the shortest gap in the gateways' heartbeats that counts as an outage. A step of the clocks looks the same.
+const outageMs = 5000
+
+// NoteHeartbeat keeps the time since which the cluster has been healthy. Every tick since then runs, however late. Otherwise:
+//
+//	the cluster is off from 1:00 to 5:00, so the log's clock reaches the tick of 9:00 at 13:00     the ticks of 9:00 to 12:00 seem missed
+func (s *Table) NoteHeartbeat() {
+	if !s.knowsOutages() {
+		return
+	}
+	nowMs := s.log.TimeOfDayMs()
+	if gapMs := nowMs - s.log.HeartbeatMs; gapMs >= outageMs || gapMs <= -outageMs {
+		s.log.HealthySinceMs = nowMs
+	}
+	s.log.HeartbeatMs = nowMs
 }
 
 // Awaiting returns the schedule for which a tick counts, or nil if the tick is late or a repeat.
@@ -77,6 +94,9 @@ func (s *Table) Advance(tick *wire.Tick) *Row {
 	row.DueMs = tick.Now.GetDueClockMs() + row.NextMs - row.SetMs
 	if tick.Run != nil && !HasHad(row, tick.AtMs) {
 		remember(row, tick)
+		if s.knowsOutages() {
+			row.Skipped += uint64(tick.Missed)
+		}
 	}
 	return row
 }
