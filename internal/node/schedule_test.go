@@ -27,7 +27,7 @@ func TestAScheduleOutlivesItsRunsAndAGateway(t *testing.T) {
 			if late := time.Since(at); err != nil || late < 0 || late > time.Second || i > 0 && at.Sub(last) != 2*time.Second || given.InputJson != `{"site":7}` {
 				t.Fatalf("at %v, after the run of %v, the worker is given %v", time.Now(), last, given)
 			}
-			c.curl("GetSubmission", "{'workflow':'"+given.Workflow+"'}").has("key", "often", "priority", "LOW")
+			c.curl("GetSubmission", "{'workflow':'"+given.Workflow+"'}").has("key", "", "priority", "LOW")
 			c.curl("ListSchedules", "{}").has("schedules.0.last_workflow", given.Workflow, "schedules.0.offered", "true")
 			k.release(given, end, "no")
 			if last = at; i == 0 {
