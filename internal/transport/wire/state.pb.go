@@ -138,11 +138,13 @@ func (Promise_Stage) EnumDescriptor() ([]byte, []int) {
 type ClusterRow struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Identity              *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	LastWallMs            int64                  `protobuf:"varint,840,opt,name=last_wall_ms,json=lastWallMs,proto3" json:"last_wall_ms,omitempty"`         // the time of day in the last entry
-	DueOffsetMs           int64                  `protobuf:"varint,1040,opt,name=due_offset_ms,json=dueOffsetMs,proto3" json:"due_offset_ms,omitempty"`     // how far submissions' due times are ahead of clock_us
-	SkippedMs             int64                  `protobuf:"varint,1400,opt,name=skipped_ms,json=skippedMs,proto3" json:"skipped_ms,omitempty"`             // the time that a test has skipped
-	Restored              *Watermark             `protobuf:"bytes,1350,opt,name=restored,proto3" json:"restored,omitempty"`                                 // of the latest restore
-	ShelvingBelow         uint64                 `protobuf:"varint,1351,opt,name=shelving_below,json=shelvingBelow,proto3" json:"shelving_below,omitempty"` // submissions that were born before this may still be in memory as level 3 left them
+	LastWallMs            int64                  `protobuf:"varint,840,opt,name=last_wall_ms,json=lastWallMs,proto3" json:"last_wall_ms,omitempty"`              // the time of day in the last entry
+	HeartbeatMs           int64                  `protobuf:"varint,7900,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`            // the time of day of the latest heartbeat from a gateway
+	HealthySinceMs        int64                  `protobuf:"varint,7901,opt,name=healthy_since_ms,json=healthySinceMs,proto3" json:"healthy_since_ms,omitempty"` // and of the first since their last long gap
+	DueOffsetMs           int64                  `protobuf:"varint,1040,opt,name=due_offset_ms,json=dueOffsetMs,proto3" json:"due_offset_ms,omitempty"`          // how far submissions' due times are ahead of clock_us
+	SkippedMs             int64                  `protobuf:"varint,1400,opt,name=skipped_ms,json=skippedMs,proto3" json:"skipped_ms,omitempty"`                  // the time that a test has skipped
+	Restored              *Watermark             `protobuf:"bytes,1350,opt,name=restored,proto3" json:"restored,omitempty"`                                      // of the latest restore
+	ShelvingBelow         uint64                 `protobuf:"varint,1351,opt,name=shelving_below,json=shelvingBelow,proto3" json:"shelving_below,omitempty"`      // submissions that were born before this may still be in memory as level 3 left them
 	Settings              *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	Leadership            uint64                 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`                                // of the last entry that had one
 	PastLeaderships       []*Mark                `protobuf:"bytes,310,rep,name=past_leaderships,json=pastLeaderships,proto3" json:"past_leaderships,omitempty"` // where each of the latest ended, oldest first
@@ -205,6 +207,20 @@ func (x *ClusterRow) GetIdentity() *Identity {
 func (x *ClusterRow) GetLastWallMs() int64 {
 	if x != nil {
 		return x.LastWallMs
+	}
+	return 0
+}
+
+func (x *ClusterRow) GetHeartbeatMs() int64 {
+	if x != nil {
+		return x.HeartbeatMs
+	}
+	return 0
+}
+
+func (x *ClusterRow) GetHealthySinceMs() int64 {
+	if x != nil {
+		return x.HealthySinceMs
 	}
 	return 0
 }
@@ -6404,12 +6420,14 @@ var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\xe4\a\n" +
+	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\xb3\b\n" +
 	"\n" +
 	"ClusterRow\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12!\n" +
 	"\flast_wall_ms\x18\xc8\x06 \x01(\x03R\n" +
-	"lastWallMs\x12#\n" +
+	"lastWallMs\x12\"\n" +
+	"\fheartbeat_ms\x18\xdc= \x01(\x03R\vheartbeatMs\x12)\n" +
+	"\x10healthy_since_ms\x18\xdd= \x01(\x03R\x0ehealthySinceMs\x12#\n" +
 	"\rdue_offset_ms\x18\x90\b \x01(\x03R\vdueOffsetMs\x12\x1e\n" +
 	"\n" +
 	"skipped_ms\x18\xf8\n" +

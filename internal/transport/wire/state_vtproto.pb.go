@@ -52,6 +52,24 @@ func (m *ClusterRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HealthySinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HealthySinceMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xed
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.HeartbeatMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeartbeatMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xed
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.SkippedMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedMs))
 		i--
@@ -5986,6 +6004,12 @@ func (m *ClusterRow) SizeVT() (n int) {
 	if m.SkippedMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkippedMs))
 	}
+	if m.HeartbeatMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.HeartbeatMs))
+	}
+	if m.HealthySinceMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.HealthySinceMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8915,6 +8939,44 @@ func (m *ClusterRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SkippedMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeartbeatMs", wireType)
+			}
+			m.HeartbeatMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeartbeatMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7901:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HealthySinceMs", wireType)
+			}
+			m.HealthySinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HealthySinceMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
