@@ -20,7 +20,7 @@ func (g *Gateway) PrepareResolution(ctx context.Context, r *api.ResolveRequest) 
 		case r.Action == api.ResolveRequest_RETRY:
 			return true, g.retryLost(ctx, e, r)
 		case r.Action == api.ResolveRequest_DONE && e.Workflow != "" && !e.Links.Lost.Surplus:
-			return false, g.Relay.LeaveReceipts(ctx, e.Id, []string{e.Service}, e.Links.Lost.Key, r.ResultJson)
+			return false, g.Relay.LeaveReceipts(ctx, e.Id, []string{e.Service}, e.Links.Lost, r.ResultJson)
 		}
 	}
 	if err != nil || reply.GetStoppedIntent() == nil {
@@ -34,7 +34,9 @@ func (g *Gateway) PrepareResolution(ctx context.Context, r *api.ResolveRequest) 
 		return false, api.Errorf(api.Error_INVALID, "service %s has applied this commit, perhaps since you looked, so resolve it as done",
 			reply.StoppedIntent.Service)
 	case r.Action == api.ResolveRequest_DONE:
-		return false, g.Relay.LeaveReceipts(ctx, r.Effect, reply.StoppedIntent.Databases, "", "")
+		intent := reply.StoppedIntent
+		made := &wire.Confirmed{Lane: intent.Service, Incarnation: intent.Incarnation, Number: intent.Number}
+		return false, g.Relay.LeaveReceipts(ctx, r.Effect, intent.Databases, made, "")
 	}
 	return false, nil
 }

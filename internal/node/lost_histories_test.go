@@ -3,12 +3,18 @@
 package node_test
 
 import (
+	"bytes"
+	"cmp"
 	"net/url"
 	"strings"
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
+	"sluice/internal/node"
+	"sluice/internal/replica"
 )
 
 func TestAReplayStopsAtWhatItCannotStoreExactly(t *testing.T) {
@@ -255,5 +261,49 @@ func TestAnOldPrimaryTakesNoStatementOnceTheLogKnowsItsSuccessor(t *testing.T) {
 	stale.call("db_hold", "{'key':'h'}")
 	if notes := db.primary.Text(t, "TABLE notes"); notes != "" {
 		t.Fatalf("the old primary has %s", notes)
+	}
+}
+
+func TestARestoreOfSluiceHidesNoLossOfADatabase(t *testing.T) {
+	t.Parallel()
+	for _, story := range []string{"unnoticed", "named", "replayed", "made by hand", "another name"} {
+		t.Run(story, func(t *testing.T) {
+			c, databases := startLossy(t, "db")
+			db, name := databases["db"], c.config.Cluster
+			db.detach()
+			c.commitAll("lost", "db_add", "{'key':'a','n':10}")
+			if story == "named" || story == "another name" {
+				db.promote()
+				c.awaitLost("['lost']")
+			}
+			disk := replica.Config{ID: 1, Dir: "data", FS: vfs.NewMem(), CacheBytes: 1 << 20}
+			must(t, node.Restore(disk, bytes.NewReader(c.backUp())))
+			switch story {
+			case "replayed":
+				db.promote()
+				c.awaitLost("['lost']")
+				c.replay("db").has("replayed", "1")
+			case "made by hand":
+				db.promote()
+				db.standby.Run(t, "UPDATE counts SET n = 10 WHERE k = 'a'")
+				c.resolveListed(c.awaitLost("['lost']"), 0, "DONE").has("code", "")
+			case "another name":
+				name = "staging"
+			}
+			stopAll(c.stops)
+			if story == "unnoticed" {
+				db.promote()
+			}
+			c.config.Cluster = name
+			c.launch(replica.Config{Cluster: name}, disk.FS)
+			if story == "another name" {
+				must(t, c.apply(false))
+				c.awaitCommit("db_add", "{'key':'a','n':10}")
+			} else {
+				c.awaitLost("['lost']")
+				c.replay("db").has(cmp.Or(map[string]string{"replayed": "kept", "made by hand": "found"}[story], "replayed"), "1")
+			}
+			c.wantCounts(db.standby, "a,10;b,0")
+		})
 	}
 }

@@ -123,3 +123,25 @@ func (m *Machine) audit(a *wire.Audit) *wire.AuditReply {
 	}
 	return reply
 }
+
+// keepLosses follows a restore, which has lost the log between two positions. A database may be ahead of what the log still knows, but never behind it. Otherwise:
+//
+//	one disaster takes two replicas, and a primary whose standby lacks A     the recovered log calls A committed, and A's pallet is sold again
+func (m *Machine) keepLosses(from, to uint64) {
+	if !losses.ProvesHistories(m.log) {
+		m.tail.Clear()
+	}
+	barred, from := m.losses.Restored(from)
+	m.tail.NoteGap(from, to)
+	for _, database := range barred {
+		m.intents.Bar(database, lossTrouble(database))
+	}
+}
+
+// forgetLosses is for a copy under another name, whose databases are other ones. The parked effects stay.
+func (m *Machine) forgetLosses() {
+	m.tail.Clear()
+	for _, database := range m.losses.Clear() {
+		m.intents.Unbar(database)
+	}
+}

@@ -23,6 +23,12 @@ func (m *Machine) noteTimeline(reached *wire.Reached) *wire.Reply {
 	if m.timelines.IsOutdated(reached) {
 		return cluster.Failure(api.Error_UNAVAILABLE, "its url has been changed")
 	}
+	if !reached.Unapplied {
+		if m.tail.IsOfAnother(reached.Cluster) {
+			m.forgetLosses()
+		}
+		m.tail.NoteCluster(reached.Cluster)
+	}
 	newest, promoted := m.timelines.Note(reached)
 	if promoted {
 		m.intents.RenewGrants()
@@ -141,6 +147,7 @@ func (m *Machine) replay(command uint64, step *wire.Replay) *wire.Reply {
 		Incarnation: row.Incarnation, Number: row.Decided + 1, AfterId: row.DecidedId,
 		Effect: row.Current, Intent: m.outbox.Parked(row.Current).GetLinks().GetLost(),
 		Ordered: row.Ordered, Overtaken: row.Ordered && slices.Index(row.Effects, row.Current) > 0,
+		Gaps: m.tail.GapsAfter(m.outbox.Parked(row.Current).GetLinks().GetLost()),
 	}}
 }
 

@@ -59,6 +59,7 @@ func (m *Machine) Restore(takenMs, nowMs int64) { m.Recover(m.log.Position, take
 // NoteOriginal follows Restore, with the name of the backup's cluster. The backup of a copy that never had
 // a configuration of its own keeps the name of the cluster whose configuration that is.
 func (m *Machine) NoteOriginal(name string) {
+	m.tail.NoteCluster(name)
 	if row := m.configurations.Edit(0); row != nil && !row.IsInherited() {
 		row.Original = &wire.Original{Name: name, Version: row.Version}
 	}
@@ -75,8 +76,7 @@ func (m *Machine) Recover(certain uint64, takenMs, nowMs int64) {
 	restored := max(m.log.Position, uint64(nowMs)*1000)
 	m.log.Position = restored
 	m.intents.Discard()
-	m.tail.Clear()
-	m.losses.Clear()
+	m.keepLosses(certain, restored)
 	for _, t := range slices.SortedFunc(m.attempts.All(), attempts.ByBirth) {
 		m.abort(t, api.Errorf(api.Error_REQUESTED, "the cluster was restored from a backup"))
 	}

@@ -55,7 +55,7 @@ func (c *Relay) Replay(ctx context.Context, name string, only uint64, by string,
 	if err != nil {
 		return nil, err
 	}
-	r := replayer{db, inexact, db.bindFloor(&wire.Floor{Reaches: reaches})}
+	r := replayer{db, inexact, reaches}
 	return counts, r.replayAll(ctx, started.Replay.Replayer, only, counts)
 }
 
@@ -63,7 +63,7 @@ func (c *Relay) Replay(ctx context.Context, name string, only uint64, by string,
 type replayer struct {
 	databaseClient
 	inexact bool
-	floor   driver.Floor // all that the database had then. If it loses more, older commits must come first
+	lanes   []*wire.Reach // all that the database had then. If it loses more, older commits must come first
 }
 
 // awaitServer gives this gateway a moment to reach the server on which another has found a loss. It may still
@@ -128,7 +128,11 @@ func (r replayer) replayAll(ctx context.Context, replayer, only uint64, counts *
 
 // find returns the copy of a lost entry that the database has, or nil.
 func (r replayer) find(ctx context.Context, lost *wire.Confirmed) (*wire.Confirmed, error) {
-	for _, c := range append([]*wire.Confirmed{lost.Mark()}, lost.Copies...) {
+	copies := append([]*wire.Confirmed{lost.Mark()}, lost.Copies...)
+	if lost.IsIntent() && !lost.Surplus { // a restore may have lost the operator's word
+		copies = append(copies, &wire.Confirmed{Server: r.Server(), Key: r.receiptFor(lost)})
+	}
+	for _, c := range copies {
 		has, answer := false, driver.Answer{Kind: driver.Done}
 		if c.IsIntent() {
 			var applied map[uint64]bool
@@ -144,6 +148,10 @@ func (r replayer) find(ctx context.Context, lost *wire.Confirmed) (*wire.Confirm
 		}
 	}
 	return nil, nil
+}
+
+func (r replayer) hasLaneFrom(gap *wire.Gap) bool {
+	return slices.ContainsFunc(r.lanes, func(l *wire.Reach) bool { return l.Number > 0 && gap.From <= l.Incarnation && l.Incarnation < gap.To })
 }
 
 // plan returns the steps that replay a lost entry. If there are none, it says in step what becomes of the entry.
@@ -170,6 +178,8 @@ func (r replayer) plan(ctx context.Context, next *wire.ReplayReply, step *wire.R
 		step.Reason = "the database confirmed this, and has lost it: make it yourself, and resolve it as done"
 	case c.Lane == wire.ReplayLane(r.service.Name) && len(c.Copies) == 0: // of level 4
 		step.Reason = "the database has lost their replay, and may have the original"
+	case slices.ContainsFunc(next.Gaps, r.hasLaneFrom):
+		step.Reason = "Sluice has been restored since, and may have replayed them before that: make them unless they are there, and resolve it as done"
 	default:
 		steps, err := r.bindLost(c)
 		if err != nil {
@@ -194,7 +204,7 @@ func (r replayer) replayOne(ctx context.Context, next *wire.ReplayReply) (_ *wir
 	intent.Revoked = len(intent.Steps) == 0 // it must use its number all the same, and an earlier try may have applied it
 	batch := &driver.Batch{
 		Lane: r.laneName(wire.ReplayLane(r.service.Name), next.Incarnation), Grant: 1,
-		Floors: map[string]driver.Floor{r.service.Name: r.floor},
+		Floors: map[string]driver.Floor{r.service.Name: r.bindFloor(&wire.Floor{Reaches: r.lanes})},
 		After:  next.Number - 1, AfterID: next.AfterId, Intents: []driver.Intent{intent},
 	}
 	verdicts, answer := r.Decide(ctx, r.deadline(), batch)

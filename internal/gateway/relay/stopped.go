@@ -154,11 +154,11 @@ func (c *Relay) withdrawStopped(ctx context.Context, name string) error {
 
 // LeaveReceipts precedes an operator's word that a lost entry or a stopped intent is done. A receipt is a key in each of its databases,
 // by which an audit misses the operator's writes if those are lost in turn. A statement keeps its own key, so that no resend repeats it.
-func (c *Relay) LeaveReceipts(ctx context.Context, effect uint64, databases []string, key, result string) error {
+func (c *Relay) LeaveReceipts(ctx context.Context, effect uint64, databases []string, made *wire.Confirmed, result string) error {
 	if !c.provesHistories() {
 		return nil
 	}
-	key = cmp.Or(key, fmt.Sprint(c.config.Cluster, "/receipt/", effect))
+	key := c.receiptFor(made)
 	step := &wire.Replay{Step: wire.Replay_RECEIPTS, Only: effect}
 	for _, name := range databases {
 		db, err := c.database(name)
@@ -180,4 +180,8 @@ func (c *Relay) LeaveReceipts(ctx context.Context, effect uint64, databases []st
 	}
 	_, err := c.logReplay(ctx, step)
 	return err
+}
+
+func (c *Relay) receiptFor(made *wire.Confirmed) string {
+	return cmp.Or(made.Key, fmt.Sprint("receipt ", c.laneName(made.Lane, made.Incarnation), " ", made.Number))
 }

@@ -482,6 +482,8 @@ type TailRow struct {
 	Reported      []*Reach               `protobuf:"bytes,3,rep,name=reported,proto3" json:"reported,omitempty"`        // the least that each Lacking has given
 	Statements    []*Reach               `protobuf:"bytes,1640,rep,name=statements,proto3" json:"statements,omitempty"` // see Tail.LastStatements
 	Histories     []*HistoryRow          `protobuf:"bytes,7100,rep,name=histories,proto3" json:"histories,omitempty"`
+	Gaps          []*Gap                 `protobuf:"bytes,7101,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	Cluster       *string                `protobuf:"bytes,7102,opt,name=cluster,proto3,oneof" json:"cluster,omitempty"` // whose commits these are. Its name is a part of its lanes' names
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +551,20 @@ func (x *TailRow) GetHistories() []*HistoryRow {
 		return x.Histories
 	}
 	return nil
+}
+
+func (x *TailRow) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *TailRow) GetCluster() string {
+	if x != nil && x.Cluster != nil {
+		return *x.Cluster
+	}
+	return ""
 }
 
 // Audit asks for the newest page of the tail that may have something which a database lacks.
@@ -1145,6 +1161,7 @@ type ReplayReply struct {
 	Intent        *Confirmed             `protobuf:"bytes,6,opt,name=intent,proto3" json:"intent,omitempty"`           // not set if an operator has resolved the effect since it got its number
 	Ordered       bool                   `protobuf:"varint,7100,opt,name=ordered,proto3" json:"ordered,omitempty"`     // as in LossRow
 	Overtaken     bool                   `protobuf:"varint,7101,opt,name=overtaken,proto3" json:"overtaken,omitempty"` // an older loss has been named since the intent got its number, so it must not be applied now
+	Gaps          []*Gap                 `protobuf:"bytes,7102,rep,name=gaps,proto3" json:"gaps,omitempty"`            // those since the intent committed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1247,6 +1264,13 @@ func (x *ReplayReply) GetOvertaken() bool {
 		return x.Overtaken
 	}
 	return false
+}
+
+func (x *ReplayReply) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
 }
 
 // EndedLane is a lane that must be closed before a replay, with the intents that are parked in it.
@@ -1420,6 +1444,7 @@ type Reached struct {
 	OnlyHost             bool                   `protobuf:"varint,4,opt,name=only_host,json=onlyHost,proto3" json:"only_host,omitempty"` // that url names no other
 	ConfigurationVersion uint64                 `protobuf:"varint,5,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
 	Unapplied            bool                   `protobuf:"varint,1632,opt,name=unapplied,proto3" json:"unapplied,omitempty"` // the url is from an operator's file, so the server is recorded only if that url is the log's
+	Cluster              string                 `protobuf:"bytes,7100,opt,name=cluster,proto3" json:"cluster,omitempty"`      // its gateway's name for it
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1494,6 +1519,13 @@ func (x *Reached) GetUnapplied() bool {
 		return x.Unapplied
 	}
 	return false
+}
+
+func (x *Reached) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 // TimelineRow has the newest timeline of each system that a database has been.
@@ -1695,6 +1727,67 @@ func (x *HistoryRow) GetContested() []*Confirmed {
 	return nil
 }
 
+// Gap is a part of its own history that the log has lost in a restore or a recovery.
+type Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Last          uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"` // the id of the tail's newest entry before it
+	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"` // a lane that began in it has an incarnation from this, and below the next
+	To            uint64                 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Gap) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Gap) GetFrom() uint64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Gap) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 type EndedLane_Intent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Effect        uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
@@ -1706,7 +1799,7 @@ type EndedLane_Intent struct {
 
 func (x *EndedLane_Intent) Reset() {
 	*x = EndedLane_Intent{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1811,7 @@ func (x *EndedLane_Intent) String() string {
 func (*EndedLane_Intent) ProtoMessage() {}
 
 func (x *EndedLane_Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1887,7 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x18\n" +
 	"\aentries\x18\x03 \x01(\fR\aentries\x12,\n" +
 	"\areaches\x18\x04 \x03(\v2\x12.sluice.wire.ReachR\areaches\x12\x17\n" +
-	"\alast_us\x18\x05 \x01(\x03R\x06lastUs\"\xec\x01\n" +
+	"\alast_us\x18\x05 \x01(\x03R\x06lastUs\"\xbf\x02\n" +
 	"\aTailRow\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x120\n" +
 	"\tforgotten\x18\x02 \x03(\v2\x12.sluice.wire.ReachR\tforgotten\x12.\n" +
@@ -1802,7 +1895,11 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\n" +
 	"statements\x18\xe8\f \x03(\v2\x12.sluice.wire.ReachR\n" +
 	"statements\x126\n" +
-	"\thistories\x18\xbc7 \x03(\v2\x17.sluice.wire.HistoryRowR\thistories\"\xa1\x01\n" +
+	"\thistories\x18\xbc7 \x03(\v2\x17.sluice.wire.HistoryRowR\thistories\x12%\n" +
+	"\x04gaps\x18\xbd7 \x03(\v2\x10.sluice.wire.GapR\x04gaps\x12\x1e\n" +
+	"\acluster\x18\xbe7 \x01(\tH\x00R\acluster\x88\x01\x01B\n" +
+	"\n" +
+	"\b_cluster\"\xa1\x01\n" +
 	"\x05Audit\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x16\n" +
@@ -1874,7 +1971,7 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x05AGAIN\x10\x06\x12\f\n" +
 	"\bDIVERGED\x10\a\x12\r\n" +
 	"\bWITHDRAW\x10\xbc7\x12\r\n" +
-	"\bRECEIPTS\x10\xbd7\"\xc6\x02\n" +
+	"\bRECEIPTS\x10\xbd7\"\xed\x02\n" +
 	"\vReplayReply\x12,\n" +
 	"\x05lanes\x18\x01 \x03(\v2\x16.sluice.wire.EndedLaneR\x05lanes\x12\x1a\n" +
 	"\breplayer\x18\a \x01(\x06R\breplayer\x12\x16\n" +
@@ -1885,7 +1982,8 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x06effect\x18\x05 \x01(\x04R\x06effect\x12.\n" +
 	"\x06intent\x18\x06 \x01(\v2\x16.sluice.wire.ConfirmedR\x06intent\x12\x19\n" +
 	"\aordered\x18\xbc7 \x01(\bR\aordered\x12\x1d\n" +
-	"\tovertaken\x18\xbd7 \x01(\bR\tovertaken\"\xa2\x02\n" +
+	"\tovertaken\x18\xbd7 \x01(\bR\tovertaken\x12%\n" +
+	"\x04gaps\x18\xbe7 \x03(\v2\x10.sluice.wire.GapR\x04gaps\"\xa2\x02\n" +
 	"\tEndedLane\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -1902,14 +2000,15 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x13\n" +
 	"\x04mark\x18\xde\f \x01(\x06R\x04mark\x12\x1d\n" +
 	"\tinherited\x18\xdf\f \x03(\x06R\tinherited\x12\x17\n" +
-	"\x06server\x18\xbc7 \x01(\tR\x06server\"\xdb\x01\n" +
+	"\x06server\x18\xbc7 \x01(\tR\x06server\"\xf6\x01\n" +
 	"\aReached\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x121\n" +
 	"\btimeline\x18\x02 \x01(\v2\x15.sluice.wire.TimelineR\btimeline\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\x06R\x03url\x12\x1b\n" +
 	"\tonly_host\x18\x04 \x01(\bR\bonlyHost\x123\n" +
 	"\x15configuration_version\x18\x05 \x01(\x04R\x14configurationVersion\x12\x1d\n" +
-	"\tunapplied\x18\xe0\f \x01(\bR\tunapplied\"\xa3\x01\n" +
+	"\tunapplied\x18\xe0\f \x01(\bR\tunapplied\x12\x19\n" +
+	"\acluster\x18\xbc7 \x01(\tR\acluster\"\xa3\x01\n" +
 	"\vTimelineRow\x12-\n" +
 	"\x06newest\x18\x01 \x03(\v2\x15.sluice.wire.TimelineR\x06newest\x12\x1e\n" +
 	"\n" +
@@ -1928,7 +2027,11 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\n" +
 	"HistoryRow\x12(\n" +
 	"\x05floor\x18\x01 \x01(\v2\x12.sluice.wire.FloorR\x05floor\x124\n" +
-	"\tcontested\x18\x02 \x03(\v2\x16.sluice.wire.ConfirmedR\tcontestedB Z\x1esluice/internal/transport/wireb\x06proto3"
+	"\tcontested\x18\x02 \x03(\v2\x16.sluice.wire.ConfirmedR\tcontested\"=\n" +
+	"\x03Gap\x12\x12\n" +
+	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02toB Z\x1esluice/internal/transport/wireb\x06proto3"
 
 var (
 	file_internal_transport_wire_lost_proto_rawDescOnce sync.Once
@@ -1943,7 +2046,7 @@ func file_internal_transport_wire_lost_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_lost_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_transport_wire_lost_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_transport_wire_lost_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_transport_wire_lost_proto_goTypes = []any{
 	(Replay_Step)(0),         // 0: sluice.wire.Replay.Step
 	(*Confirmed)(nil),        // 1: sluice.wire.Confirmed
@@ -1964,11 +2067,12 @@ var file_internal_transport_wire_lost_proto_goTypes = []any{
 	(*TimelineRow)(nil),      // 16: sluice.wire.TimelineRow
 	(*Floor)(nil),            // 17: sluice.wire.Floor
 	(*HistoryRow)(nil),       // 18: sluice.wire.HistoryRow
-	(*EndedLane_Intent)(nil), // 19: sluice.wire.EndedLane.Intent
-	(*Pass)(nil),             // 20: sluice.wire.Pass
+	(*Gap)(nil),              // 19: sluice.wire.Gap
+	(*EndedLane_Intent)(nil), // 20: sluice.wire.EndedLane.Intent
+	(*Pass)(nil),             // 21: sluice.wire.Pass
 }
 var file_internal_transport_wire_lost_proto_depIdxs = []int32{
-	20, // 0: sluice.wire.Confirmed.pass:type_name -> sluice.wire.Pass
+	21, // 0: sluice.wire.Confirmed.pass:type_name -> sluice.wire.Pass
 	1,  // 1: sluice.wire.Confirmed.copies:type_name -> sluice.wire.Confirmed
 	1,  // 2: sluice.wire.ConfirmedList.entries:type_name -> sluice.wire.Confirmed
 	3,  // 3: sluice.wire.TailPage.reaches:type_name -> sluice.wire.Reach
@@ -1976,33 +2080,35 @@ var file_internal_transport_wire_lost_proto_depIdxs = []int32{
 	3,  // 5: sluice.wire.TailRow.reported:type_name -> sluice.wire.Reach
 	3,  // 6: sluice.wire.TailRow.statements:type_name -> sluice.wire.Reach
 	18, // 7: sluice.wire.TailRow.histories:type_name -> sluice.wire.HistoryRow
-	3,  // 8: sluice.wire.Audit.reaches:type_name -> sluice.wire.Reach
-	4,  // 9: sluice.wire.AuditReply.page:type_name -> sluice.wire.TailPage
-	3,  // 10: sluice.wire.AuditReply.forgotten:type_name -> sluice.wire.Reach
-	17, // 11: sluice.wire.AuditReply.floor:type_name -> sluice.wire.Floor
-	1,  // 12: sluice.wire.AuditReply.contested:type_name -> sluice.wire.Confirmed
-	13, // 13: sluice.wire.AuditReply.holding_up:type_name -> sluice.wire.EndedLane
-	3,  // 14: sluice.wire.Lacking.behind:type_name -> sluice.wire.Reach
-	3,  // 15: sluice.wire.Lacking.surplus:type_name -> sluice.wire.Reach
-	8,  // 16: sluice.wire.NamedRow.losses:type_name -> sluice.wire.Lacking
-	3,  // 17: sluice.wire.LossRow.behind:type_name -> sluice.wire.Reach
-	0,  // 18: sluice.wire.Replay.step:type_name -> sluice.wire.Replay.Step
-	1,  // 19: sluice.wire.Replay.found:type_name -> sluice.wire.Confirmed
-	1,  // 20: sluice.wire.Replay.receipts:type_name -> sluice.wire.Confirmed
-	13, // 21: sluice.wire.ReplayReply.lanes:type_name -> sluice.wire.EndedLane
-	1,  // 22: sluice.wire.ReplayReply.intent:type_name -> sluice.wire.Confirmed
-	19, // 23: sluice.wire.EndedLane.intents:type_name -> sluice.wire.EndedLane.Intent
-	14, // 24: sluice.wire.Reached.timeline:type_name -> sluice.wire.Timeline
-	14, // 25: sluice.wire.TimelineRow.newest:type_name -> sluice.wire.Timeline
-	3,  // 26: sluice.wire.Floor.reaches:type_name -> sluice.wire.Reach
-	1,  // 27: sluice.wire.Floor.statements:type_name -> sluice.wire.Confirmed
-	17, // 28: sluice.wire.HistoryRow.floor:type_name -> sluice.wire.Floor
-	1,  // 29: sluice.wire.HistoryRow.contested:type_name -> sluice.wire.Confirmed
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	19, // 8: sluice.wire.TailRow.gaps:type_name -> sluice.wire.Gap
+	3,  // 9: sluice.wire.Audit.reaches:type_name -> sluice.wire.Reach
+	4,  // 10: sluice.wire.AuditReply.page:type_name -> sluice.wire.TailPage
+	3,  // 11: sluice.wire.AuditReply.forgotten:type_name -> sluice.wire.Reach
+	17, // 12: sluice.wire.AuditReply.floor:type_name -> sluice.wire.Floor
+	1,  // 13: sluice.wire.AuditReply.contested:type_name -> sluice.wire.Confirmed
+	13, // 14: sluice.wire.AuditReply.holding_up:type_name -> sluice.wire.EndedLane
+	3,  // 15: sluice.wire.Lacking.behind:type_name -> sluice.wire.Reach
+	3,  // 16: sluice.wire.Lacking.surplus:type_name -> sluice.wire.Reach
+	8,  // 17: sluice.wire.NamedRow.losses:type_name -> sluice.wire.Lacking
+	3,  // 18: sluice.wire.LossRow.behind:type_name -> sluice.wire.Reach
+	0,  // 19: sluice.wire.Replay.step:type_name -> sluice.wire.Replay.Step
+	1,  // 20: sluice.wire.Replay.found:type_name -> sluice.wire.Confirmed
+	1,  // 21: sluice.wire.Replay.receipts:type_name -> sluice.wire.Confirmed
+	13, // 22: sluice.wire.ReplayReply.lanes:type_name -> sluice.wire.EndedLane
+	1,  // 23: sluice.wire.ReplayReply.intent:type_name -> sluice.wire.Confirmed
+	19, // 24: sluice.wire.ReplayReply.gaps:type_name -> sluice.wire.Gap
+	20, // 25: sluice.wire.EndedLane.intents:type_name -> sluice.wire.EndedLane.Intent
+	14, // 26: sluice.wire.Reached.timeline:type_name -> sluice.wire.Timeline
+	14, // 27: sluice.wire.TimelineRow.newest:type_name -> sluice.wire.Timeline
+	3,  // 28: sluice.wire.Floor.reaches:type_name -> sluice.wire.Reach
+	1,  // 29: sluice.wire.Floor.statements:type_name -> sluice.wire.Confirmed
+	17, // 30: sluice.wire.HistoryRow.floor:type_name -> sluice.wire.Floor
+	1,  // 31: sluice.wire.HistoryRow.contested:type_name -> sluice.wire.Confirmed
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_lost_proto_init() }
@@ -2011,13 +2117,14 @@ func file_internal_transport_wire_lost_proto_init() {
 		return
 	}
 	file_internal_transport_wire_promise_proto_init()
+	file_internal_transport_wire_lost_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_lost_proto_rawDesc), len(file_internal_transport_wire_lost_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -136,9 +136,34 @@ func (t *Table) Number(database string, effect uint64) *wire.LossRow {
 	return row
 }
 
-// Clear is for a restored cluster, whose lost history may have replayed any intent. The parked effects stay.
-func (t *Table) Clear() {
-	for _, row := range slices.Collect(t.rows.All()) {
-		t.rows.Delete(row.Database)
+// Restored ends each replay, and returns the databases that stay barred. It lowers a position to the first incarnation of a replay's lane.
+func (t *Table) Restored(from uint64) (barred []string, _ uint64) {
+	for _, database := range t.databases() {
+		row := t.edit(database)
+		from = min(from, row.Incarnation)
+		if !row.Ordered || len(row.Effects) == 0 {
+			t.rows.Delete(database)
+			continue
+		}
+		row.Incarnation, row.Decided, row.DecidedId, row.Current, row.Replayer, row.Unapplied = t.log.Next(), 0, 0, 0, 0, nil
+		barred = append(barred, database)
 	}
+	return barred, from
+}
+
+// Clear deletes every row, and returns their databases.
+func (t *Table) Clear() []string {
+	databases := t.databases()
+	for _, database := range databases {
+		t.rows.Delete(database)
+	}
+	return databases
+}
+
+func (t *Table) databases() (names []string) {
+	for row := range t.rows.All() {
+		names = append(names, row.Database)
+	}
+	slices.Sort(names)
+	return names
 }

@@ -136,7 +136,7 @@ func (t *Tail) dropOldest() {
 	t.rows.Delete(p.First)
 }
 
-// Clear is for a restored cluster, whose databases may be other ones, and whose lost history may have replayed any entry.
+// Clear forgets all that the databases have committed.
 func (t *Tail) Clear() {
 	for len(t.pages) > 0 {
 		t.dropOldest()
@@ -144,8 +144,9 @@ func (t *Tail) Clear() {
 	if len(t.row.Row.Forgotten) > 0 {
 		t.row.Edit().Forgotten = nil
 	}
-	if len(t.row.Row.Histories) > 0 {
-		t.row.Edit().Histories = nil
+	if ProvesHistories(t.log) {
+		row := t.row.Edit()
+		row.Histories, row.Gaps, row.Cluster = nil, nil, nil
 	}
 }
 
