@@ -24,6 +24,7 @@ func (e *retryLoop) decide(ctx context.Context, job *wire.Job) (*wire.Result, er
 		return unsendable(job, misfit(fmt.Errorf("service %s is a database now", service.Name))), nil
 	}
 	e.aim(service)
+	e.kind = requestKind{decision: true}
 	steps, err := e.stepsOf(effect.Steps, nil)
 	if err != nil {
 		return unsendable(job, err), nil
@@ -36,19 +37,19 @@ func (e *retryLoop) decide(ctx context.Context, job *wire.Job) (*wire.Result, er
 		if err := e.awaitRetry(ctx); err != nil {
 			return nil, err
 		}
-		if effect.FirstWallMs != 0 && e.agingTime(e.deadline()).After(forgotten) {
-			e.breaker().forgo()
-			return ended(wire.Result_IN_DOUBT, "there was no verdict within the key's lifetime of %s", lifetime), nil
-		}
 		deadline, err := d.deadlineIfOurs(ctx)
 		if err != nil {
 			return nil, err
+		}
+		if effect.FirstWallMs != 0 && e.agingTime(deadline).After(forgotten) {
+			e.breaker().forgo()
+			return ended(wire.Result_IN_DOUBT, "there was no verdict within the key's lifetime of %s", lifetime), nil
 		}
 		verdicts, answer := e.askDecider(ctx, deadline, writeSet)
 		switch {
 		case answer.Kind == driver.Done && len(verdicts) == 1:
 			return &wire.Result{Verdict: verdicts[0]}, nil
-		case answered(answer):
+		case finalResult(answer) != nil:
 			return ended(wire.Result_IN_DOUBT, "the answer was not a verdict: %s", answer.Reason), nil
 		}
 	}

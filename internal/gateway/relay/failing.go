@@ -46,6 +46,7 @@ func (keepsFailing) Error() string { return "it keeps failing" }
 type requestKind struct {
 	name         string // of a tool or a collection
 	undo, lookup bool
+	decision     bool // of a store that decides
 }
 
 // health is what a gateway knows of a service.
@@ -233,7 +234,7 @@ func (e *retryLoop) isOverdue(answer driver.Answer, now, othersFailedAt time.Tim
 // park returns the result of an effect that keeps failing.
 func (e *retryLoop) park() *wire.Result {
 	kind := wire.Result_REFUSED
-	if e.uncertain || e.reversible { // its workflow must not be told of a refusal that no service gave
+	if e.uncertain || e.mayHaveBeenCopied() || e.reversible { // its workflow must not be told of a refusal that no service gave
 		kind = wire.Result_IN_DOUBT
 	}
 	return e.withoutAVerdict(ended(kind, "it has failed %d times, for longer than retry_for, while service %s was up. The last time: %s",

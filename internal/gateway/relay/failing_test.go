@@ -209,9 +209,9 @@ func TestACallIsOverdueOnlyOnceAnOutageMayNotBeTheReason(t *testing.T) {
 	}
 }
 
-func TestADecidingCallThatIsOnlyTurnedAwayIsNotRefusedForGood(t *testing.T) {
+func TestADecidingCallThatNeverLeftIsNotRefusedForGood(t *testing.T) {
 	w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", "decides = true\n[tools.ask]", 1)))
-	w.fates = []fate{unavailable}
+	w.fates, w.refusesConnections = []fate{unavailable}, true
 	w.job.Effects[0].Failing = &wire.Failing{Count: 9, BlamedMs: w.service.RetryFor.Milliseconds()}
 	c := w.relay()
 	if result, _, err := c.Deliver(t.Context(), w.job); result.GetKind() != wire.Result_REFUSED || !result.Verdict.GetRetryable() {

@@ -61,6 +61,16 @@ func (e *retryLoop) awaitPermit(ctx context.Context) error {
 	return nil
 }
 
+// renewPermit follows a send that was logged too slowly to be made. Otherwise:
+//
+//	the log has no leader for 6 s, and sixty permits come due     their sends are logged together, and all leave at once
+func (e *retryLoop) renewPermit(ctx context.Context) error {
+	if e.permit == nil {
+		return nil
+	}
+	return e.awaitPermit(ctx)
+}
+
 func (e *retryLoop) rateKey() uint64 { return e.service.Rate.KeyOf(e.arguments) }
 
 func (e *retryLoop) permitRequest(returning bool) *wire.AskPermit {
@@ -69,7 +79,7 @@ func (e *retryLoop) permitRequest(returning bool) *wire.AskPermit {
 	// The probe of a paused service should be a request that it has not turned away yet.
 	case e.urgent, e.isHoldRunningOut(), e.failing.Throttled == 0 && e.health.throttle.latest(e.rateKey()).GetPaused():
 		need = wire.AskPermit_URGENT
-	case returning:
+	case returning && !e.isTurnedAwayInAPause():
 		need = wire.AskPermit_RETURNING
 	}
 	if need == wire.AskPermit_URGENT {
@@ -119,6 +129,13 @@ func (e *retryLoop) isHoldRunningOut() bool {
 
 func (e *retryLoop) waitsInOutbox() bool { return e.waiter == pooled && e.service.Rate.HasKeys() }
 
+// isTurnedAwayInAPause reports whether a job waits in the outbox, and takes only a probe that nobody else wants. Otherwise:
+//
+//	ten effects always get a 429, and have their service paused     they fill its window, and a sound effect never becomes the probe
+func (e *retryLoop) isTurnedAwayInAPause() bool {
+	return e.waiter == pooled && e.failing.Throttled > maxStrikesOfAJob && e.health.throttle.latest(e.rateKey()).GetPaused()
+}
+
 func (e *retryLoop) withNews(ask *wire.AskPermit) *wire.Command {
 	ask.Service, ask.Key, ask.PerSecond = e.service.Name, e.rateKey(), e.service.Rate.PerSecond
 	e.health.throttle.addNews(ask, e.now())
@@ -133,7 +150,7 @@ func (e *retryLoop) waitForRate(ctx context.Context, wait time.Duration, granted
 		return errRetryTimeout
 	case !e.giveUp.IsZero():
 		return e.sleep(ctx, wait)
-	case e.waitsInOutbox() && wait > maxKeyWaitHere, e.callerHasWaited(), e.spendsUnsentKey():
+	case e.waitsInOutbox() && wait > maxKeyWaitHere, e.isTurnedAwayInAPause(), e.callerHasWaited(), e.spendsUnsentKey():
 		return postponed(wait)
 	}
 	for ; wait > 0; wait -= time.Second {
@@ -155,7 +172,9 @@ func (e *retryLoop) noteRate(answer driver.Answer) {
 	if answer.Throttled {
 		e.failing.Throttled++
 	}
-	if answer.Throttled && e.failing.Throttled > maxStrikesOfAJob || !e.health.throttle.note(e.rateKey(), e.permit, answer) {
+	// The log takes silence about its probes for the end of a pause, so a probe's 429 always counts.
+	ignored := answer.Throttled && e.failing.Throttled > maxStrikesOfAJob && !e.permit.GetPaused()
+	if ignored || !e.health.throttle.note(e.rateKey(), e.permit, answer) {
 		return
 	}
 	news := &wire.AskPermit{}

@@ -51,7 +51,7 @@ func TestAMismatchConfirmsOnlyOurOwnWrites(t *testing.T) {
 	}
 }
 
-func TestALongNumberConfirmsAWriteOnlyIfTheStoreMayHaveRoundedOurs(t *testing.T) {
+func TestALongNumberConfirmsAWriteOnlyWithEveryDigit(t *testing.T) {
 	for name, test := range map[string]struct {
 		ours, found string
 		fates       []fate
@@ -60,7 +60,9 @@ func TestALongNumberConfirmsAWriteOnlyIfTheStoreMayHaveRoundedOurs(t *testing.T)
 		"another last digit":          {"0.10000000000000000001", "0.10000000000000000002", []fate{lostRequest}, wire.Result_EXTERNAL_WRITE},
 		"more digits than we wrote":   {"0.1", "0.10000000000000000001", []fate{lostRequest}, wire.Result_EXTERNAL_WRITE},
 		"rounded, before we had sent": {"0.10000000000000000001", "0.1", nil, wire.Result_EXTERNAL_WRITE},
-		"rounded, after no answer":    {"0.10000000000000000001", "0.1", []fate{lostRequest}, wire.Result_DONE},
+		"rounded, after no answer":    {"0.10000000000000000001", "0.1", []fate{lostRequest}, wire.Result_EXTERNAL_WRITE},
+		"a large integer, less one":   {"9007199254740993", "9007199254740992", []fate{lostRequest}, wire.Result_EXTERNAL_WRITE},
+		"ours":                        {"9007199254740993", "9007199254740993", []fate{lostRequest}, wire.Result_DONE},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, "none", false).oweWrites()

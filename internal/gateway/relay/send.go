@@ -58,6 +58,9 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	if result.GetHoldExpired() && effect.Undo {
 		return d.withholdLateUndo(effect, result)
 	}
+	if result.GetHoldExpired() && call.Tool.Decides && e.mayHaveBeenCopied() { // a purchase keeps its key, but a deciding call's next attempt has another
+		result = parkWithoutHold(true)
+	}
 	if result.GetHoldExpired() {
 		result.HoldUnused = effect.RenewedHold != nil && !e.holdUsed
 	}
@@ -100,7 +103,7 @@ func (d *delivery) deliverOnce(ctx context.Context, effect *wire.Effect) (*wire.
 // unsendable ends a job that no request can be made for. An earlier relay may
 // have had another configuration, and sent it.
 func unsendable(job *wire.Job, reason error) *wire.Result {
-	if job.Effects[0].Grants > 1 {
+	if first := job.Effects[0]; first.Grants > 1 || first.Failing.GetSent() {
 		return ended(wire.Result_IN_DOUBT, "it may have been sent before, and now %v", reason)
 	}
 	return ended(wire.Result_REFUSED, "%v", reason)
@@ -182,16 +185,17 @@ func (d *delivery) underKey(ctx context.Context, copyInFlight bool) (*wire.Resul
 			d.breaker().forgo()
 			return parkWithoutHold(copyInFlight), nil
 		}
-		switch answer := d.sendOnce(ctx, deadline); {
+		answer := d.sendOnce(ctx, deadline)
+		switch {
 		case answer.Kind == driver.Refused && copyInFlight && !d.remembered(answer):
 			return ended(wire.Result_IN_DOUBT, "a resend was refused, but an earlier copy may have taken effect: %s", answer.Reason), nil
 		case answered(answer):
 			d.confirm(answer)
-			return resultOf(answer), nil
-		case answer.Saved:
-			return ended(wire.Result_IN_DOUBT, "a resend would get the same answer: %s", answer.Reason), nil
 		case answer.Kind == driver.NoAnswer:
 			copyInFlight = true
+		}
+		if result := finalResult(answer); result != nil {
+			return result, nil
 		}
 	}
 }
@@ -217,6 +221,9 @@ func (d *delivery) deadlineIfOurs(ctx context.Context) (time.Time, error) {
 		}
 		if deadline = d.deadline(); deadline.Before(latest) {
 			return deadline, nil
+		}
+		if err := d.renewPermit(ctx); err != nil {
+			return time.Time{}, err
 		}
 	}
 }
@@ -255,8 +262,8 @@ func (d *delivery) withLookup(ctx context.Context, harmlessSends uint32) (*wire.
 		if err != nil {
 			return nil, err
 		}
-		if answered(answer) {
-			return resultOf(answer), nil
+		if result := finalResult(answer); result != nil {
+			return result, nil
 		}
 		if answer.NotSent {
 			harmlessSends = d.sends
@@ -349,11 +356,11 @@ func (d *delivery) atMostOnce(ctx context.Context, harmlessSends uint32) (*wire.
 		if answer.Kind == driver.Retry {
 			d.logHarmless()
 		}
-		switch {
+		switch result := finalResult(answer); {
 		case err != nil:
 			return nil, err
-		case answered(answer):
-			return resultOf(answer), nil
+		case result != nil:
+			return result, nil
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case answer.Kind == driver.NoAnswer:
@@ -411,6 +418,10 @@ func (d *delivery) logAndSend(ctx context.Context) (driver.Answer, error) {
 		if d.now().Before(sendBy) {
 			d.call.Deadline = d.logged
 			return d.sendOnce(ctx, sendBy.Add(d.service.Timeout)), nil
+		}
+		d.logHarmless()
+		if err := d.renewPermit(ctx); err != nil {
+			return driver.Answer{}, err
 		}
 	}
 }

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -68,17 +69,26 @@ func (e *retryLoop) store(ctx context.Context, job *wire.Job) (*wire.Result, err
 func (e *retryLoop) storeBatch(ctx context.Context, b writeSet, begun bool) (*wire.Result, error) {
 	records, writes := b.records, b.writes
 	e.aim(records.Service)
+	most := len(writes)
 	for len(writes) > 0 {
 		if err := e.awaitRetry(ctx); err != nil {
 			return nil, err
 		}
+		part := writes[:min(most, len(writes))]
+		if e.failing.Count > e.failing.Throttled {
+			part = firstBatch(part)
+		}
 		answer := e.ask(ctx, e.deadline(), func(deadline time.Time) driver.Answer {
-			return e.driver.Store(ctx, deadline, records, writes)
+			return e.driver.Store(ctx, deadline, records, part)
 		})
 		switch answer.Kind {
 		case driver.Done:
-			writes = nil
+			writes, begun = writes[len(part):], true
 		case driver.Refused:
+			if fewer := fewerAfter(answer, part); fewer > 0 {
+				most = fewer
+				continue
+			}
 			if begun {
 				return ended(wire.Result_IN_DOUBT, "some of the writes may have been applied, and then %s", answer.Reason), nil
 			}
@@ -86,7 +96,7 @@ func (e *retryLoop) storeBatch(ctx context.Context, b writeSet, begun bool) (*wi
 		case driver.NoAnswer:
 			begun = true
 		case driver.Mismatch:
-			applied := confirmed(writes, answer, begun)
+			applied := confirmed(writes, answer)
 			if applied == 0 {
 				return ended(wire.Result_EXTERNAL_WRITE, "%s/%s is at version %d with the value %.100q, which Sluice did not write",
 					records.Name, answer.Key, answer.Version, answer.Value), nil
@@ -97,15 +107,37 @@ func (e *retryLoop) storeBatch(ctx context.Context, b writeSet, begun bool) (*wi
 	return &wire.Result{}, nil
 }
 
+// A busy record's writes go in one request, however many they are, or it could take only a batch in each round trip.
+// But a store need not take more than a batch. So after a failure other than a 429, a job's requests have no more than that.
+
+// firstBatch returns as many of the writes as fit in a batch, and at least one.
+func firstBatch(writes []driver.Write) []driver.Write {
+	bytes := 0
+	for i, write := range writes {
+		bytes += len(write.Key) + len(write.Value)
+		if i == batchWrites || i > 0 && bytes > batchBytes {
+			return writes[:i]
+		}
+	}
+	return writes
+}
+
+// fewerAfter returns how many writes to send after a refusal that may be for their number, or 0 if it is for the writes themselves.
+func fewerAfter(refusal driver.Answer, sent []driver.Write) int {
+	if batch := firstBatch(sent); len(batch) < len(sent) {
+		return len(batch)
+	}
+	if refusal.Status == http.StatusRequestEntityTooLarge {
+		return len(sent) / 2
+	}
+	return 0
+}
+
 // confirmed returns how many of the writes a mismatch shows to be applied. The
 // version alone is not enough: one external write looks just like our first.
-// A store that keeps numbers as floats shows our value rounded, which is believed only if our write may have reached it.
-func confirmed(writes []driver.Write, found driver.Answer, begun bool) int {
-	matches := jsonvalue.SameNumber
-	if begun {
-		matches = jsonvalue.SameOrRounded
-	}
+// Nor is our value rounded, which another program may have written.
+func confirmed(writes []driver.Write, found driver.Answer) int {
 	return 1 + slices.IndexFunc(writes, func(write driver.Write) bool {
-		return write.Key == found.Key && write.Version+1 == found.Version && jsonvalue.EqualFunc(write.Value, found.Value, matches)
+		return write.Key == found.Key && write.Version+1 == found.Version && jsonvalue.EqualFunc(write.Value, found.Value, jsonvalue.SameNumber)
 	})
 }

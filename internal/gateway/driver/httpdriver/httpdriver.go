@@ -130,6 +130,9 @@ func (d *Driver) Store(ctx context.Context, deadline time.Time, records *catalog
 		list, separator = records.Write.Append(append(list, separator), &values), ','
 	}
 	answer, response := d.exchange(ctx, deadline, records.Store, &template.Values{Writes: append(list, ']')})
+	if answer.Kind == driver.Refused {
+		answer.Status = response.status
+	}
 	if slices.Contains(d.service.HTTP.Mismatch, response.status) {
 		answer.Kind = driver.NoAnswer // unless it says what it found
 		answer.Key = gjson.GetBytes(response.body, records.KeyPath).String()

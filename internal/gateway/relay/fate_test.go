@@ -1,0 +1,172 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"sluice/internal/catalog"
+	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
+)
+
+// relayTo returns a relay whose service is d, and gives it the world's job.
+func (w *world) relayTo(d driver.Driver) *Relay {
+	w.job.Grant, w.job.Effects[0].Grants = 1, 1
+	return New(Config{Catalog: w.catalog, Drivers: map[string]driver.Driver{"s": d}, Log: worldLog{w}, Clock: w, Cluster: "c"})
+}
+
+// broker passes a call on without recording it, and says that it cannot tell.
+type broker struct{ *world }
+
+func (b broker) Send(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
+	if b.applied > 0 {
+		return b.world.Send(ctx, deadline, call)
+	}
+	b.applied++
+	return driver.Answer{Saved: true, Particular: true}
+}
+
+func TestTheSignOfDoubtEndsEveryKindOfDelivery(t *testing.T) {
+	for _, dedupe := range []catalog.Dedupe{"key", "lookup", "none"} {
+		w := newWorld(t, dedupe, false)
+		result, _, err := w.relayTo(broker{w}).Deliver(t.Context(), w.job)
+		if result.GetKind() != wire.Result_IN_DOUBT || w.applied != 1 {
+			t.Errorf("%s: it took effect %d times, and ended with %v, %v", dedupe, w.applied, result, err)
+		}
+	}
+}
+
+func TestADecidingCallThatLeftAndWasOnlyTurnedAwayIsInDoubt(t *testing.T) {
+	for name, stop := range map[string]func(*world, *wire.Effect){
+		"retry_for ends": func(w *world, e *wire.Effect) {
+			e.Failing = &wire.Failing{Count: 9, BlamedMs: w.service.RetryFor.Milliseconds()}
+		},
+		"its hold expires": func(w *world, e *wire.Effect) { e.HoldExpiresWallMs = w.now.Add(time.Minute).UnixMilli() },
+		"its tool is gone": func(_ *world, e *wire.Effect) {
+			e.Failing, e.Payload = &wire.Failing{Count: 3, Sent: true}, payload("gone", `{}`)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", "decides = true\n[tools.ask]", 1)))
+			w.fates = slices.Repeat([]fate{unavailable}, 1000)
+			stop(w, w.job.Effects[0])
+			w.expect(t, wire.Result_IN_DOUBT, "")
+		})
+	}
+}
+
+// smallStore gives one answer to every request with too many writes.
+type smallStore struct {
+	*world
+	most    int
+	tooMany driver.Answer
+}
+
+func (s smallStore) Store(ctx context.Context, deadline time.Time, records *catalog.Records, writes []driver.Write) driver.Answer {
+	if len(writes) > s.most {
+		return s.tooMany
+	}
+	return s.world.Store(ctx, deadline, records, writes)
+}
+
+func TestABacklogOfWritesReachesAStoreThatLimitsItsRequests(t *testing.T) {
+	for _, store := range []smallStore{
+		{most: batchWrites, tooMany: driver.Answer{Kind: driver.Refused, Status: http.StatusBadRequest}},
+		{most: batchWrites, tooMany: driver.Answer{Particular: true}},
+		{most: 10, tooMany: driver.Answer{Kind: driver.Refused, Status: http.StatusRequestEntityTooLarge}},
+	} {
+		w := newWorld(t, "none", false)
+		store.world, w.fates = w, []fate{served, lostReply}
+		var want []string
+		for version := range uint64(300) {
+			w.job.Effects[0].Writes = append(w.job.Effects[0].Writes, &wire.Write{Resource: "rows/a", Version: version, Value: fmt.Append(nil, version)})
+			want = append(want, fmt.Sprint("a=", version))
+		}
+		result, _, err := w.relayTo(store).Deliver(t.Context(), w.job)
+		if err != nil || result.Kind != wire.Result_DONE || !slices.Equal(w.written, want) {
+			t.Errorf("%+v: %d writes, and %v, %v", store.tooMany, len(w.written), result, err)
+		}
+	}
+}
+
+// readOnlyStore answers loads, and no decision until a time.
+type readOnlyStore struct {
+	driver.Decider
+	until time.Time
+	load  func()
+	w     *world
+}
+
+func (s *readOnlyStore) Decide(context.Context, time.Time, *driver.Batch) ([]*wire.Verdict, driver.Answer) {
+	s.load()
+	if s.w.now.Before(s.until) {
+		return nil, driver.Answer{Reason: "503"}
+	}
+	return []*wire.Verdict{{Kind: wire.Verdict_ACCEPTED}}, driver.Answer{Kind: driver.Done}
+}
+
+func TestLoadsAreNoEvidenceThatAStoreCanDecide(t *testing.T) {
+	w := worldOf(parse(t, `
+		services.s = { url = "http://service", decide.path = "/decide", retry_for = "1m" }
+		records.rows = { service = "s", load = { path = "/rows/{@record}", absent.status = [404] } }`))
+	steps, _ := (&wire.Steps{Steps: []*wire.Step{{Resource: "rows/a", Op: &wire.Op{Kind: wire.Op_PUT, Value: []byte("1")}}}}).MarshalVT()
+	w.job.Effects[0] = &wire.Effect{Id: 7, Service: "s", Steps: steps}
+	store := &readOnlyStore{until: w.now.Add(10 * time.Minute), w: w}
+	c := w.relayTo(struct {
+		*world
+		*readOnlyStore
+	}{w, store})
+	store.load = func() { _, _, _ = c.Load(t.Context(), w.catalog.Records["rows"], "rows/a") }
+	if result, _, err := c.Deliver(t.Context(), w.job); err != nil || result.Kind != wire.Result_DONE {
+		t.Errorf("got %v, %v", result, err)
+	}
+}
+
+// leaderlessLog gives every permit at once, and takes 6 s for the first send.
+type leaderlessLog struct {
+	worldLog
+	permittedAt *time.Time
+}
+
+func (l leaderlessLog) Do(ctx context.Context, command *wire.Command) (*wire.Reply, error) {
+	if command.GetAskPermit() != nil {
+		*l.permittedAt = l.now
+		return &wire.Reply{Permit: &wire.Permit{Granted: true}}, nil
+	}
+	if command.GetSend().Number == 1 {
+		l.pass(6 * time.Second)
+	}
+	return l.worldLog.Do(ctx, command)
+}
+
+func TestNoRequestLeavesOnAPermitFromBeforeALeaderlessSpell(t *testing.T) {
+	for _, dedupe := range []catalog.Dedupe{"key", "lookup", "none"} {
+		w := newWorld(t, dedupe, false)
+		w.service.Rate.PerSecond = 10
+		w.pass(time.Minute) // so that a send under a key is logged too
+		var permittedAt time.Time
+		c := w.relayTo(w)
+		c.config.Log, c.config.AtLevel = leaderlessLog{worldLog{w}, &permittedAt}, func(uint32) bool { return true }
+		if _, _, err := c.Deliver(t.Context(), wire.Copy(w.job)); err != nil || w.requests[0].Sub(permittedAt) > permitLife {
+			t.Errorf("%s: the permit was from %v, and the requests left at %v: %v", dedupe, permittedAt, w.requests, err)
+		}
+	}
+}
+
+func TestASpentQuotaGetsOneProbeAtATimeHoweverLongItLasts(t *testing.T) {
+	inRatedWorld(t, "", func(t *testing.T, w *ratedWorld) {
+		w.limit = func(string) (bool, time.Duration) { return false, 0 }
+		w.owe(3, "")
+		time.Sleep(10 * time.Minute)
+		if n := w.count(func(r ratedRequest) bool { return r.at > 2*time.Minute }); n > 8*60/8+1 {
+			t.Errorf("%d requests in eight minutes", n)
+		}
+		w.locked(func() { w.limit = unlimited })
+		w.drainsBy(11 * time.Minute)
+	})
+}
