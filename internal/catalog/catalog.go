@@ -310,6 +310,7 @@ func (c *Catalog) Settings() *wire.Settings {
 			PerSecond:     service.Rate.PerSecond,
 			KeyLifetimeMs: service.KeyLifetime.Milliseconds(),
 			Mixed:         c.isMixed(service),
+			Definition:    service.Definition,
 		})
 	}
 	return settings

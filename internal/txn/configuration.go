@@ -92,6 +92,7 @@ func (m *Machine) install(row *wire.Configuration, text string, settings *wire.S
 	row.History = cluster.KeepLast(row.History, revision, keptRevisions)
 	settings.Level = m.log.Level()
 	wire.RequireLevel(settings.Level)
+	m.outbox.EndPauses(m.log.Settings, settings)
 	m.log.Settings = settings
 	m.embedded.TakeSettings()
 	m.submissions.TakeSettings()

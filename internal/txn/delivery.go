@@ -49,6 +49,9 @@ func (m *Machine) callFinished(e *wire.Effect, result *wire.Result) {
 		m.accounts.Answered(m.resources.Get(e.Links.Resources[0]), e.Links.Delta, e.Links.SentAt, result)
 	}
 	if t := m.attempts.BornAt(e.Links.Attempt); t != nil && t.PendingCall(e.Id) != nil {
+		if e.Grants == 1 && e.Generation == 0 {
+			m.dateHold(t.PendingCall(e.Id), e.FirstWallMs, result)
+		}
 		m.answered(t.PendingCall(e.Id), result, at)
 	} else {
 		m.traces.Answered(e.Workflow, e.Id, result)

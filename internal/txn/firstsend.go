@@ -78,6 +78,7 @@ func (m *Machine) report(gateway uint64, r *wire.Report) {
 	if c.Account {
 		m.accounts.Answered(c.Row(0), c.Delta, first.SentAt, r.Result)
 	}
+	m.dateHold(c, first.WallMs, r.Result)
 	m.answered(c, r.Result, at)
 }
 

@@ -417,6 +417,7 @@ func (f *flow) hold(a arguments) {
 		Service: resources.Root(a.words[0]), Payload: fmt.Appendf(nil, "%s's %s", f.id.Workflow, a.words[0]), Resources: a.words, Index: uint32(len(f.run.Held)),
 		OrderingKey: a.named["key"], Ordered: is("ordered"), Chained: is("chained"), Referenced: is("referenced"),
 		Decided: is("deciding") || resources.Root(a.words[0]) == database, Irreversible: is("irreversible"), Refusable: is("refusable"),
+		LeadingMs: f.duration(a.named["leading"]).Milliseconds(),
 	})
 	if hold := a.named["with"]; hold != "" {
 		held, e := f.run.Held[len(f.run.Held)-1], f.named(hold)

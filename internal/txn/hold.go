@@ -23,6 +23,17 @@ func (m *Machine) tendHolds() {
 	}
 }
 
+// dateHold counts a hold's age from when its request may first have left, and not from before its wait for a permit.
+// The result must come from the only relay that can have sent the call, which was given it at givenWallMs.
+func (m *Machine) dateHold(c *attempts.Call, givenWallMs int64, result *wire.Result) {
+	if c.FreshForMs == 0 || result.UnsentMs <= 0 {
+		return
+	}
+	laterMs := max(0, min(givenWallMs+result.UnsentMs, m.log.WallMs)-c.MadeWallMs)
+	c.MadeWallMs += laterMs
+	c.MadeClockUs = min(c.MadeClockUs+laterMs*1000, m.log.ClockUs)
+}
+
 // describeHold gives an effect the hold of a held call, if that has one.
 func (m *Machine) describeHold(e *wire.Effect, t *attempts.Attempt, held *wire.Held) {
 	e.Links.Hold, e.HoldExpiresWallMs = t.HoldOf(held), t.HoldExpiry(held, m.log)

@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"iter"
+	"slices"
 	"strconv"
 
 	"sluice/api"
@@ -47,10 +48,13 @@ func tooManyPurchases(t *attempts.Attempt, seal *wire.Seal) *api.Error {
 	return nil
 }
 
-// awaitPredecessors returns another run's effect that a purchase of the seal would have to follow. intents.AwaitOrder sees to
+// awaitPredecessors returns another run's effect that a purchase of the seal would have to follow, even by way of a write. intents.AwaitOrder sees to
 // ordering keys. The seal claims what it waits for, or a stream of later commits could keep it waiting for ever.
 func (m *Machine) awaitPredecessors(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
-	for held := range purchasesOf(seal) {
+	for _, held := range seal.Held {
+		if !held.GoesFirst() {
+			continue
+		}
 		for _, resource := range held.Resources {
 			if !held.Ordered {
 				break
@@ -73,13 +77,48 @@ func (m *Machine) awaitPredecessors(t *attempts.Attempt, seal *wire.Seal) *claim
 	return nil
 }
 
+// turn is a request that a hold waits for: a purchase, or a write that one follows. Such a write counts as a purchase at its own service. Otherwise:
+//
+//	an order buys a seat and makes a note that may be refused     the note waits behind a minute of other notes
+//	the purchase waits for the note                               the hold expires, though the venue is idle
+type turn struct {
+	purchase  *wire.Held // that needs it
+	service   string
+	home      uint32
+	requestMs int64
+	rateKey   uint64
+}
+
+// turnsOf lists a seal's turns, with the writes first.
+func (m *Machine) turnsOf(t *attempts.Attempt, seal *wire.Seal) (turns []turn) {
+	i := slices.IndexFunc(seal.Held, (*wire.Held).IsPurchase)
+	if i < 0 {
+		return nil
+	}
+	first, home := seal.Held[i], m.dispatch.HomeOfHeld(t.Id.Workflow, seal.Held)
+	for _, a := range seal.Records {
+		if a.LeadingMs != 0 {
+			turns = append(turns, turn{first, a.Service, m.dispatch.HomeOfWrite(a.Base.Resource, a.Service), a.LeadingMs, 0})
+		}
+	}
+	for _, held := range seal.Held {
+		if held.LeadingMs != 0 {
+			turns = append(turns, turn{first, held.Service, home, held.LeadingMs, held.RateKey})
+		}
+	}
+	for held := range purchasesOf(seal) {
+		turns = append(turns, turn{held, held.Service, home, held.RequestMs, held.RateKey})
+	}
+	return turns
+}
+
 // admitPurchases returns the queue that a valid seal must join, or nil if it may now commit or become an intent.
 func (m *Machine) admitPurchases(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
 	if queue := m.queueForPurchases(t, seal); queue != "" {
 		return &claims.Blocker{Resource: queue, InServiceQueue: true}
 	}
-	for held := range purchasesOf(seal) {
-		m.dispatch.Purchases(m.dispatch.HomeOfHeld(t.Id.Workflow, seal.Held), held.Service).AdmittedUs = m.log.ClockUs
+	for _, turn := range m.turnsOf(t, seal) {
+		m.dispatch.Purchases(turn.home, turn.service).AdmittedUs = m.log.ClockUs
 	}
 	return nil
 }
@@ -88,16 +127,17 @@ func (m *Machine) admitPurchases(t *attempts.Attempt, seal *wire.Seal) *claims.B
 func (m *Machine) queueForPurchases(t *attempts.Attempt, seal *wire.Seal) (queue string) {
 	var backlogMs int64
 	var service string
-	for held := range purchasesOf(seal) {
+	turns := m.turnsOf(t, seal)
+	for _, turn := range turns {
+		held := turn.purchase
 		freshMs := t.FreshMs(held, m.log)
 		if freshMs <= 0 {
 			return ""
 		}
-		home := m.dispatch.HomeOfHeld(t.Id.Workflow, seal.Held)
-		owed := m.dispatch.Purchases(home, held.Service)
-		if held.Service != service { // otherwise the purchase before it has waited for the same backlog
-			service = held.Service
-			backlogMs += max(m.dispatch.BacklogMs(home, service, owed.Owed+m.intents.Purchases(service), held.RequestMs), m.backlogAtRateMs(seal, service))
+		owed := m.dispatch.Purchases(turn.home, turn.service)
+		if turn.service != service { // otherwise the turn before it has waited for the same backlog
+			service = turn.service
+			backlogMs += max(m.dispatch.BacklogMs(turn.home, service, owed.Owed+m.intents.Purchases(service), turn.requestMs), m.backlogAtRateMs(turns, service))
 		}
 		spareMs := max(1, freshMs-held.LeadMs-held.RequestMs)
 		mustWait := backlogMs >= spareMs || m.isFailing(owed, held, 2*t.PendingCall(held.Hold).FreshForMs)
@@ -105,8 +145,8 @@ func (m *Machine) queueForPurchases(t *attempts.Attempt, seal *wire.Seal) (queue
 			continue
 		}
 		name := purchasesQueue + service
-		if home != 0 {
-			name += " in home " + strconv.Itoa(int(home))
+		if turn.home != 0 {
+			name += " in home " + strconv.Itoa(int(turn.home))
 		}
 		// A younger hold fits behind a longer backlog, so seals that did not take turns could keep an old one out for ever.
 		if first := m.claims.FirstInServiceQueue(name); mustWait || first != nil && first.Born < t.Born {
@@ -118,11 +158,11 @@ func (m *Machine) queueForPurchases(t *attempts.Attempt, seal *wire.Seal) (queue
 
 // backlogAtRateMs returns how long a service's purchases need at half of its rate. The other half is for their holds, and for other calls.
 // Owed purchases are not counted by key, so all count as if they had the slowest of the seal's keys.
-func (m *Machine) backlogAtRateMs(seal *wire.Seal, service string) int64 {
+func (m *Machine) backlogAtRateMs(turns []turn, service string) int64 {
 	var intervalUs int64
-	for held := range purchasesOf(seal) {
-		if held.Service == service {
-			intervalUs = max(intervalUs, m.rates.IntervalUs(service, held.RateKey, m.log.Settings.LimitsOf(service).GetPerSecond()))
+	for _, turn := range turns {
+		if turn.service == service {
+			intervalUs = max(intervalUs, m.rates.IntervalUs(service, turn.rateKey, m.log.Settings.LimitsOf(service).GetPerSecond()))
 		}
 	}
 	return 2 * (m.dispatch.OwedPurchases(service) + m.intents.Purchases(service)) * intervalUs / 1000

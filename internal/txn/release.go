@@ -42,6 +42,7 @@ func (m *Machine) write(run sealedRun, a *wire.Access) {
 	previous, home := m.resources.Write(r, a, e)
 	// A write that may be refused goes alone, or its refusal would park the sound writes before it too.
 	e.Links.Refusable, e.Links.Batched = a.Refusable, !a.Refusable
+	e.Links.Admitted = a.LeadingMs != 0
 	m.dispatch.Add(e, 0, dispatch.Ref{ID: previous, Home: home})
 }
 
@@ -122,6 +123,7 @@ func describeHeld(e *wire.Effect, held *wire.Held) {
 	e.Payload, e.Links.Index, e.Links.Referenced = held.Payload, held.Index, held.Referenced
 	e.Links.ReferencedPaths = held.ReferencedPaths
 	e.Links.Refusable, e.Links.Irreversible = held.Refusable, held.Irreversible
+	e.Links.Admitted = held.LeadingMs != 0
 	for _, resource := range held.Resources {
 		if held.Ordered {
 			e.Links.OrderingKeys = append(e.Links.OrderingKeys, resourceKeyPrefix+resource)

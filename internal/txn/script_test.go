@@ -157,6 +157,9 @@ func (w *world) stepRelay(verb string, a arguments) bool {
 			if lifetime, err := time.ParseDuration(a.named["lifetime"]); err == nil {
 				result.HoldLifetimeMs = lifetime.Milliseconds()
 			}
+			if unsent, err := time.ParseDuration(a.named["unsent"]); err == nil {
+				result.UnsentMs = unsent.Milliseconds()
+			}
 			if lifetime, err := time.ParseDuration(a.named["lowered"]); err == nil {
 				result.LoweredLifetimeMs = lifetime.Milliseconds()
 			}

@@ -71,6 +71,16 @@ func (e *retryLoop) renewPermit(ctx context.Context) error {
 	return e.awaitPermit(ctx)
 }
 
+type argumentsKey struct{}
+
+// ForCall returns a context whose loads count against the rate of a call's key.
+func ForCall(ctx context.Context, call *catalog.Call) context.Context {
+	if !call.Tool.Service.Rate.HasKeys() {
+		return ctx
+	}
+	return context.WithValue(ctx, argumentsKey{}, call.Arguments)
+}
+
 func (e *retryLoop) rateKey() uint64 { return e.service.Rate.KeyOf(e.arguments) }
 
 func (e *retryLoop) permitRequest(returning bool) *wire.AskPermit {
@@ -97,16 +107,23 @@ func (e *retryLoop) permitRequest(returning bool) *wire.AskPermit {
 }
 
 // reach returns how far ahead an urgent request takes a permit. When more are asked for than that, those who reach furthest get them.
-// So a purchase reaches further than any call, and the more so the older its hold is. Otherwise:
+// So a purchase reaches further than any call, and the more so the older its hold is. A write that a purchase follows,
+// and the undo of a hold, must leave before a hold ends too, and reach as far as a new purchase. Otherwise:
 //
 //	a thousand workflows wait for holds, and take each permit that comes into reach     a committed purchase has one chance in a thousand
 func (e *retryLoop) reach() time.Duration {
 	reach := reachOfCalls(e.service)
-	if e.job == nil || e.job.Effects[0].Undo || e.job.Effects[0].RenewableLifetimeMs == 0 {
+	if e.job == nil {
 		return reach
 	}
-	purchase := e.job.Effects[0]
-	left := float64(purchase.HoldExpiresWallMs-e.agingTime(e.now()).UnixMilli()) / float64(purchase.RenewableLifetimeMs)
+	effect := e.job.Effects[0]
+	switch {
+	case effect.Leading, effect.Undo && effect.HoldExpiresWallMs != 0:
+		return 2 * reach
+	case effect.Undo, effect.RenewableLifetimeMs == 0:
+		return reach
+	}
+	left := float64(effect.HoldExpiresWallMs-e.agingTime(e.now()).UnixMilli()) / float64(effect.RenewableLifetimeMs)
 	used := min(max(1-left, 0), 1)
 	return time.Duration(float64(reach) * (2 + 4*used))
 }

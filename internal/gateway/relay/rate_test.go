@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -270,4 +271,80 @@ func TestAPurchaseQueuesWithTheCallsOnlyOnceItsHoldIsRunningOut(t *testing.T) {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}
+}
+
+func TestAWriteThatAPurchaseFollowsPassesABacklogUnderARate(t *testing.T) {
+	inRatedWorld(t, "rate = 2", func(t *testing.T, w *ratedWorld) {
+		w.owe(120, "")
+		time.Sleep(time.Second)
+		w.locked(func() {
+			e := w.outbox.New(1000, "s")
+			e.Payload, e.Links.Admitted = payload("act", `{"carrier":"leading"}`), true
+			w.outbox.Add(e, 0)
+		})
+		time.Sleep(2 * time.Second)
+		if w.count(func(r ratedRequest) bool { return r.key == "leading" }) != 1 {
+			t.Error("it has not been sent")
+		}
+	})
+}
+
+// permitLog gives each permit after a wait, and notes its key.
+type permitLog struct {
+	worldLog
+	wait time.Duration
+	key  *uint64
+}
+
+func (l permitLog) Do(ctx context.Context, command *wire.Command) (*wire.Reply, error) {
+	ask := command.GetAskPermit()
+	if ask == nil {
+		return l.worldLog.Do(ctx, command)
+	}
+	*l.key = ask.Key
+	return &wire.Reply{Permit: &wire.Permit{Granted: true, WaitUs: l.wait.Microseconds()}}, nil
+}
+
+func TestALoadCountsAgainstTheKeyOfItsCall(t *testing.T) {
+	w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "timeout =", "rate = { per_second = 5, key = '{who}' }\ntimeout =", 1)))
+	c, key := w.relay(), new(uint64)
+	c.config.Log, c.config.AtLevel = permitLog{worldLog{w}, 0, key}, func(uint32) bool { return true }
+	call := &catalog.Call{Tool: w.catalog.Tools["ask"], Arguments: []byte(`{"who":"ann"}`)}
+	if _, _, err := c.Load(ForCall(t.Context(), call), w.catalog.Records["rows"], "rows/ann"); err != nil || *key != w.service.Rate.KeyOf(call.Arguments) {
+		t.Errorf("its key was %d: %v", *key, err)
+	}
+}
+
+func TestAHoldIsReportedWithItsWaitBeforeItsFirstRequest(t *testing.T) {
+	w := worldOf(parse(t, fmt.Sprintf(configuration, "key", true)+`
+		[tools.hold]
+		service = "s"
+		tier = "reversible"
+		lifetime = "1m"
+		request.path = "/hold"
+		undo.path = "/release"`))
+	w.service.Rate.PerSecond, w.job.Effects[0].Payload, w.fates = 1, payload("hold", `{}`), []fate{lostReply}
+	c := w.relayTo(w)
+	c.config.Log, c.config.AtLevel = permitLog{worldLog{w}, 3 * time.Second, new(uint64)}, func(uint32) bool { return true }
+	if result, _, err := c.Deliver(t.Context(), wire.Copy(w.job)); result.GetUnsentMs() != 3000 {
+		t.Errorf("got %v, %v", result, err)
+	}
+}
+
+func TestANewDefinitionOfAServiceEndsItsEffectsPauses(t *testing.T) {
+	inRatedWorld(t, "", func(t *testing.T, w *ratedWorld) {
+		w.locked(func() { w.limit = func(string) (bool, time.Duration) { return w.now() > time.Second, time.Hour } })
+		w.owe(1, "")
+		defined := func(as uint64) *wire.Settings {
+			return &wire.Settings{Services: []*wire.ServiceLimits{{Name: "s", Definition: as}}}
+		}
+		time.Sleep(time.Minute)
+		w.locked(func() { w.outbox.EndPauses(defined(1), defined(1)) })
+		time.Sleep(time.Minute)
+		if n := w.count(func(ratedRequest) bool { return true }); n != 1 {
+			t.Fatalf("a service that had not changed got %d requests", n)
+		}
+		w.locked(func() { w.outbox.EndPauses(defined(1), defined(2)) })
+		w.drainsBy(3 * time.Minute)
+	})
 }

@@ -112,7 +112,7 @@ func (c *Relay) deliver(ctx context.Context, job *wire.Job, by waiter) (*wire.Re
 	if len(first.Writes) > 0 {
 		e.kind.name, _, _ = strings.Cut(first.Writes[0].Resource, "/")
 	}
-	e.urgent = by == caller || first.PendingCall || first.Undo || len(first.Steps) > 0 || first.Record != "" || isRescue(first)
+	e.urgent = by == caller || first.PendingCall || first.Undo || first.Leading || len(first.Steps) > 0 || first.Record != "" || isRescue(first)
 	if by == caller {
 		e.began = e.now()
 	}
@@ -204,6 +204,7 @@ func (c *Relay) Load(ctx context.Context, records *catalog.Records, resource str
 
 func (e *retryLoop) readRecord(ctx context.Context, view driver.View, records *catalog.Records, resource string) (*wire.Base, []*api.ServiceWait, *api.Error) {
 	key := strings.TrimPrefix(resource, records.Name+"/")
+	e.arguments, _ = ctx.Value(argumentsKey{}).([]byte)
 	answer, failure := e.read(ctx, func(deadline time.Time) driver.Answer {
 		return e.readerOr(view).Load(ctx, deadline, records, key)
 	})

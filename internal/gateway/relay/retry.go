@@ -61,6 +61,7 @@ type retryLoop struct {
 	repeatable bool          // its service deduplicates it
 	raises     int           // how often a hosted function has raised an error
 	reason     string        // of the last failure
+	unsentFor  time.Duration // before the job's first request that may have left, if this relay made that
 	retryAfter time.Duration // what the last answer asked for
 
 	runningUntilMs int64 // for this relay's requests: see running.go
@@ -176,7 +177,9 @@ func (e *retryLoop) ask(ctx context.Context, deadline time.Time, request func(de
 		e.noteUnanswered(answer, start, deadline)
 	}
 	e.uncertain = e.uncertain || answer.Kind != driver.Retry
-	e.failing.Sent = e.failing.Sent || !answer.NotSent
+	if !e.failing.Sent && !answer.NotSent {
+		e.failing.Sent, e.unsentFor = true, start.Sub(e.given)
+	}
 	if len(e.waits) < maxWaits {
 		e.waits = append(e.waits, &api.ServiceWait{
 			Answered:  answered(answer),

@@ -69,6 +69,9 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	} else if !effect.Undo && err == nil && result.GetKind() == wire.Result_DONE && call.Tool.Lifetime > 0 {
 		present, lowered := e.lifetimesMs(effect, call.Tool)
 		result.HoldLifetimeMs = max(present, lowered)
+		if e.datesHoldsBySend() {
+			result.UnsentMs = e.unsentFor.Milliseconds()
+		}
 	}
 	if effect.FirstWallMs == wire.BeforeAnyKey && result.GetKind() == wire.Result_IN_DOUBT {
 		result.Reason = "the cluster was restored, and its workflow may have committed, or this been sent, in the history that was lost"

@@ -128,6 +128,9 @@ func (e *retryLoop) followConfiguration() error {
 	if service == nil || service.Driver != e.service.Driver {
 		return termsChanged("services." + e.service.Name)
 	}
+	if service.Definition != e.service.Definition {
+		e.retryAfter = 0
+	}
 	e.Relay = latest
 	e.aim(service)
 	return nil

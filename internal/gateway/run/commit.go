@@ -248,6 +248,7 @@ func (t *Attempt) footprint() (seal *wire.Seal, opaqueReads []callName) {
 	}
 	t.putWritesFirst(seal.Held)
 	t.putPurchasesFirst(seal.Held)
+	t.markLeadingWrites(seal)
 	t.addSearches(seal)
 	if !t.runner.tracesTouchAll() {
 		seal.Told = t.toldAtTheEnd(t.calls)

@@ -137,7 +137,7 @@ func (t *Attempt) adopt(ctx context.Context, c *Call, b *wire.Base, confirmed bo
 
 func (t *Attempt) loadFromService(ctx context.Context, c *Call, position uint64) (loaded *wire.Base, err error) {
 	if err := t.readService(ctx, c, func(ctx context.Context) (waits []*api.ServiceWait, err *api.Error) {
-		loaded, waits, err = t.readerOf(c).Load(ctx, c.Tool.Records, c.Resources[0])
+		loaded, waits, err = t.readerOf(c).Load(relay.ForCall(ctx, c.Call), c.Tool.Records, c.Resources[0])
 		return waits, err
 	}); err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/overlap"
+	"sluice/internal/txn/record"
 )
 
 // A purchase goes first (I28). It follows only its run's decider, the writes that may be refused, and earlier purchases. Otherwise:
@@ -84,6 +85,30 @@ func (t *Attempt) putPurchasesFirst(all []*wire.Held) {
 			copy(all[place+1:], all[place:i])
 			all[place] = held
 			place++
+		}
+	}
+}
+
+// markLeadingWrites follows putPurchasesFirst. It marks all that a purchase will follow after the commit, which must not wait behind other runs either.
+func (t *Attempt) markLeadingWrites(seal *wire.Seal) {
+	first := slices.IndexFunc(seal.Held, (*wire.Held).IsPurchase)
+	if first < 0 || !t.runner.marksLeadingWrites() {
+		return
+	}
+	requestMs := func(c *Call) int64 {
+		return max(1, allowanceMs(t.calls[seal.Held[first].Index], c.Tool.Service.Timeout))
+	}
+	followsRefusable := slices.ContainsFunc(seal.Held, func(held *wire.Held) bool { return held.IsPurchase() && held.Irreversible })
+	for i, held := range seal.Held {
+		if !held.Decided && (held.Chained && i < first || !held.Chained && held.Refusable && followsRefusable) {
+			c := t.calls[held.Index]
+			held.LeadingMs, held.RateKey = requestMs(c), c.Tool.Service.Rate.KeyOf(c.Arguments)
+		}
+	}
+	for _, a := range seal.Records {
+		if followsRefusable && a.Refusable && slices.ContainsFunc(a.Ops, record.Writes) {
+			i := slices.IndexFunc(t.calls, func(c *Call) bool { return c.counts() && c.Tool.Service.Name == a.Service })
+			a.LeadingMs = requestMs(t.calls[i])
 		}
 	}
 }

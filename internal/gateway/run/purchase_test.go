@@ -150,3 +150,22 @@ func TestAPurchaseIsSealedWithItsKeyUnderItsServicesRate(t *testing.T) {
 		r.want("its key", r.seals[0].Held[0].RateKey, r.config.Services["company"].Rate.KeyOf([]byte(`{"key":7}`))|1) // which is never 0
 	})
 }
+
+func TestAllThatAPurchaseFollowsIsSealedAsLeading(t *testing.T) {
+	onRig(t, hallTools, func(r *rig) {
+		a := r.begin("a")
+		a.call("mail", 1, 0)
+		a.call("note", 2, 0)
+		a.call("buy_for", 2, 0)
+		a.call("note", 3, 0)
+		a.call("close_sales", 4, 0)
+		r.want("the commit", a.commit(), "COMMITTED")
+		var leading []uint32
+		for _, held := range r.seals[0].Held {
+			if held.LeadingMs != 0 {
+				leading = append(leading, held.Index)
+			}
+		}
+		r.want("the leading calls", leading, "[1 3 4]")
+	})
+}

@@ -13,6 +13,9 @@ const RescueBit = 1 << 61
 // IsPurchase reports whether a held call is sent after the commit, on a hold that expires.
 func (h *Held) IsPurchase() bool { return h.RequestMs != 0 }
 
+// GoesFirst reports whether a held call is a purchase, or one that a purchase follows. Neither may wait behind another run's effects.
+func (h *Held) GoesFirst() bool { return h.IsPurchase() || h.LeadingMs != 0 }
+
 // MayHaveSentSince returns the earliest time at which the lost history may have sent an effect under its present key.
 // For one that may have been sent under another key, that is a time at which no key is of use.
 func (l *Loss) MayHaveSentSince(e *Effect) (wallMs int64) {

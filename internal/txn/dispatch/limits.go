@@ -64,6 +64,9 @@ func (d *Dispatcher) ShareSettings() {
 	for _, s := range all.Services {
 		limits := &wire.ServiceLimits{Name: s.Name}
 		limits.Concurrency, limits.DrainRate = d.share(s)
+		if sharesDefinitions(all) {
+			limits.Definition = s.Definition
+		}
 		share.Services = append(share.Services, limits)
 	}
 	for _, f := range d.feeds {

@@ -220,6 +220,7 @@ func (m *Machine) take(item *wire.Item) {
 		m.outbox.Trace(item.Effect.Id, item.Before)
 	case wire.Item_SETTINGS:
 		wire.RequireLevel(item.Settings.Level)
+		m.outbox.EndPauses(m.state.Settings, item.Settings)
 		m.state.Settings = item.Settings
 		m.outbox.MarkAllDirty()
 	case wire.Item_TICK:

@@ -247,8 +247,13 @@ func (in *Table) Purchases(service string) int64 { return in.purchases[service] 
 
 func (in *Table) countPurchases(seal *wire.Seal, n int64) {
 	for _, held := range seal.Held {
-		if held.IsPurchase() {
+		if held.GoesFirst() {
 			in.purchases[held.Service] += n
+		}
+	}
+	for _, a := range seal.Records {
+		if a.LeadingMs != 0 {
+			in.purchases[a.Service] += n
 		}
 	}
 }

@@ -107,7 +107,7 @@ func usesOf(t *attempts.Attempt, seal *wire.Seal) iter.Seq[use] {
 			add(frontier.LogCall, frontier.Write, held.Resources...)
 			continue // order.go sees to its ordering key
 		}
-		if held.Decided || held.IsPurchase() {
+		if held.Decided || held.GoesFirst() {
 			key = frontier.Write
 		}
 		if held.Ordered {

@@ -69,7 +69,7 @@ func (in *Table) AwaitOrder(t *attempts.Attempt, seal *wire.Seal, owed func(key 
 		}
 		resource, mode := in.name.Join(orderingKeys, held.OrderingKey), frontier.Add // which a wait or a claim copies
 		inLane := appliedInLane(seal, held)
-		first := inLane || held.IsPurchase()
+		first := inLane || held.GoesFirst()
 		if first {
 			mode = frontier.Write
 		}

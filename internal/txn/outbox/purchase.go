@@ -31,6 +31,9 @@ func phaseOf(e *wire.Effect) hold.Phase { return hold.Phase(e.Links.HoldPhase) }
 // goesFirst reports whether an effect waits in its service's line of purchases, and not in the queue behind that.
 func goesFirst(e *wire.Effect) bool { return e.Links.Admitted || isRescue(e.Id) }
 
+// isLeading reports whether an effect is a write that a purchase follows.
+func isLeading(e *wire.Effect) bool { return e.Links.Admitted && e.HoldExpiresWallMs == 0 }
+
 // joinLine orders the line by the ids of the purchases, and so by their commits.
 func (o *Outbox) joinLine(e *wire.Effect) { o.line.put(e.Id, e.Service, int64(e.Id&^wire.RescueBit)) }
 
@@ -198,6 +201,7 @@ func (o *Outbox) describeHold(told, e *wire.Effect) {
 	case phaseOf(e) != hold.Waived:
 		told.HoldExpiresWallMs, told.RenewableLifetimeMs = e.HoldExpiresWallMs, lifetimeMs(e)
 	}
+	told.Leading = isLeading(e)
 	o.describeForRenewal(told, e)
 }
 

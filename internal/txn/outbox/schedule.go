@@ -61,6 +61,17 @@ func (s schedule) firstDue(service string, nowUs int64) uint64 {
 	return 0
 }
 
+// hasten makes all of a service's effects due.
+func (s schedule) hasten(service string, nowUs int64) {
+	for s.count(service) > 0 {
+		last, _ := s.lists[service].Max()
+		if last.us <= nowUs {
+			return
+		}
+		s.put(last.effect, s.Get(last.effect).Service, nowUs)
+	}
+}
+
 func (s schedule) count(service string) int {
 	if list := s.lists[service]; list != nil {
 		return list.Len()

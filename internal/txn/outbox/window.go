@@ -27,7 +27,7 @@ func passesWindow(s *service, e *wire.Effect) bool { return s.Window != 0 && isA
 
 // isAwaited reports whether some workflow may be waiting for an effect.
 func isAwaited(e *wire.Effect) bool {
-	return e.Links.Attempt != 0 || e.Links.Intent != 0 || e.Undo || e.Record != ""
+	return e.Links.Attempt != 0 || e.Links.Intent != 0 || e.Undo || e.Record != "" || isLeading(e)
 }
 
 // List has a service listed in the status, though it may never be owed anything.
