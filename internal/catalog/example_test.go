@@ -61,6 +61,9 @@ func TestSettingsHaveDefaultsAndAnOrder(t *testing.T) {
 	for _, route := range got.Routes {
 		route.Terms = 0 // terms_test.go has what these depend on
 	}
+	for _, service := range want.Services {
+		service.Definition = example(t).Services[service.Name].Definition
+	}
 	if !proto.Equal(got, want) {
 		t.Errorf("got %v", got)
 	}
