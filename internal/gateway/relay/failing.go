@@ -257,6 +257,9 @@ func (e *retryLoop) handBack(pause time.Duration) {
 		Stalled: f.Doubt != nil || f.LastWallMs-f.FirstWallMs > e.service.RetryTimeout.Milliseconds(), Overdue: e.overdue,
 		HoldUnused: first.RenewedHold != nil && !e.holdUsed,
 	}
+	if e.service != nil {
+		postponement.Definition = e.service.Definition
+	}
 	report := &wire.Report{Effect: first.Id, Grant: e.job.Grant, Generation: first.Generation, Postponement: postponement, Home: e.job.Home}
 	report.Window = e.window(first.Service)
 	e.config.Log.Send(&wire.Command{Body: &wire.Command_Report{Report: report}})

@@ -333,7 +333,7 @@ func TestAHoldIsReportedWithItsWaitBeforeItsFirstRequest(t *testing.T) {
 
 func TestANewDefinitionOfAServiceEndsItsEffectsPauses(t *testing.T) {
 	inRatedWorld(t, "", func(t *testing.T, w *ratedWorld) {
-		w.locked(func() { w.limit = func(string) (bool, time.Duration) { return w.now() > time.Second, time.Hour } })
+		w.locked(func() { w.limit = func(string) (bool, time.Duration) { return len(w.requests) >= 2, time.Hour } })
 		w.owe(1, "")
 		defined := func(as uint64) *wire.Settings {
 			return &wire.Settings{Services: []*wire.ServiceLimits{{Name: "s", Definition: as}}}
@@ -344,7 +344,10 @@ func TestANewDefinitionOfAServiceEndsItsEffectsPauses(t *testing.T) {
 		if n := w.count(func(ratedRequest) bool { return true }); n != 1 {
 			t.Fatalf("a service that had not changed got %d requests", n)
 		}
-		w.locked(func() { w.outbox.EndPauses(defined(1), defined(2)) })
+		w.locked(func() { // the gateways have yet to hear of this, so the next request meets the old host again
+			w.definition = 2
+			w.outbox.EndPauses(defined(1), defined(2))
+		})
 		w.drainsBy(3 * time.Minute)
 	})
 }

@@ -32,14 +32,15 @@ type ratedWorld struct {
 	relays  []*Relay
 	pools   []*Pool
 
-	mu       sync.Mutex
-	outbox   *outbox.Outbox
-	rates    *rates.Table
-	random   *rand.Rand
-	limit    limiter
-	lastID   uint64
-	parked   int
-	requests []ratedRequest
+	mu         sync.Mutex
+	outbox     *outbox.Outbox
+	rates      *rates.Table
+	random     *rand.Rand
+	limit      limiter
+	lastID     uint64
+	parked     int
+	definition uint64 // of the service, as the log knows it
+	requests   []ratedRequest
 }
 
 type ratedRequest struct {
@@ -230,7 +231,7 @@ func (o ratedOwner) Push(gateway uint64, job *wire.Job) {
 func (o ratedOwner) Finished(*wire.Effect, *wire.Result) {}
 func (o ratedOwner) Parked(*wire.Effect)                 { o.parked++ }
 func (o ratedOwner) Limits(string) *wire.ServiceLimits {
-	return &wire.ServiceLimits{Concurrency: uint32(o.catalog.Services["s"].Concurrency)}
+	return &wire.ServiceLimits{Concurrency: uint32(o.catalog.Services["s"].Concurrency), Definition: o.definition}
 }
 func (o ratedOwner) WallMs() int64  { return time.Now().UnixMilli() }
 func (o ratedOwner) ClockUs() int64 { return o.now().Microseconds() }

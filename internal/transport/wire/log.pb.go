@@ -10911,6 +10911,7 @@ type Postponement struct {
 	Stalled       bool                   `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // it has been failing for longer than a caller would wait
 	Overdue       bool                   `protobuf:"varint,860,opt,name=overdue,proto3" json:"overdue,omitempty"`                 // it is a reversible call that keeps failing, and an outage may not be the reason
 	Failing       *Failing               `protobuf:"bytes,4,opt,name=failing,proto3" json:"failing,omitempty"`
+	Definition    uint64                 `protobuf:"fixed64,7500,opt,name=definition,proto3" json:"definition,omitempty"`                 // of its service, as this relay knew it
 	NeverSent     bool                   `protobuf:"varint,215,opt,name=never_sent,json=neverSent,proto3" json:"never_sent,omitempty"`    // no byte left this relay, nor one that handed the job back before
 	HoldUnused    bool                   `protobuf:"varint,932,opt,name=hold_unused,json=holdUnused,proto3" json:"hold_unused,omitempty"` // no request that named this job's hold took effect, whatever became of earlier jobs' requests
 	unknownFields protoimpl.UnknownFields
@@ -10980,6 +10981,13 @@ func (x *Postponement) GetFailing() *Failing {
 		return x.Failing
 	}
 	return nil
+}
+
+func (x *Postponement) GetDefinition() uint64 {
+	if x != nil {
+		return x.Definition
+	}
+	return 0
 }
 
 func (x *Postponement) GetNeverSent() bool {
@@ -12732,13 +12740,16 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\x88\x01\x01\x12\x12\n" +
 	"\x04home\x18\x05 \x01(\rR\x04home\x12\x17\n" +
 	"\x06window\x18\xa6\t \x01(\rR\x06windowB\r\n" +
-	"\v_leadership\"\xed\x01\n" +
+	"\v_leadership\"\x8e\x02\n" +
 	"\fPostponement\x12\x19\n" +
 	"\bpause_us\x18\x01 \x01(\x03R\apauseUs\x12\x1b\n" +
 	"\tno_effect\x18\x02 \x01(\bR\bnoEffect\x12\x18\n" +
 	"\astalled\x18\x03 \x01(\bR\astalled\x12\x19\n" +
 	"\aoverdue\x18\xdc\x06 \x01(\bR\aoverdue\x12.\n" +
-	"\afailing\x18\x04 \x01(\v2\x14.sluice.wire.FailingR\afailing\x12\x1e\n" +
+	"\afailing\x18\x04 \x01(\v2\x14.sluice.wire.FailingR\afailing\x12\x1f\n" +
+	"\n" +
+	"definition\x18\xcc: \x01(\x06R\n" +
+	"definition\x12\x1e\n" +
 	"\n" +
 	"never_sent\x18\xd7\x01 \x01(\bR\tneverSent\x12 \n" +
 	"\vhold_unused\x18\xa4\a \x01(\bR\n" +

@@ -11744,6 +11744,16 @@ func (m *Postponement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Definition != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Definition))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd4
+		i--
+		dAtA[i] = 0xe1
+	}
 	if m.HoldUnused {
 		i--
 		if m.HoldUnused {
@@ -17246,6 +17256,9 @@ func (m *Postponement) SizeVT() (n int) {
 	}
 	if m.HoldUnused {
 		n += 3
+	}
+	if m.Definition != 0 {
+		n += 11
 	}
 	n += len(m.unknownFields)
 	return n
@@ -44805,6 +44818,16 @@ func (m *Postponement) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HoldUnused = bool(v != 0)
+		case 7500:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Definition", wireType)
+			}
+			m.Definition = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Definition = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

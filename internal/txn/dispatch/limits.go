@@ -46,6 +46,7 @@ func (o builtInOwner) Limits(service string) *wire.ServiceLimits {
 		return all
 	}
 	d.builtInLimits.Concurrency, d.builtInLimits.DrainRate = max(1, all.Concurrency-sharedConcurrency(all)), all.DrainRate
+	d.builtInLimits.Definition = all.Definition
 	return &d.builtInLimits
 }
 

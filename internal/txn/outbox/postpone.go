@@ -24,7 +24,7 @@ func (o *Outbox) postpone(e *wire.Effect, p *wire.Postponement) {
 			e.FirstWallMs = 0
 		}
 	}
-	o.postponed.put(e.Id, e.Service, o.owner.ClockUs()+p.PauseUs)
+	o.postponed.put(e.Id, e.Service, o.owner.ClockUs()+o.pauseUs(e.Service, p))
 	if p.Overdue && isCall(e) {
 		e.Links.Overdue = true
 		o.ListIfOverdue(e.Id)

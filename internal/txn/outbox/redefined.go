@@ -15,3 +15,15 @@ func (o *Outbox) EndPauses(before, after *wire.Settings) {
 		}
 	}
 }
+
+// maxOutdatedPauseUs is time enough for a gateway to hear of a change.
+const maxOutdatedPauseUs = 2_000_000
+
+// pauseUs cuts short the pause of a relay that has yet to hear of such a change, and so has asked the old host.
+func (o *Outbox) pauseUs(service string, p *wire.Postponement) int64 {
+	present := o.owner.Limits(service).Definition
+	if o.redefinitionEndsPauses() && present != 0 && p.Definition != 0 && p.Definition != present {
+		return min(p.PauseUs, maxOutdatedPauseUs)
+	}
+	return p.PauseUs
+}
