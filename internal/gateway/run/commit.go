@@ -96,6 +96,12 @@ func (t *Attempt) endRun(r *api.CommitRequest) *api.Error {
 	if err := t.noCallInFlight(); err != nil {
 		return err
 	}
+	if err := t.checkResult(r.ResultJson); err != nil {
+		return err
+	}
+	if err := t.checkSkipped(r.Skipped); err != nil && r.Decline == "" {
+		return err
+	}
 	if err := t.takeCovered(r); err != nil {
 		return err
 	}
@@ -168,6 +174,9 @@ func (t *Attempt) answerAgain(ctx context.Context, told []tag) (*api.Repair, err
 	repair := &api.Repair{Answers: make([]*api.Answer, len(t.calls))}
 	var unknown []*Call
 	for i, c := range t.calls {
+		if c.copiesDisagree(told[i]) {
+			repair.Changes = append(repair.Changes, c.change(nil))
+		}
 		if told[i].kind() == failedTag {
 			if told[i] == invalidTag && c.invalid == nil { // the configuration has changed
 				repair.Changes = append(repair.Changes, c.change(nil))
