@@ -8862,8 +8862,10 @@ type ResolveRequest struct {
 	ResultJson string                 `protobuf:"bytes,3,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"` // for DONE, if later effects reference it
 	// Parked.round, which is required. The request fails if the effect has been
 	// retried since, when what was found out about it may no longer be true.
-	Round         uint32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
-	By            string `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"` // who is asking, in their own words. The gateway puts the token's name in front
+	Round uint32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	By    string `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"` // who is asking, in their own words. The gateway puts the token's name in front
+	// For REPLAY: also run SQL statements, triggers and defaults again, although they may store other values than they did.
+	Inexact       bool `protobuf:"varint,7100,opt,name=inexact,proto3" json:"inexact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8940,6 +8942,13 @@ func (x *ResolveRequest) GetBy() string {
 	return ""
 }
 
+func (x *ResolveRequest) GetInexact() bool {
+	if x != nil {
+		return x.Inexact
+	}
+	return false
+}
+
 // ResolveResponse counts the workflows of a REPLAY.
 type ResolveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -8947,6 +8956,7 @@ type ResolveResponse struct {
 	Found         uint32                 `protobuf:"varint,1171,opt,name=found,proto3" json:"found,omitempty"`                    // the database had them after all
 	Kept          uint32                 `protobuf:"varint,1172,opt,name=kept,proto3" json:"kept,omitempty"`                      // they stay parked
 	InDoubt       uint32                 `protobuf:"varint,1173,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"` // they were being committed, and keep their lane stopped until they are resolved
+	Stopped       string                 `protobuf:"bytes,7100,opt,name=stopped,proto3" json:"stopped,omitempty"`                 // at which effect the replay has stopped, and why
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9007,6 +9017,13 @@ func (x *ResolveResponse) GetInDoubt() uint32 {
 		return x.InDoubt
 	}
 	return 0
+}
+
+func (x *ResolveResponse) GetStopped() string {
+	if x != nil {
+		return x.Stopped
+	}
+	return ""
 }
 
 type GetConfigurationRequest struct {
@@ -11574,7 +11591,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	" \x01(\rR\x05round\x12\x10\n" +
 	"\x03key\x18\v \x01(\tR\x03key\x12(\n" +
 	"\x10call_result_json\x18\f \x01(\tR\x0ecallResultJson\x120\n" +
-	"\x14has_followers_in_run\x18\xfc\a \x01(\bR\x11hasFollowersInRun\"\xe3\x02\n" +
+	"\x14has_followers_in_run\x18\xfc\a \x01(\bR\x11hasFollowersInRun\"\xfe\x02\n" +
 	"\x0eResolveRequest\x12\x18\n" +
 	"\aservice\x18\x06 \x01(\tR\aservice\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x128\n" +
@@ -11582,7 +11599,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\vresult_json\x18\x03 \x01(\tR\n" +
 	"resultJson\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\rR\x05round\x12\x0e\n" +
-	"\x02by\x18\x05 \x01(\tR\x02by\"\x9d\x01\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\x12\x19\n" +
+	"\ainexact\x18\xbc7 \x01(\bR\ainexact\"\x9d\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05RETRY\x10\x01\x12\b\n" +
@@ -11592,12 +11610,13 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x1aGIVE_UP_AND_DROP_FOLLOWERS\x10\xfd\a\x12\n" +
 	"\n" +
 	"\x06RESEND\x10\x04\x12\v\n" +
-	"\x06REPLAY\x10\x92\t\"v\n" +
+	"\x06REPLAY\x10\x92\t\"\x91\x01\n" +
 	"\x0fResolveResponse\x12\x1b\n" +
 	"\breplayed\x18\x92\t \x01(\rR\breplayed\x12\x15\n" +
 	"\x05found\x18\x93\t \x01(\rR\x05found\x12\x13\n" +
 	"\x04kept\x18\x94\t \x01(\rR\x04kept\x12\x1a\n" +
-	"\bin_doubt\x18\x95\t \x01(\rR\ainDoubt\"\x19\n" +
+	"\bin_doubt\x18\x95\t \x01(\rR\ainDoubt\x12\x19\n" +
+	"\astopped\x18\xbc7 \x01(\tR\astopped\"\x19\n" +
 	"\x17GetConfigurationRequest\"\xa9\x01\n" +
 	"\rConfiguration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
