@@ -152,3 +152,10 @@ The test now slows the replay's messages by 40 ms each. It failed 5 runs of 5 be
 
 The tests of `apiserver` panicked once in CI, in an attempt's refresh timer. **The tests were wrong.** They set that timer to half an hour through the gateway's catalog.
 Since the gateway's split, their runner had a catalog of its own, so the timer was zero, and raced the test's end. The two now share one catalog, as they do in a server.
+
+## Two failures of a fresh clone on a crowded machine
+
+`TestADeadReplicaIsReplacedAtANewAddressUnderLoadAndLeads` asked a gateway for its status once, as soon as its replica had caught up. In that test the two are separate processes, so the gateway may not listen yet. The test was wrong, and now waits for both.
+
+`FuzzCommands` was reported as hung, though its input passed alone in 0.4 s. Go's fuzzer ends a worker whose input takes ten seconds by the wall clock, and nothing bounded a mutated input's length.
+On a crowded machine, without coverage counters, the slowest of twelve scripts took 0.46 s at 600 bytes, 1.6 s at 2,000 and 11.9 s at 6,000. Inputs are now cut at 600 bytes, the length of the seeds. Neither failure was reproduced as such.

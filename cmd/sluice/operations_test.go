@@ -184,7 +184,10 @@ func (d *deployment) awaitReady(i int) {
 		_, err := sluice(d.t.Context(), "replica", d.replicas[i], "--certs", d.certs)
 		return err == nil
 	})
-	d.run("status", "--gateway", d.gateways[i], "--timeout", "1m")
+	d.await("its gateway, which may be another process, answers", func() bool {
+		_, err := sluice(d.t.Context(), "status", "--gateway", d.gateways[i], "--timeout", "1m")
+		return err == nil
+	})
 }
 
 func (d *deployment) status(field string) int64 {

@@ -44,13 +44,16 @@ var (
 // FuzzCommands plays arbitrary scripts. The world checks them: no panic, no
 // divergence after a restart, a serial order, and nothing left at the end.
 func FuzzCommands(f *testing.F) {
+	// The world checks the whole state after each step, so a script's time grows with the square of its length.
+	// Go takes an input that needs ten seconds for a hang.
+	const scriptBytes = 600
 	for seed := range uint64(150) {
-		data := make([]byte, 600)
+		data := make([]byte, scriptBytes)
 		_, _ = rand.NewChaCha8([32]byte{byte(seed)}).Read(data)
 		f.Add(data, seed%3 == 0)
 	}
 	f.Fuzz(func(t *testing.T, data []byte, withMishaps bool) {
-		s := &scribe{world: newWorld(t), data: data, moves: moves}
+		s := &scribe{world: newWorld(t), data: data[:min(len(data), scriptBytes)], moves: moves}
 		if withMishaps {
 			s.moves, s.tainted = append(mishaps, moves...), true
 		}

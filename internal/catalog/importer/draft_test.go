@@ -284,3 +284,16 @@ paths:
 		}
 	}
 }
+
+func TestADraftNeitherMixesUpHolesNorMislabelsABody(t *testing.T) {
+	text, err := importer.FromOpenAPI(importer.Service{Name: "s", URL: "http://example.com"}, []byte(`
+openapi: 3.0.3
+paths:
+  /users/{user.id}/friends/{user_id}: {delete: {}}
+  /patched: {patch: {requestBody: {content: {application/json-patch+json: {}}}}}
+`))
+	must(t, err)
+	if !strings.Contains(text, "/users/{user_id}/friends/{user_id_2}") || !strings.Contains(text, `# Left out: PATCH "/patched"`) {
+		t.Errorf("got\n%s", text)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"mime"
 	"regexp"
 	"slices"
 	"strings"
@@ -134,6 +135,7 @@ type operation struct {
 	required   []string
 	defs       object
 	defNames   map[string]string // by reference
+	pathHoles  map[string]string // the hole of each argument, by the document's own
 	keyHeader  string
 	notes      []string // what the tool cannot be given
 	obstacle   error
@@ -143,7 +145,7 @@ var pathHole = regexp.MustCompile(`\{([^{}]+)\}`)
 
 func (s spec) draftOperation(f *file, url, path, method string, item object) {
 	o := &operation{
-		spec: s, arguments: names{}, properties: object{}, defs: object{}, defNames: map[string]string{},
+		spec: s, arguments: names{}, properties: object{}, defs: object{}, defNames: map[string]string{}, pathHoles: map[string]string{},
 		request: request{Method: strings.ToUpper(method), Path: path, Query: map[string]string{}, Headers: map[string]string{}},
 	}
 	o.checkServer(url, item, method)
@@ -160,6 +162,7 @@ func (s spec) draftOperation(f *file, url, path, method string, item object) {
 			o.addParameter(object{"in": "path", "name": hole[1]})
 		}
 	}
+	o.request.Path = pathHole.ReplaceAllStringFunc(path, func(hole string) string { return o.pathHoles[hole] })
 	if o.obstacle != nil {
 		fmt.Fprintf(f, "\n# Left out: %s %q, because %v.\n", o.request.Method, path, o.obstacle)
 		return
@@ -202,8 +205,9 @@ func (o *operation) addBody(node any) {
 	body := o.resolve(at[object](node, "requestBody"))
 	content := at[object](body, "content")
 	for _, media := range keys(content) {
-		isForm := media == "application/x-www-form-urlencoded"
-		if isForm || strings.HasPrefix(media, "application/json") {
+		kind, _, _ := mime.ParseMediaType(media)
+		isForm := kind == "application/x-www-form-urlencoded"
+		if isForm || kind == "application/json" {
 			o.request.Body = o.argument("body", at[object](content, media, "schema"), at[string](body, "description"), true)
 			if isForm {
 				o.request.Encoding = "form"
@@ -228,7 +232,7 @@ func (o *operation) addParameter(p object) {
 		if style := at[string](p, "style"); style != "" && style != "simple" {
 			o.obstacle = fmt.Errorf("%q in its path has the style %q: write that path by hand", name, style)
 		}
-		o.request.Path = strings.ReplaceAll(o.request.Path, "{"+name+"}", hole())
+		o.pathHoles["{"+name+"}"] = hole()
 	case in == "query":
 		o.addQueryParameter(name, p)
 	case in == "header" && strings.EqualFold(name, "Idempotency-Key"):

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"sluice/api"
+	"sluice/internal/catalog"
 	"sluice/internal/transport/codec"
 )
 
@@ -198,6 +199,7 @@ func (b *chargedBody) decode(request codec.Message, decode func(any) error) erro
 type guarded struct {
 	grpc.ServiceRegistrar
 	protobuf bool // and not JSON
+	catalog  func() *catalog.Catalog
 }
 
 var errRevoked = api.Errorf(api.Error_UNAVAILABLE, "this token was removed or narrowed during the request")
@@ -206,7 +208,7 @@ func (g guarded) RegisterService(service *grpc.ServiceDesc, implementation any) 
 	copied := *service
 	copied.Methods = slices.Clone(service.Methods)
 	for i, method := range copied.Methods {
-		copied.Methods[i].Handler = g.guard(contained(method))
+		copied.Methods[i].Handler = g.guard(censored(g.catalog, contained(method)))
 	}
 	g.ServiceRegistrar.RegisterService(&copied, implementation)
 }

@@ -91,7 +91,7 @@ func Serve(stop context.Context, g *gateway.Gateway, sched *scheduler.Scheduler,
 
 	rpc := grpc.NewServer(append(codec.ServerOptions(), pingCallers(g.Catalog().Runtime, s.IdleTimeout), grpc.InTapHandle(s.admitRPC),
 		grpc.MaxHeaderListSize(auth.MaxHeaderBytes), grpc.ChainUnaryInterceptor(codec.StatusInterceptor, pacedCalls(sched.Yield)))...)
-	s.register(guarded{ServiceRegistrar: rpc, protobuf: true})
+	s.register(guarded{ServiceRegistrar: rpc, protobuf: true, catalog: g.Catalog})
 	web := auth.HTTPServer(s.routes(), s.IdleTimeout)
 
 	port := cmux.New(&pacedAccepts{Listener: listener, yield: sched.Yield})
@@ -126,7 +126,7 @@ func (s *server) register(registrar grpc.ServiceRegistrar) {
 
 func (s *server) routes() http.Handler {
 	json := httpjson.New()
-	s.register(guarded{ServiceRegistrar: json})
+	s.register(guarded{ServiceRegistrar: json, catalog: s.gateway.Catalog})
 	routes := http.NewServeMux()
 	routes.Handle("/v1/", s.checkHost(s.admitHTTP(awaitPickups(json, s.gateway.Catalog().Runtime.Budget))))
 	routes.Handle(streamRequest, s.admitHTTP(http.HandlerFunc(s.serveStream)))
