@@ -51,7 +51,10 @@ func (g *Gateway) startWith(c *wire.Configuration) error {
 	if err != nil {
 		return err
 	}
-	g.Relay = relay.New(relay.Config{Catalog: tools, Drivers: drivers, Log: g.LeaderClient, Clock: g.Clock, Cluster: g.Identity.Cluster, AtLevel: g.View.AtLevel})
+	g.Relay = relay.New(relay.Config{
+		Catalog: tools, Drivers: drivers, Log: g.LeaderClient, Clock: g.Clock,
+		Cluster: g.Identity.Cluster, ClusterName: g.ClusterName, AtLevel: g.View.AtLevel,
+	})
 	g.View.Use(tools)
 	return nil
 }

@@ -251,19 +251,6 @@ func TestAMarkThatARestoreHasRemovedIsPutBack(t *testing.T) {
 	db.await("the mark is back", func() bool { return db.standby.Text(t, readMark) == mark })
 }
 
-// No heartbeat need have told the gateway of the promotion.
-func TestAnOldPrimaryTakesNoStatementOnceTheLogKnowsItsSuccessor(t *testing.T) {
-	db := startParted(t)
-	stale := db.wantAt(0, "'timeout_ms':4000", "1")
-	next := db.addGatewayTo(db.standby)
-	db.promote()
-	db.wantAt(next, "", "1")
-	stale.call("db_hold", "{'key':'h'}")
-	if notes := db.primary.Text(t, "TABLE notes"); notes != "" {
-		t.Fatalf("the old primary has %s", notes)
-	}
-}
-
 func TestARestoreOfSluiceHidesNoLossOfADatabase(t *testing.T) {
 	t.Parallel()
 	for _, story := range []string{"unnoticed", "named", "replayed", "made by hand", "another name"} {

@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"testing"
+	"time"
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
@@ -46,5 +47,37 @@ func TestALaneForgetsNoVerdictThatTheLogStillHolds(t *testing.T) {
 	pool.takeIntents(1, &wire.Intents{Service: "db", Decided: 5000, Issued: 5000, FirstHeld: 7})
 	if logged := pool.next(pool.lanes["db"]).Logged; logged != 6 {
 		t.Fatalf("the database may forget its verdicts up to %d", logged)
+	}
+}
+
+// promotedLog knows of a promotion, which no heartbeat has told.
+type promotedLog struct{ Log }
+
+func (promotedLog) Do(context.Context, *wire.Command) (*wire.Reply, error) {
+	return &wire.Reply{Audit: &wire.AuditReply{Promotions: 1}}, nil
+}
+
+// oldPrimary would take any statement.
+type oldPrimary struct{ driver.Replicated }
+
+func (oldPrimary) Consult(driver.Witness) {}
+
+func (oldPrimary) CheckTimeline(context.Context, time.Time) driver.Answer {
+	return driver.Answer{Kind: driver.Retry, Reason: "it has been succeeded"}
+}
+
+func (oldPrimary) Send(context.Context, time.Time, *driver.Call) driver.Answer {
+	return driver.Answer{Kind: driver.Done}
+}
+
+func TestAnOldPrimaryTakesNoStatementOnceTheLogKnowsItsSuccessor(t *testing.T) {
+	service := &catalog.Service{Name: "db", Timeout: time.Second}
+	c := New(Config{
+		Catalog: &catalog.Catalog{Services: map[string]*catalog.Service{"db": service}},
+		Drivers: map[string]driver.Driver{"db": oldPrimary{}}, Log: promotedLog{}, AtLevel: func(uint32) bool { return true },
+	})
+	d := c.newRead(service).deliveryOf(&wire.Job{Effects: []*wire.Effect{{}}}, &driver.Call{Tool: &catalog.Tool{Service: service}})
+	if answer := d.sendOnce(t.Context(), d.deadline()); answer.Kind != driver.Retry {
+		t.Fatalf("got %+v", answer)
 	}
 }

@@ -40,6 +40,8 @@ type Config struct {
 	Log     Log
 	Clock   Clock  // nil for the system's
 	Cluster string // starts every idempotency key
+	// ClusterName is what operators call the cluster. Unlike Cluster, it differs in a copy.
+	ClusterName string
 	// AtLevel reports whether a protocol level is known to be in force. It may be nil.
 	AtLevel func(uint32) bool
 }

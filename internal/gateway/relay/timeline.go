@@ -28,7 +28,7 @@ func (c *Relay) witnessOf(service *catalog.Service) driver.Witness {
 			return timeline, nil
 		}
 		reply, err := c.do(ctx, &wire.Command{Body: &wire.Command_Reached{Reached: &wire.Reached{
-			Database: service.Name, Timeline: timeline, Cluster: c.config.Cluster,
+			Database: service.Name, Timeline: timeline, Cluster: c.config.ClusterName,
 			Url: service.Postgres.URLDigest, OnlyHost: onlyHost, ConfigurationVersion: c.config.Catalog.Version,
 		}}})
 		return reply.GetTimeline(), err

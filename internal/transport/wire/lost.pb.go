@@ -483,7 +483,7 @@ type TailRow struct {
 	Statements    []*Reach               `protobuf:"bytes,1640,rep,name=statements,proto3" json:"statements,omitempty"` // see Tail.LastStatements
 	Histories     []*HistoryRow          `protobuf:"bytes,7100,rep,name=histories,proto3" json:"histories,omitempty"`
 	Gaps          []*Gap                 `protobuf:"bytes,7101,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	Cluster       *string                `protobuf:"bytes,7102,opt,name=cluster,proto3,oneof" json:"cluster,omitempty"` // whose commits these are. Its name is a part of its lanes' names
+	Cluster       *string                `protobuf:"bytes,7102,opt,name=cluster,proto3,oneof" json:"cluster,omitempty"` // the name of the one whose commits these are
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
