@@ -273,7 +273,8 @@ func (t *attempt) sendCommit() {
 	request := &api.CommitRequest{
 		Workflow: t.workflow.ID, Attempt: t.info.ID, Run: t.run.number, Calls: new(uint32(len(t.run.calls))),
 		ResultJson: t.commit.result, Made: t.run.unseenBy(t.stream), SlowestStepMs: milliseconds(t.slowestStep),
-		Decline: t.commit.decline, Submissions: t.run.layer.submissions, ReliedOn: t.run.reliedOn(), Steps: t.stepsForHistory(),
+		SawRefusal: t.run.sawRefusal,
+		Decline:    t.commit.decline, Submissions: t.run.layer.submissions, ReliedOn: t.run.reliedOn(), Steps: t.stepsForHistory(),
 		Covered: t.covered,
 	}
 	t.send(&api.Request{Body: &api.Request_Commit{Commit: request}}, t.handleCommit)

@@ -28,6 +28,7 @@ type run struct {
 	carriedBy    *stream
 	carried      int // how many of the first calls that stream is known to have carried
 	sealed       bool
+	sawRefusal   bool  // as in api.CommitRequest
 	failure      error // of a function that could not be dropped, which ends the workflow
 	notedSteps   []notedStep
 	questions    int

@@ -46,13 +46,15 @@ func (c *Client) Signal(ctx context.Context, id string, value any) (accepted boo
 type Woke struct{ *api.Woke }
 
 // Woke returns what has come of all that this stage waited for, or the failure that this workflow handles.
-// In any other workflow it is an error.
+// In any other workflow it is an error. A stage that takes this must make up for a refusal in it. One that does not take it is parked.
 func (tx *Tx) Woke() (Woke, error) {
 	a := tx.run.attempt.workflow.assignment
 	if a == nil || a.Woke == nil {
 		return Woke{}, api.Errorf(api.Error_INVALID, "tx.Woke is only for a workflow that was submitted with After, or by OnFailure")
 	}
-	return Woke{proto.CloneOf(a.Woke)}, nil
+	woke := Woke{proto.CloneOf(a.Woke)}
+	tx.locked(func() { tx.run.sawRefusal = woke.Refused() })
+	return woke, nil
 }
 
 // Signal decodes the signal's value. It is an error if the stage has none.
@@ -76,6 +78,8 @@ func (w Woke) Answer(tool string, into any) error {
 		return api.Errorf(api.Error_INVALID, "this stage has waited for %d held calls of %s: use Effects", len(calls), tool)
 	case calls[0].State != api.Ending_DONE:
 		return api.Errorf(api.Error_INVALID, "this stage has no answer of %s, since the call is %v", tool, calls[0].State)
+	case calls[0].ResultUnknown:
+		return api.Errorf(api.Error_INVALID, "this stage has no answer of %s, since a statement that is part of a commit keeps none: read its rows", tool)
 	case calls[0].TooLarge:
 		return api.Errorf(api.Error_INVALID, "this stage has no answer of %s, since that is too large", tool)
 	}

@@ -98,6 +98,7 @@ func (tx *Tx) Submit(ctx context.Context, s Submission) (id string, err error) {
 	tx.locked(func() {
 		place := tx.strand.path + strconv.Itoa(tx.strand.count([3]string{"submission"})-1)
 		r.Workflow = cmp.Or(s.ID, s.Name+"/"+hex.EncodeToString(digestOf(tx.run.attempt.workflow.ID, r.InputJson, place)))
+		r.Derived = s.ID == ""
 		tx.layer.submissions = append(tx.layer.submissions, r)
 	})
 	return r.Workflow, nil

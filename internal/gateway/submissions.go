@@ -34,6 +34,9 @@ func (g *Gateway) Submit(ctx context.Context, r *api.SubmitRequest) (*api.Submis
 	if r.After == api.After_EFFECTS || r.After == api.After_CHILDREN {
 		return nil, api.Errorf(api.Error_INVALID, "only a workflow can submit a stage after its %v", r.After)
 	}
+	if r.Derived {
+		return nil, api.Errorf(api.Error_INVALID, "only a workflow can submit an id that is derived from its own")
+	}
 	if err := g.checkLeaderBacklog(); err != nil {
 		return nil, err
 	}
@@ -124,7 +127,7 @@ func (g *Gateway) Steer(ctx context.Context, r *api.SteerRequest) (*api.Submissi
 	return s, err
 }
 
-// dropIfEnded removes a submission whose id had ended before it was made. A commit submits without asking the id's
+// dropIfEnded removes a submission whose id had ended before it was made. A commit submits a derived id without asking its
 // homes, so that is possible if the parent has run twice, more than outcome_memory apart. Such a submission
 // could never commit, and must not be given a second outcome.
 func (g *Gateway) dropIfEnded(ctx context.Context, workflow string) error {
@@ -141,7 +144,7 @@ func (g *Gateway) drop(ctx context.Context, workflow string) error {
 }
 
 // checkBeforeRelease is dropIfEnded for a worker's release, with two differences. It does not wait for a home that is down,
-// whose ids would otherwise keep every worker's slots. And a child is not dropped, since its parent has committed a second time
+// whose ids would otherwise keep every worker's slots. And a derived id is not dropped, since its parent has committed a second time
 // and is owed a second run. The child is tried again until the outcome of the first has expired.
 func (g *Gateway) checkBeforeRelease(ctx context.Context, r *api.Release) error {
 	if err := valid.Name("workflow", r.Workflow); err != nil {
@@ -157,12 +160,19 @@ func (g *Gateway) checkBeforeRelease(ctx context.Context, r *api.Release) error 
 		return reply.Error
 	case err != nil || !outcome.Final(reply.Outcome):
 		return err
-	case submissions.IsChildID(r.Workflow):
+	default: // the release does nothing if the submission has been dropped
 		r.Kind, r.Reason = api.Release_RETRY, "its parent's id has committed before, and it runs once the outcome of that commit's child has expired"
-	default:
-		return g.drop(ctx, r.Workflow)
+		return g.dropUnlessDerived(ctx, r.Workflow)
 	}
 	return nil
+}
+
+func (g *Gateway) dropUnlessDerived(ctx context.Context, workflow string) error {
+	if !g.logKnowsOrigins() {
+		return g.dropUnlessItLooksDerived(ctx, workflow)
+	}
+	_, err := g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Repeated{Repeated: workflow}})
+	return err
 }
 
 // Take offers workflows by name, and waits for some that are due. The names and the ids start with owner.

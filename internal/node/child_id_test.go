@@ -23,3 +23,17 @@ func TestACommitDoesNotDropAChildWhoseIDOnlyAHomeKnows(t *testing.T) {
 		c.begin("another").send("Commit", "'calls':0,'submissions':[{'workflow':'new','name':'job'}]").has("outcome.state", "COMMITTED")
 	})
 }
+
+func TestAChosenIDThatLooksDerivedIsNotSubmittedAgain(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		const commit = "'calls':0,'submissions':[{'workflow':'job/0123456789abcdef0123456789abcdef','name':'job'}]"
+		c := prepare(t, forgetful)
+		c.startWithHomes(1)
+		c.serveJob(0)
+		c.begin("first").send("Commit", commit).has("outcome.state", "COMMITTED")
+		c.await("the child ends", func() bool { return c.status().Get("submissions").Int() == 0 })
+		c.awaitForgetting()
+		c.begin("second").send("Commit", commit).has("outcome.state", "COMMITTED")
+		c.curl("GetSubmission", "{'workflow':'job/0123456789abcdef0123456789abcdef'}").has("state", "COMMITTED")
+	})
+}

@@ -53,7 +53,7 @@ func TestASecondCommitOfAnIDDoesNotLoseItsChild(t *testing.T) {
 		const child = "job/0123456789abcdef0123456789abcdef"
 		// Two parents with one child's id stand for the two lives of one parent.
 		submit := func(c *cluster, parent string, delay time.Duration) response {
-			return c.begin(parent).send("Commit", fmt.Sprintf("'calls':0,'submissions':[{'workflow':'%s','name':'job','delay_ms':%d}]", child, delay.Milliseconds()))
+			return c.begin(parent).send("Commit", fmt.Sprintf("'calls':0,'submissions':[{'workflow':'%s','derived':true,'name':'job','delay_ms':%d}]", child, delay.Milliseconds()))
 		}
 		ended := func(c *cluster) func() bool { return func() bool { return c.status().Get("submissions").Int() == 0 } }
 		for _, delay := range []time.Duration{0, time.Hour} {

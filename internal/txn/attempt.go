@@ -65,7 +65,7 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	case *wire.Command_Begin:
 		begun(t, gateway)
 		standsBack := t.StandsBackUntilUs != 0 && len(body.Begin.Scope) > 0
-		if !standsBack && m.awaitedAtBegin(t) == "" {
+		if !standsBack && m.awaitedAtBegin(t) == "" && m.otherIntent(t.Id) == nil {
 			return m.begin(t, body.Begin)
 		}
 	case *wire.Command_Query: // true only while the attempt is open, since an abort undoes what it has seen
@@ -288,6 +288,7 @@ func (m *Machine) remember(t *attempts.Attempt, decision *api.Outcome, tools wir
 	m.dispatch.Remember(t.Id.Workflow, row)
 	if outcome.Final(decision) {
 		m.submissions.End(t.Id.Workflow, decision)
+		m.noteEndedID(t.Id.Workflow)
 		m.approvals.ForgetExpired(t.Id.Workflow)
 		m.overflow.Leave(t.Id.Workflow)
 	}

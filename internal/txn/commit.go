@@ -78,6 +78,10 @@ func (m *Machine) decide(t *attempts.Attempt, gateway uint64, seal *wire.Seal, m
 		return nil, nil
 	case !m.approvals.Approved(t, seal):
 		return nil, m.requestApproval(t, seal)
+	case m.needsLookups(seal):
+		repair.Stale.Lookups = true
+		m.startRepair(t, seal, repair)
+		return repair, nil
 	}
 	if o := m.displaced(t, seal); o != nil {
 		return nil, o

@@ -55,6 +55,7 @@ func (m *Machine) deferWrite(run sealedRun, a *wire.Access, r *resources.Row) {
 	for _, op := range a.Ops {
 		e.Ops = append(e.Ops, wire.Copy(op))
 	}
+	m.noteWriteIfHeard(run.seal, e, r.Name)
 	m.resources.Defer(e, r)
 	m.outbox.Defer(e)
 	switch {
@@ -125,6 +126,7 @@ func (m *Machine) writeDeferred(r *resources.Row, deferred *wire.Effect) {
 	e := m.dispatch.New(m.dispatch.HomeOfWrite(r.Name, deferred.Service), deferred.Id, deferred.Service)
 	e.Workflow, e.Leadership, e.ConfigurationVersion = deferred.Workflow, deferred.Leadership, deferred.ConfigurationVersion
 	e.Links.Gateway, e.Links.Batched, e.Detailed = deferred.Links.Gateway, true, deferred.Detailed
+	e.Links.Heard = deferred.Links.Heard
 	previous, home := m.resources.WriteDeferred(r, deferred.Ops, e)
 	m.dispatch.Add(e, 0, dispatch.Ref{ID: previous, Home: home})
 }

@@ -48,7 +48,7 @@ func (m *Machine) fenced(t *attempts.Attempt, command *wire.Command) *wire.Reply
 //	a submitted workflow charges, asks, and leaves its worker     an operator aborts it, and it is refunded
 //	it starts again, charges, and asks                            a colleague says yes
 func (m *Machine) operatorStops(t *attempts.Attempt, command *wire.Command) bool {
-	return command.GetAbort() != nil && command.Attempt.Grant == 0 && t.Id.Grant != 0
+	return command.GetAbort() != nil && command.Attempt.Grant == 0 && t.Id.Grant != 0 && command.Attempt.Attempt == t.Id.Attempt
 }
 
 func (m *Machine) cancelSubmissionOf(t *attempts.Attempt, reason *api.Error) {

@@ -60,7 +60,9 @@ func (f *flow) step(verb string, a arguments) {
 	case "runs-on":
 		f.runOn(a.words[0])
 	case "submits":
-		f.run.Submissions = append(f.run.Submissions, f.submission(a.words[0], a))
+		f.run.Submissions = append(f.run.Submissions, f.lookedUp(f.submission(a.words[0], a)))
+	case "reads-refusal":
+		f.run.SawRefusal = true
 	case "begin":
 		scope := a.words
 		if slices.Contains(scope, "everything") {
@@ -208,6 +210,10 @@ func (f *flow) do(command *wire.Command, then func(*wire.Reply)) {
 
 func (f *flow) showWait(command uint64) {
 	t := f.machine.attempts.Get(f.id)
+	if t == nil {
+		f.say("waits for its id's verdict")
+		return
+	}
 	i := slices.IndexFunc(t.Waits, func(w *wire.Wait) bool { return w.Command.Id == command })
 	if i < 0 {
 		f.say("waits for its verdict")
@@ -461,6 +467,9 @@ func (f *flow) seal(budget time.Duration) {
 		}
 		if len(r.Stale.Aged) > 0 {
 			news["a hold is near its expiry"] = true
+		}
+		if r.Stale.Lookups {
+			news["its ids must be looked up again"] = true
 		}
 		if r.Stale.Undone {
 			news["its reversible calls must be made again"] = true

@@ -24,6 +24,9 @@ func (m *Machine) submitSeal(t *attempts.Attempt, w *wire.Wait, seal *wire.Seal)
 			return reply
 		}
 	}
+	if reply := m.parkIfUnread(t, seal); reply != nil {
+		return reply
+	}
 	if reason := m.inadmissible(t, seal); reason != nil {
 		if reason.Code == api.Error_OVERLOADED && m.keepOverOutage(t, reason) { // as when an outage has filled a backlog
 			return suspended(t.Id)

@@ -249,6 +249,15 @@ func (w *world) outcomeOf(workflow string) *api.Outcome {
 	return latest
 }
 
+// lookedUp adds the homes' word to a run's submission, as a gateway does.
+func (w *world) lookedUp(submit *wire.Submit) *wire.Submit {
+	if id := submit.Request.Workflow; !submit.Request.Derived {
+		_, submit.Lookup = w.askHomes(id, &wire.Query{Body: &wire.Query_Peek{Peek: &wire.Attempt{Workflow: id}}})
+		submit.Ended = outcome.Final(w.outcomeOf(id))
+	}
+	return submit
+}
+
 // askHomes renews the flow's lookup, unless a home has a reply that ends its attempt.
 func (f *flow) askHomes() (ended *wire.Reply) {
 	answers, lookup := f.world.askHomes(f.id.Workflow, &wire.Query{Body: &wire.Query_Peek{Peek: f.id}})

@@ -29,6 +29,7 @@ func (m *Machine) intend(t *attempts.Attempt, gateway uint64, seal *wire.Seal) *
 		}
 	}
 	m.intents.Start(t)
+	m.keepEndedIDs(t)
 	m.makeWayForSuccessor(t)
 	if seal.BeforeBalances {
 		seal.ValidAt = m.log.Next()

@@ -267,7 +267,7 @@ func (m *Machine) blank() *wire.Reply {
 }
 
 func (m *Machine) answer(gateway uint64, command *wire.Command, r *wire.Reply) {
-	if r != nil && m.reply != nil {
+	if r != nil && !m.withholdsAbort(gateway, command, r) && m.reply != nil {
 		r.Id = command.Id
 		m.reply(gateway, m.marked(r))
 	}

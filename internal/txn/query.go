@@ -73,6 +73,9 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 
 func (m *Machine) peek(id *wire.Attempt) *wire.Reply {
 	t, ended := m.find(id)
+	if ended.GetError() == nil && m.otherIntent(id) != nil {
+		return &wire.Reply{HasIntent: true}
+	}
 	if ended != nil {
 		return ended
 	}

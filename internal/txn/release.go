@@ -42,6 +42,7 @@ func (m *Machine) write(run sealedRun, a *wire.Access) {
 	previous, home := m.resources.Write(r, a, e)
 	// A write that may be refused goes alone, or its refusal would park the sound writes before it too.
 	e.Links.Refusable, e.Links.Batched = a.Refusable, !a.Refusable
+	m.noteWriteIfHeard(run.seal, e, a.Base.Resource)
 	m.dispatch.Add(e, 0, dispatch.Ref{ID: previous, Home: home})
 }
 

@@ -163,7 +163,7 @@ func (w *world) stepRelay(verb string, a arguments) bool {
 			w.report(e, result)
 		}
 	case "refuse", "doubt":
-		w.report(w.sending(a.words[0]), &wire.Result{Kind: failures[verb], Reason: "the script says so", Keyed: a.named["keyed"] != ""})
+		w.report(w.sending(a.words[0]), &wire.Result{Kind: failures[verb], Reason: "the script says so", ByService: verb == "refuse" && a.named["is"] != "unsent", Keyed: a.named["keyed"] != ""})
 	case "find-hold-expired":
 		w.report(w.sending(a.words[0]), &wire.Result{Kind: failures[cmp.Or(a.named["is"], "refuse")], HoldExpired: true, Reason: "its hold has expired"})
 	case "postpone":

@@ -2,21 +2,25 @@ package txn
 
 import (
 	"cmp"
+	"math"
 	"slices"
+	"strings"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/intents"
-	"sluice/internal/txn/outcome"
 	"sluice/internal/txn/submissions"
 )
 
 // This file joins stages to outcomes, commits and effects. Their rules are in submissions: stages.go, signals.go and told.go.
 
 // signal needs the word of the id's homes, like a Submit. Otherwise a second value for a stage that has ended would be taken for an early one.
+// A stage that is there has not ended, so its signal waits for no home. Its timeout would not wait either.
 func (m *Machine) signal(id *wire.Attempt, signal *wire.Signal, lookup *wire.Lookup) *wire.Reply {
-	if ended := cmp.Or(m.dispatch.Ended(id), m.dispatch.CheckLookup(lookup, m.log.OutcomeHorizon)); ended != nil {
+	ended := cmp.Or(m.dispatch.Ended(id), m.dispatch.CheckLookup(lookup, m.log.OutcomeHorizon))
+	spared := ended.GetLookupExpired() && m.submissions.Get(id.Workflow) != nil && m.signalsWithoutHomes()
+	if ended != nil && !spared {
 		return ended
 	}
 	reply := new(wire.Reply)
@@ -24,48 +28,24 @@ func (m *Machine) signal(id *wire.Attempt, signal *wire.Signal, lookup *wire.Loo
 	return reply
 }
 
-// hasEnded reports whether an id that a seal submits has a final outcome.
-func (m *Machine) hasEnded(submit *wire.Submit) bool {
-	return submit.Ended || outcome.Final(m.dispatch.LastOutcome(submit.Request.Workflow).GetOutcome())
-}
-
-// checkChosenIDs says why a seal cannot have the ids that it submits. What a commit connects must be its own:
-// a stage that exists has other slots, and a child that has ended will never be heard from.
-func (m *Machine) checkChosenIDs(t *attempts.Attempt, seal *wire.Seal) *api.Error {
-	if len(seal.Submissions) == 0 || !m.hasStages() || m.hasIntent(t.Id.Workflow) { // the seal waits for that branch's verdict
-		return nil
-	}
-	connected := map[string]bool{}
-	for _, submit := range slices.Backward(seal.Submissions) {
-		r := submit.Request
-		for _, child := range r.Children {
-			connected[child] = true
-		}
-		mustBeNew := connected[r.Workflow] || r.After == api.After_EFFECTS || r.After == api.After_CHILDREN
-		if mustBeNew && (m.submissions.Get(r.Workflow) != nil || m.hasEnded(submit)) {
-			return api.Errorf(api.Error_ID_REUSED, "workflow id %q is in use, but a joined child, or a stage after its parent's effects or children, needs a new one", r.Workflow)
-		}
-		if err := m.beingSubmitted(r.Workflow); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// beingSubmitted keeps an id for the intent that submits it, since nothing can stop that commit.
-func (m *Machine) beingSubmitted(workflow string) *api.Error {
-	if m.intents.Submits(workflow) == 0 || m.submissions.Get(workflow) != nil || !m.hasStages() {
-		return nil
-	}
-	return api.Errorf(api.Error_OVERLOADED, "a commit that is under way may submit workflow %q: try again", workflow)
-}
-
 // noteIfHeard takes each effect that a commit makes of a held call, before its home does.
 func (m *Machine) noteIfHeard(seal *wire.Seal, e *wire.Effect) {
-	if slices.ContainsFunc(seal.Submissions, func(s *wire.Submit) bool { return s.Request.After == api.After_EFFECTS }) && m.hasStages() {
+	if hasStageAfterEffects(seal) && m.hasStages() {
 		e.Links.Heard = true
 		m.scratch.heard = append(m.scratch.heard, heardCall{e.Links.Index, submissions.Call{Tool: toolOf(e.Payload), Effect: e.Id}})
 	}
+}
+
+// noteWriteIfHeard is noteIfHeard for the writes of a record.
+func (m *Machine) noteWriteIfHeard(seal *wire.Seal, e *wire.Effect, record string) {
+	if hasStageAfterEffects(seal) && m.tellsStagesAll() {
+		e.Links.Heard = true
+		m.scratch.heard = append(m.scratch.heard, heardCall{math.MaxUint32, submissions.Call{Tool: strings.Clone(record), Effect: e.Id, Write: true}})
+	}
+}
+
+func hasStageAfterEffects(seal *wire.Seal) bool {
+	return slices.ContainsFunc(seal.Submissions, func(s *wire.Submit) bool { return s.Request.After == api.After_EFFECTS })
 }
 
 type heardCall struct {
@@ -86,7 +66,7 @@ func (m *Machine) submitChildren(seal *wire.Seal, children []*wire.Submit, decid
 		if submit.Request.After == api.After_EFFECTS {
 			calls = m.takeHeardCalls(seal, decided)
 		}
-		if !m.hasStages() || submissions.IsChildID(submit.Request.Workflow) || !m.hasEnded(submit) {
+		if !m.hasEnded(submit) || m.submitsThoughEnded(submit.Request.Workflow) {
 			m.submissions.Add(submit, calls...)
 		}
 	}
@@ -102,6 +82,8 @@ func (m *Machine) takeHeardCalls(seal *wire.Seal, decided []byte) (calls []submi
 		call := submissions.Call{Tool: toolOf(held.Payload)}
 		if held == intents.DecidingCall(seal) {
 			call.Result = decided
+		} else {
+			call.ResultUnknown = m.tellsStagesAll()
 		}
 		heard = append(heard, heardCall{held.Index, call})
 	}
@@ -129,12 +111,18 @@ func (m *Machine) tellListeners() {
 	}
 }
 
-// tellRefusal gives up a parked effect with its followers, if it is certain never to have been made, and its stage will hear so.
+// tellRefusal gives up a parked effect with its followers, if its service has refused it, and its stage will hear so.
 // A history that has been lost may have made it, whatever its service says now.
 func (m *Machine) tellRefusal(e *wire.Effect) {
 	certain := e != nil && e.Parked.Kind == wire.Result_REFUSED && e.InheritedSend == 0 && m.dispatch.Unsettled(e.Links.Home) == nil
 	if !certain || !e.Links.Irreversible || !m.submissions.ListensTo(e.Id) {
 		return
+	}
+	if m.tellsStagesAll() {
+		if !e.Parked.ByService {
+			return
+		}
+		m.submissions.RequireReading(e.Id, e.Parked.Reason)
 	}
 	m.tellGiveUp(e)
 	r := &api.ResolveRequest{Effect: e.Id, Round: e.Round(), Action: api.ResolveRequest_GIVE_UP_AND_DROP_FOLLOWERS}
@@ -143,6 +131,24 @@ func (m *Machine) tellRefusal(e *wire.Effect) {
 	} else {
 		m.outbox.Resolve(r, m.configurationVersion())
 	}
+}
+
+// parkIfUnread ends the attempt of a stage that would commit without having read of a refusal. It returns nil for any other. Otherwise:
+//
+//	a workflow charges and books, and submits a stage that only archives     the booking is refused, and is given up
+//	the stage commits                                                        the charge stands, and nothing is listed
+func (m *Machine) parkIfUnread(t *attempts.Attempt, seal *wire.Seal) *wire.Reply {
+	if seal.SawRefusal || seal.Decline != nil {
+		return nil
+	}
+	row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant)
+	why := row.GetStage().GetUnreadRefusal()
+	if why == "" {
+		return nil
+	}
+	outcome := m.abort(t, api.Errorf(api.Error_SUSPENDED, "%s", why))
+	m.submissions.Park(row, why)
+	return &wire.Reply{Outcome: outcome}
 }
 
 // tellGiveUp takes any parked effect that is about to be given up.

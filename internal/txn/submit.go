@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"cmp"
 	"slices"
 
 	"sluice/api"
@@ -41,6 +40,10 @@ func (m *Machine) serveSubmission(gateway uint64, command *wire.Command) (reply 
 		return nil, true // nobody waits for it
 	case *wire.Command_EndedBefore:
 		m.submissions.End(body.EndedBefore, nil)
+	case *wire.Command_Repeated:
+		if !m.submissions.Get(body.Repeated).GetDerived() {
+			m.submissions.End(body.Repeated, nil)
+		}
 	default:
 		return nil, false
 	}
@@ -53,75 +56,6 @@ func (m *Machine) recordSteps(records ...*api.RecordSteps) {
 			m.submissions.Record(row, r.GetSteps())
 		}
 	}
-}
-
-// submitWorkflow adds a submission, unless its id is known. Like an attempt, it needs the word of the id's homes.
-func (m *Machine) submitWorkflow(submit *wire.Submit, lookup *wire.Lookup) *wire.Reply {
-	r := submit.Request
-	if err := m.checkDigest(submit); err != nil {
-		return &wire.Reply{Error: err}
-	}
-	if m.submissions.Get(r.Workflow) == nil {
-		if _, ended := m.find(&wire.Attempt{Workflow: r.Workflow, Digest: submit.Digest}); ended != nil {
-			return ended
-		}
-		if expired := m.dispatch.CheckLookup(lookup, m.log.OutcomeHorizon); expired != nil {
-			return expired
-		}
-		if m.mayBeForgotten(r) {
-			when := "over half of outcome_memory ago"
-			if m.log.WallMs-r.FirstTriedMs <= m.log.Settings.OutcomeMemoryUs/1000/2 {
-				when = "when outcome_memory may have been shorter,"
-			}
-			return cluster.Failure(api.Error_FORGOTTEN, "workflow %q was first tried %s and is not known now, "+
-				"so it may have run and been forgotten: find out, and use a new id if it has not", r.Workflow, when)
-		}
-	}
-	if err := cmp.Or(m.submissions.Check(submit), m.beingSubmitted(r.Workflow)); err != nil {
-		return &wire.Reply{Error: err}
-	}
-	return &wire.Reply{Submission: m.submissions.Describe(m.submissions.Add(submit))}
-}
-
-// minOutcomeMemoryMs is the least that a configuration may set.
-const minOutcomeMemoryMs = 1000
-
-// mayBeForgotten guards a caller that retries for longer than outcomes are kept. The other half allows for its clock.
-//
-//	a step of a long-lived workflow submits an id, which commits     the step's process dies before it records that
-//	the outcome expires                                              the step is retried, and the id commits again
-//
-// To raise outcome_memory brings no outcome back, so an id that may have been tried before that is judged by the earlier setting.
-func (m *Machine) mayBeForgotten(r *api.SubmitRequest) bool {
-	memoryUs := m.log.Settings.OutcomeMemoryUs
-	for _, earlier := range m.configuration().GetEarlierOutcomeMemories() {
-		if earlier.Us == 0 { // of all the settings that it may have been, the shortest which the rule below would apply
-			memoryUs = min(memoryUs, 2*1000*max(r.FirstTriedMs-earlier.RaisedWallMs, minOutcomeMemoryMs/2))
-		} else if r.FirstTriedMs < earlier.RaisedWallMs+earlier.Us/1000/2 {
-			memoryUs = min(memoryUs, earlier.Us)
-		}
-	}
-	return r.FirstTriedMs != 0 && m.log.WallMs-r.FirstTriedMs > memoryUs/1000/2
-}
-
-// unsubmittable says why a seal's submissions cannot be made.
-func (m *Machine) unsubmittable(seal *wire.Seal) *api.Error {
-	for _, submit := range seal.Submissions {
-		if err := cmp.Or(m.checkDigest(submit), m.submissions.CheckChild(submit)); err != nil {
-			return err
-		}
-		// The commit would add a submission that can never run.
-		_, ended := m.find(&wire.Attempt{Workflow: submit.Request.Workflow, Digest: submit.Digest})
-		if ended.GetError().GetCode() == api.Error_ID_REUSED {
-			return ended.Error
-		}
-		// Or it would take an earlier commit's child for its own.
-		if id := submit.Request.Workflow; submissions.IsChildID(id) && (m.submissions.Get(id) != nil || outcome.Final(ended.GetOutcome())) {
-			return api.Errorf(api.Error_ID_REUSED, "this workflow id has committed before and has been forgotten, "+
-				"but its child %q has not: use a new id", id)
-		}
-	}
-	return nil
 }
 
 // submittedWithOtherInput keeps a workflow that is run directly from ending a submission with a result that is not its own.
@@ -254,6 +188,7 @@ func (m *Machine) fail(row *submissions.Row, reason *api.Error) bool {
 	m.dispatch.Remember(row.Workflow, &wire.OutcomeRow{
 		Outcome: failure, Digest: row.Digest, ExpiresUs: m.log.ClockUs + m.log.Settings.OutcomeMemoryUs, Name: row.Name,
 	})
+	m.noteEndedID(row.Workflow)
 	m.submissions.End(row.Workflow, failure)
 	return true
 }

@@ -33,6 +33,7 @@ func (w *world) submission(id string, a arguments) *wire.Submit {
 	r.Key, r.Priority = a.named["key"], api.Priority(api.Priority_value[a.named["priority"]])
 	r.After, r.TimeoutMs = api.After(api.After_value[a.named["after"]]), w.duration(a.named["timeout"]).Milliseconds()
 	r.Children = strings.Fields(strings.ReplaceAll(a.named["children"], ",", " "))
+	r.Derived = a.named["is"] == "derived"
 	if since, given := a.named["first-tried"]; given {
 		r.FirstTriedMs = w.duration(since).Milliseconds()
 	}

@@ -129,6 +129,9 @@ func readsExactly(seal *wire.Seal, resource string) bool {
 // advance tries a waiting command again. It may decide the attempt. With neither a
 // reply nor a blocker, the command is a stale seal that must be run again with mayRepair.
 func (m *Machine) advance(t *attempts.Attempt, w *wire.Wait, waited, mayRepair bool) (*wire.Reply, *claims.Blocker) {
+	if o := m.awaitOtherIntent(t, w.Command); o != nil {
+		return nil, o
+	}
 	if !waited {
 		if o := m.awaitRoom(t, w); o != nil || t.Decided {
 			return nil, o

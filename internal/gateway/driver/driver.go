@@ -124,6 +124,7 @@ type Answer struct {
 	// Raised says that a read has Failed with an error of the tool's own code, as it also does in an outage behind that.
 	Raised bool
 	// NotSent says that no byte of a Retry left the gateway, so that not even a proxy can have passed it on.
+	// With Refused it says that the request could not be made, so the no is not the service's.
 	NotSent bool
 	// Throttled says that the service gets too many requests, or that a quota is used up.
 	Throttled bool

@@ -250,7 +250,7 @@ func (e *retryLoop) failed(retryable bool, format string, args ...any) *api.Erro
 func resultOf(answer driver.Answer) *wire.Result {
 	result := &wire.Result{Value: answer.Value, Reason: answer.Reason, Balance: answer.Balance, Version: answer.Version}
 	if answer.Kind != driver.Done {
-		result.Kind, result.Status = wire.Result_REFUSED, uint32(answer.Status)
+		result.Kind, result.Status, result.ByService = wire.Result_REFUSED, uint32(answer.Status), !answer.NotSent
 	}
 	return result
 }

@@ -168,7 +168,7 @@ func (r *Router) unlessHomeIsDown(
 		reply, err = lookUp(ctx)
 	}
 	if down, isDown := context.Cause(ctx).(homeIsDown); isDown && err != nil {
-		return &wire.Reply{Error: api.Errorf(api.Error_OVERLOADED,
+		return &wire.Reply{HomeIsDown: true, Error: api.Errorf(api.Error_OVERLOADED,
 			"home %d, which knows whether workflow %q has run before, does not answer", down, workflow)}, nil
 	}
 	return reply, err

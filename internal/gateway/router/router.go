@@ -64,7 +64,7 @@ func (r *Router) Do(ctx context.Context, c *wire.Command) (*wire.Reply, error) {
 	case c.GetLeave() != nil:
 		return r.leave(ctx, c)
 	case q.GetUnlessHomeIsDown():
-		return r.unlessHomeIsDown(ctx, q.GetOutcome().GetWorkflow(), func(ctx context.Context) (*wire.Reply, error) {
+		return r.unlessHomeIsDown(ctx, q.GetPeek().GetWorkflow()+q.GetOutcome().GetWorkflow(), func(ctx context.Context) (*wire.Reply, error) {
 			return r.lookUp(ctx, q, func() (*wire.Reply, error) { return r.config.Orderer.Do(ctx, c) })
 		})
 	case q.GetPeek() != nil || q.GetOutcome() != nil:

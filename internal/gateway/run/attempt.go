@@ -117,7 +117,7 @@ func (rn *Runner) Begin(ctx context.Context, r *api.BeginRequest, permits func(t
 			t.reportRefusal(wire.OpenBound)
 		}
 		// With calls, its caller has started again, and must not read what it did through a lost gateway.
-		if reply.GetHasCalls() || reply.GetHasPlace() {
+		if reply.GetHasCalls() || reply.GetHasPlace() || reply.GetHasIntent() {
 			reply, err = t.log(ctx, &wire.Command{Body: &wire.Command_Begin{Begin: &wire.Begin{}}})
 		}
 	}

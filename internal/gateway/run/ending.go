@@ -153,8 +153,10 @@ func (t *Attempt) startEnding(ctx context.Context, r *api.CommitRequest) error {
 			return err
 		}
 	}
-	if err := t.checkSubmissionIDs(ctx, r); err != nil {
-		return t.unlessProvisional(err)
+	if r.Decline == "" {
+		if err := t.lookUpSubmissions(ctx); err != nil {
+			return t.unlessProvisional(err)
+		}
 	}
 	t.forgetProvisionalReads()
 	return nil
@@ -216,7 +218,7 @@ func (t *Attempt) completeSeal(ctx context.Context, e *ending) error {
 	}
 	t.listDropped(seal)
 	t.seals++
-	seal.ConfigurationVersion = e.version
+	seal.ConfigurationVersion, seal.SawRefusal = e.version, r.SawRefusal
 	seal.Number, seal.Result, seal.BudgetMs = t.seals, t.resultOf(r), 2*min(r.SlowestStepMs, 1<<30)
 	if size := seal.SizeVT(); size > maxSealBytes {
 		return api.Errorf(api.Error_TOO_LARGE, "the workflow's effects take %d bytes, and the limit is %d", size, maxSealBytes)
@@ -239,6 +241,11 @@ func (t *Attempt) takeFreshFacts(ctx context.Context, e *ending) error {
 	}
 	if err := t.takeVerdict(ctx, reply, e.steps); err != nil {
 		return err
+	}
+	if reply.Stale.Lookups {
+		if err := t.lookUpSubmissions(ctx); err != nil {
+			return err
+		}
 	}
 	if reply.Stale.Changing != nil {
 		reply.Bases = t.watchRow(ctx, reply)

@@ -1,11 +1,13 @@
 package run
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"fmt"
+	"encoding/json"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"sluice/api"
@@ -13,7 +15,6 @@ import (
 	"sluice/internal/gateway/valid"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/outcome"
-	"sluice/internal/txn/submissions"
 )
 
 // PrepareSubmission checks a submission, and returns it as the log stores it.
@@ -84,37 +85,53 @@ func checkStageInRun(r *api.SubmitRequest, earlier []*api.SubmitRequest) *api.Er
 	return nil
 }
 
-// checkSubmissionIDs asks the homes whether an id that the run submits has been used with other input. The orderer
-// checks that too, but remembers an added home's outcomes only briefly.
-func (t *Attempt) checkSubmissionIDs(ctx context.Context, r *api.CommitRequest) error {
-	if r.Decline != "" {
-		return nil
-	}
-	for _, submit := range t.submissions {
-		if submissions.IsChildID(submit.Request.Workflow) {
+// lookUpSubmissions asks the homes about the ids that the run has chosen, since the orderer remembers an added home's outcomes only briefly.
+// It waits for no home that is down, or such commits would take every worker's slots.
+func (t *Attempt) lookUpSubmissions(ctx context.Context) error {
+	lookedUp := make([]*wire.Submit, len(t.submissions)) // an earlier seal may still be resent
+	for i, submit := range t.submissions {
+		lookedUp[i] = submit
+		if submit.Request.Derived {
 			continue // so the commit need not wait for that id's home: see checkBeforeRelease
 		}
-		peek := &wire.Query{Body: &wire.Query_Peek{Peek: &wire.Attempt{Workflow: submit.Request.Workflow, Digest: submit.Digest}}}
-		var reply *wire.Reply
-		var err error
-		t.unlocked(func() {
-			reply, err = t.runner.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Query{Query: peek}})
-		})
+		reply, lookup, err := t.lookUp(ctx, &wire.Attempt{Workflow: submit.Request.Workflow, Digest: submit.Digest})
 		if err != nil {
-			return unavailable(err)
+			return err
 		}
-		if reply.Error.GetCode() == api.Error_ID_REUSED {
+		if reply.Error.GetCode() == api.Error_ID_REUSED || reply.HomeIsDown {
 			return reply.Error
 		}
-		submit.Ended = outcome.Final(reply.Outcome) && t.runner.RequireStages() == nil
+		lookedUp[i] = wire.Copy(submit)
+		lookedUp[i].Ended = submit.Ended || outcome.Final(reply.Outcome) && t.runner.RequireStages() == nil
+		lookedUp[i].Lookup = lookup
 	}
+	t.submissions = lookedUp
 	return nil
 }
 
-func previewOfSubmission(r *api.SubmitRequest) *api.Effect {
-	arguments := fmt.Sprintf(`{"input":%s,"at_ms":%d,"delay_ms":%d}`, cmp.Or(r.InputJson, "null"), r.AtMs, r.DelayMs)
-	if r.After != api.After_NOTHING {
-		arguments = fmt.Sprintf(`{"input":%s,"after":"%v","timeout_ms":%d}`, cmp.Or(r.InputJson, "null"), r.After, r.TimeoutMs)
+func (t *Attempt) lookUp(ctx context.Context, id *wire.Attempt) (reply *wire.Reply, _ *wire.Lookup, err error) {
+	peek := &wire.Query{UnlessHomeIsDown: true, Body: &wire.Query_Peek{Peek: id}}
+	t.unlocked(func() {
+		if t.runner.logChecksLookups() {
+			reply, err = t.runner.LeaderClient.Ask(ctx, peek)
+		} else {
+			reply, err = t.runner.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Query{Query: peek}})
+		}
+	})
+	if err != nil {
+		return nil, nil, unavailable(err)
 	}
+	return reply, peek.Lookup, nil
+}
+
+// previewOfSubmission shows all that a commit stores of a submission, so that a yes covers no other (I29).
+func previewOfSubmission(r *api.SubmitRequest) *api.Effect {
+	options := wire.Copy(r)
+	options.Name, options.InputJson = "", ""
+	options.Derived, options.FirstTriedMs = false, 0 // which can only have it refused
+	var text bytes.Buffer
+	spaced, _ := protojson.MarshalOptions{UseProtoNames: true}.Marshal(options) // its strings are valid
+	_ = json.Compact(&text, spaced)
+	arguments := `{"input":` + cmp.Or(r.InputJson, "null") + "," + text.String()[len("{"):]
 	return &api.Effect{Tool: "submit " + r.Name, ArgumentsJson: arguments, Tier: "irreversible"}
 }

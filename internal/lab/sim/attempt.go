@@ -270,6 +270,7 @@ func (t *attempt) commit(decline string) response {
 			Workflow: t.flow.id, Attempt: t.number, Run: t.run.number, Calls: new(uint32(len(t.run.calls))), Made: unseen,
 			ResultJson: result, Decline: decline, SlowestStepMs: uint32(t.slowest.Milliseconds()), Submissions: t.flow.submissions(),
 		}
+		request.SawRefusal = true // checkWoke has read all that a stage is told
 		if t.flow.snapshot {
 			request.ResultJson = ""
 		}

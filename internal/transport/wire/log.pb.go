@@ -647,6 +647,7 @@ type Command struct {
 	//	*Command_Release
 	//	*Command_PauseWithReads
 	//	*Command_Excuse
+	//	*Command_Repeated
 	//	*Command_EndedBefore
 	//	*Command_Tick
 	//	*Command_Wake
@@ -934,6 +935,15 @@ func (x *Command) GetExcuse() *Excuse {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetRepeated() string {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Repeated); ok {
+			return x.Repeated
+		}
+	}
+	return ""
 }
 
 func (x *Command) GetEndedBefore() string {
@@ -1259,6 +1269,10 @@ type Command_Excuse struct {
 	Excuse *Excuse `protobuf:"bytes,430,opt,name=excuse,proto3,oneof"`
 }
 
+type Command_Repeated struct {
+	Repeated string `protobuf:"bytes,7400,opt,name=repeated,proto3,oneof"` // like ended_before, but a submission whose id is derived stays
+}
+
 type Command_EndedBefore struct {
 	EndedBefore string `protobuf:"bytes,406,opt,name=ended_before,json=endedBefore,proto3,oneof"` // a submitted id that the gateway has found to have a final outcome
 }
@@ -1405,6 +1419,8 @@ func (*Command_PauseWithReads) isCommand_Body() {}
 
 func (*Command_Excuse) isCommand_Body() {}
 
+func (*Command_Repeated) isCommand_Body() {}
+
 func (*Command_EndedBefore) isCommand_Body() {}
 
 func (*Command_Tick) isCommand_Body() {}
@@ -1470,7 +1486,7 @@ type Query struct {
 	// next command, and its reply with that command's, which spares both ends a write and a wake-up.
 	Patient          bool   `protobuf:"varint,16,opt,name=patient,proto3" json:"patient,omitempty"`
 	VersionOnly      bool   `protobuf:"varint,810,opt,name=version_only,json=versionOnly,proto3" json:"version_only,omitempty"`                    // for configuration: Reply.configuration_version will do
-	UnlessHomeIsDown bool   `protobuf:"varint,911,opt,name=unless_home_is_down,json=unlessHomeIsDown,proto3" json:"unless_home_is_down,omitempty"` // for outcome: the router answers OVERLOADED rather than wait for such a home
+	UnlessHomeIsDown bool   `protobuf:"varint,911,opt,name=unless_home_is_down,json=unlessHomeIsDown,proto3" json:"unless_home_is_down,omitempty"` // for outcome and peek: the router answers OVERLOADED rather than wait for such a home
 	CommittingBefore uint64 `protobuf:"varint,910,opt,name=committing_before,json=committingBefore,proto3" json:"committing_before,omitempty"`     // for configuration: fill in Reply.committing_before for this version
 	// Types that are valid to be assigned to Body:
 	//
@@ -2023,6 +2039,8 @@ type Reply struct {
 	Standing             *Standing                    `protobuf:"bytes,2911,opt,name=standing,proto3" json:"standing,omitempty"`                                    // likewise
 	ApprovedAt           uint64                       `protobuf:"varint,412,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`              // the position of the attempt's latest yes
 	HasCalls             bool                         `protobuf:"varint,810,opt,name=has_calls,json=hasCalls,proto3" json:"has_calls,omitempty"`                    // to a peek: the attempt has pending calls or compensations, of which only a Begin tells
+	HasIntent            bool                         `protobuf:"varint,7400,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`                // to a peek: the id has an intent, so its Begin must be logged
+	HomeIsDown           bool                         `protobuf:"varint,7401,opt,name=home_is_down,json=homeIsDown,proto3" json:"home_is_down,omitempty"`           // from a gateway's router, with an error
 	HasPlace             bool                         `protobuf:"varint,1130,opt,name=has_place,json=hasPlace,proto3" json:"has_place,omitempty"`                   // to a peek: the id is in a queue's overflow, so its Begin must be logged
 	ClosedLanes          []string                     `protobuf:"bytes,1131,rep,name=closed_lanes,json=closedLanes,proto3" json:"closed_lanes,omitempty"`           // to a HeartbeatBatch: the databases that take no new work
 	Undoing              bool                         `protobuf:"varint,130,opt,name=undoing,proto3" json:"undoing,omitempty"`                                      // to a Begin: some of the attempt's compensations are not delivered yet
@@ -2242,6 +2260,20 @@ func (x *Reply) GetApprovedAt() uint64 {
 func (x *Reply) GetHasCalls() bool {
 	if x != nil {
 		return x.HasCalls
+	}
+	return false
+}
+
+func (x *Reply) GetHasIntent() bool {
+	if x != nil {
+		return x.HasIntent
+	}
+	return false
+}
+
+func (x *Reply) GetHomeIsDown() bool {
+	if x != nil {
+		return x.HomeIsDown
 	}
 	return false
 }
@@ -4428,6 +4460,7 @@ type Seal struct {
 	Unsteady      []string `protobuf:"bytes,1220,rep,name=unsteady,proto3" json:"unsteady,omitempty"`
 	Snapshot      bool     `protobuf:"varint,1300,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                       // it only reads, and skips the gate
 	FoundStale    bool     `protobuf:"varint,1301,opt,name=found_stale,json=foundStale,proto3" json:"found_stale,omitempty"` // set by the log: its decider has found it stale, and it waits for a rest before it asks again
+	SawRefusal    bool     `protobuf:"varint,7400,opt,name=saw_refusal,json=sawRefusal,proto3" json:"saw_refusal,omitempty"` // as in CommitRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4682,6 +4715,13 @@ func (x *Seal) GetSnapshot() bool {
 func (x *Seal) GetFoundStale() bool {
 	if x != nil {
 		return x.FoundStale
+	}
+	return false
+}
+
+func (x *Seal) GetSawRefusal() bool {
+	if x != nil {
+		return x.SawRefusal
 	}
 	return false
 }
@@ -5454,6 +5494,7 @@ type Stale struct {
 	Yes              uint64                 `protobuf:"varint,230,opt,name=yes,proto3" json:"yes,omitempty"`                                                      // unless 0, the position of a yes after which the opaque reads must be made again, with
 	ReadDigests      [][]byte               `protobuf:"bytes,231,rep,name=read_digests,json=readDigests,proto3" json:"read_digests,omitempty"`                    // those of the seal that put its approval request
 	Changing         *Changing              `protobuf:"bytes,1130,opt,name=changing,proto3" json:"changing,omitempty"`
+	Lookups          bool                   `protobuf:"varint,7400,opt,name=lookups,proto3" json:"lookups,omitempty"` // those of its submissions must be repeated
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -5584,6 +5625,13 @@ func (x *Stale) GetChanging() *Changing {
 		return x.Changing
 	}
 	return nil
+}
+
+func (x *Stale) GetLookups() bool {
+	if x != nil {
+		return x.Lookups
+	}
+	return false
 }
 
 // Changing is a row that an intent is about to overwrite, unless its database refuses that.
@@ -5904,7 +5952,8 @@ type Submit struct {
 	Request          *api.SubmitRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	Digest           uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`                                                 // of the input, as in Attempt
 	DigestOmitsUnset bool                   `protobuf:"varint,5230,opt,name=digest_omits_unset,json=digestOmitsUnset,proto3" json:"digest_omits_unset,omitempty"` // its gateway leaves a list of unset fields out of the digest
-	Ended            bool                   `protobuf:"varint,1370,opt,name=ended,proto3" json:"ended,omitempty"`                                                 // in a seal: the id's home knows it to have a final outcome
+	Ended            bool                   `protobuf:"varint,1370,opt,name=ended,proto3" json:"ended,omitempty"`                                                 // in a seal: the id has a final outcome. Its gateway has that from a home, and the log adds it to an intent
+	Lookup           *Lookup                `protobuf:"bytes,7400,opt,name=lookup,proto3" json:"lookup,omitempty"`                                                // in a seal, unless it has ended or is derived: how far the homes know that it has not ended
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -5965,6 +6014,13 @@ func (x *Submit) GetEnded() bool {
 		return x.Ended
 	}
 	return false
+}
+
+func (x *Submit) GetLookup() *Lookup {
+	if x != nil {
+		return x.Lookup
+	}
+	return nil
 }
 
 type Signal struct {
@@ -10821,6 +10877,7 @@ type Result struct {
 	HoldLifetimeMs    int64    `protobuf:"varint,910,opt,name=hold_lifetime_ms,json=holdLifetimeMs,proto3" json:"hold_lifetime_ms,omitempty"`
 	LoweredLifetimeMs int64    `protobuf:"varint,6530,opt,name=lowered_lifetime_ms,json=loweredLifetimeMs,proto3" json:"lowered_lifetime_ms,omitempty"` // with DONE, for a rescue: the longest lifetime that has been lowered since its version, if any
 	Verdict           *Verdict `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`                                                  // with DONE, from a store that decides
+	ByService         bool     `protobuf:"varint,7400,opt,name=by_service,json=byService,proto3" json:"by_service,omitempty"`                           // with REFUSED: the service said no. Otherwise Sluice did not send it, or stopped trying
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -10958,6 +11015,13 @@ func (x *Result) GetVerdict() *Verdict {
 		return x.Verdict
 	}
 	return nil
+}
+
+func (x *Result) GetByService() bool {
+	if x != nil {
+		return x.ByService
+	}
+	return false
 }
 
 // Receipt is a fact that one gateway learned, signed, and left with the worker for the next.
@@ -11356,7 +11420,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xf3\x15\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\x92\x16\n" +
 	"\aCommand\x12 \n" +
 	"\vstops_clock\x18\x94\n" +
 	" \x01(\bR\n" +
@@ -11390,7 +11454,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x0egathered_steps\x18\xc5\t \x01(\v2\x1a.sluice.wire.GatheredStepsH\x00R\rgatheredSteps\x12/\n" +
 	"\arelease\x18\x95\x03 \x01(\v2\x12.sluice.v1.ReleaseH\x00R\arelease\x12H\n" +
 	"\x10pause_with_reads\x18\x9a\x03 \x01(\v2\x1b.sluice.wire.PauseWithReadsH\x00R\x0epauseWithReads\x12.\n" +
-	"\x06excuse\x18\xae\x03 \x01(\v2\x13.sluice.wire.ExcuseH\x00R\x06excuse\x12$\n" +
+	"\x06excuse\x18\xae\x03 \x01(\v2\x13.sluice.wire.ExcuseH\x00R\x06excuse\x12\x1d\n" +
+	"\brepeated\x18\xe89 \x01(\tH\x00R\brepeated\x12$\n" +
 	"\fended_before\x18\x96\x03 \x01(\tH\x00R\vendedBefore\x12(\n" +
 	"\x04tick\x18\xf8\n" +
 	" \x01(\v2\x11.sluice.wire.TickH\x00R\x04tick\x12(\n" +
@@ -11473,7 +11538,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xec\x16\n" +
+	"\x04body\"\xaf\x17\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -11496,7 +11561,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12 \n" +
 	"\vapproved_at\x18\x9c\x03 \x01(\x04R\n" +
 	"approvedAt\x12\x1c\n" +
-	"\thas_calls\x18\xaa\x06 \x01(\bR\bhasCalls\x12\x1c\n" +
+	"\thas_calls\x18\xaa\x06 \x01(\bR\bhasCalls\x12\x1e\n" +
+	"\n" +
+	"has_intent\x18\xe89 \x01(\bR\thasIntent\x12!\n" +
+	"\fhome_is_down\x18\xe99 \x01(\bR\n" +
+	"homeIsDown\x12\x1c\n" +
 	"\thas_place\x18\xea\b \x01(\bR\bhasPlace\x12\"\n" +
 	"\fclosed_lanes\x18\xeb\b \x03(\tR\vclosedLanes\x12\x19\n" +
 	"\aundoing\x18\x82\x01 \x01(\bR\aundoing\x12\x1f\n" +
@@ -11722,7 +11791,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"\b_ceiling\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xd9\t\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xfb\t\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -11760,7 +11829,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\bR\bsnapshot\x12 \n" +
 	"\vfound_stale\x18\x95\n" +
 	" \x01(\bR\n" +
-	"foundStaleB\x0f\n" +
+	"foundStale\x12 \n" +
+	"\vsaw_refusal\x18\xe89 \x01(\bR\n" +
+	"sawRefusalB\x0f\n" +
 	"\r_reread_after\"h\n" +
 	"\x04Told\x12\x14\n" +
 	"\x05route\x18\x01 \x01(\tR\x05route\x12\x1c\n" +
@@ -11850,7 +11921,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"request_ms\x18\xfc\a \x01(\x03R\trequestMs\x12\x18\n" +
 	"\alead_ms\x18\xfd\a \x01(\x03R\x06leadMs\x12%\n" +
 	"\x0eclock_error_ms\x18\xfe\a \x01(\x03R\fclockErrorMs\x12\x1a\n" +
-	"\brate_key\x18\xc2\f \x01(\x06R\arateKey\"\xdf\x03\n" +
+	"\brate_key\x18\xc2\f \x01(\x06R\arateKey\"\xfa\x03\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"had_claims\x18\xf0\x01 \x01(\bR\thadClaims\x12-\n" +
@@ -11867,7 +11938,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\x12\x11\n" +
 	"\x03yes\x18\xe6\x01 \x01(\x04R\x03yes\x12\"\n" +
 	"\fread_digests\x18\xe7\x01 \x03(\fR\vreadDigests\x122\n" +
-	"\bchanging\x18\xea\b \x01(\v2\x15.sluice.wire.ChangingR\bchanging\"h\n" +
+	"\bchanging\x18\xea\b \x01(\v2\x15.sluice.wire.ChangingR\bchanging\x12\x19\n" +
+	"\alookups\x18\xe89 \x01(\bR\alookups\"h\n" +
 	"\bChanging\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x1b\n" +
@@ -11889,13 +11961,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05reads\x18\xe6\x06 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"F\n" +
 	"\x0eWorkflowLimits\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\x9a\x01\n" +
+	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\xc8\x01\n" +
 	"\x06Submit\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.sluice.v1.SubmitRequestR\arequest\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12-\n" +
 	"\x12digest_omits_unset\x18\xee( \x01(\bR\x10digestOmitsUnset\x12\x15\n" +
 	"\x05ended\x18\xda\n" +
-	" \x01(\bR\x05ended\"?\n" +
+	" \x01(\bR\x05ended\x12,\n" +
+	"\x06lookup\x18\xe89 \x01(\v2\x13.sluice.wire.LookupR\x06lookup\"?\n" +
 	"\x06Signal\x12\x1d\n" +
 	"\n" +
 	"value_json\x18\x01 \x01(\tR\tvalueJson\x12\x16\n" +
@@ -12399,7 +12472,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06grants\x18\xe7\x06 \x01(\rR\x06grants\x12*\n" +
 	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\x12\x1d\n" +
 	"\tthrottled\x18\xa6\t \x01(\rR\tthrottled\x12\x17\n" +
-	"\x06reason\x18\xa7\t \x01(\tR\x06reason\"\xde\x04\n" +
+	"\x06reason\x18\xa7\t \x01(\tR\x06reason\"\xfe\x04\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -12416,7 +12489,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06status\x18\x84\x02 \x01(\rR\x06status\x12)\n" +
 	"\x10hold_lifetime_ms\x18\x8e\a \x01(\x03R\x0eholdLifetimeMs\x12/\n" +
 	"\x13lowered_lifetime_ms\x18\x823 \x01(\x03R\x11loweredLifetimeMs\x12/\n" +
-	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\"?\n" +
+	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\x12\x1e\n" +
+	"\n" +
+	"by_service\x18\xe89 \x01(\bR\tbyService\"?\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04DONE\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\f\n" +
@@ -12789,86 +12864,87 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	137, // 151: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
 	57,  // 152: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
 	157, // 153: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	117, // 154: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	57,  // 155: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	32,  // 156: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	105, // 157: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	158, // 158: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	3,   // 159: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	62,  // 160: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	61,  // 161: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	159, // 162: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	67,  // 163: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	61,  // 164: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	66,  // 165: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 166: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	45,  // 167: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	156, // 168: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	105, // 169: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 170: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	68,  // 171: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	81,  // 172: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	80,  // 173: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	160, // 174: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	81,  // 175: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	71,  // 176: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	78,  // 177: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	76,  // 178: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	72,  // 179: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	83,  // 180: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	161, // 181: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	77,  // 182: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	78,  // 183: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	76,  // 184: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	71,  // 185: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	73,  // 186: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	162, // 187: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	162, // 188: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	81,  // 189: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	76,  // 190: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	84,  // 191: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	83,  // 192: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	82,  // 193: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	52,  // 194: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	163, // 195: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	86,  // 196: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	107, // 197: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	108, // 198: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	87,  // 199: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	164, // 200: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	165, // 201: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	102, // 202: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	98,  // 203: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 204: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 205: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	94,  // 206: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	95,  // 207: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	105, // 208: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	104, // 209: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	93,  // 210: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	45,  // 211: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	121, // 212: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	36,  // 213: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 214: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	92,  // 215: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	60,  // 216: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	88,  // 217: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 218: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	100, // 219: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	105, // 220: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	103, // 221: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	104, // 222: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	105, // 223: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 224: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	67,  // 225: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 226: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 227: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	105, // 228: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	229, // [229:229] is the sub-list for method output_type
-	229, // [229:229] is the sub-list for method input_type
-	229, // [229:229] is the sub-list for extension type_name
-	229, // [229:229] is the sub-list for extension extendee
-	0,   // [0:229] is the sub-list for field type_name
+	15,  // 154: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
+	117, // 155: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	57,  // 156: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	32,  // 157: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	105, // 158: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	158, // 159: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	3,   // 160: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	62,  // 161: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	61,  // 162: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	159, // 163: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	67,  // 164: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	61,  // 165: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	66,  // 166: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 167: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	45,  // 168: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	156, // 169: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	105, // 170: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 171: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	68,  // 172: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	81,  // 173: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	80,  // 174: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	160, // 175: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	81,  // 176: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	71,  // 177: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	78,  // 178: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	76,  // 179: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	72,  // 180: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	83,  // 181: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	161, // 182: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	77,  // 183: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	78,  // 184: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	76,  // 185: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	71,  // 186: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	73,  // 187: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	162, // 188: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	162, // 189: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	81,  // 190: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	76,  // 191: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	84,  // 192: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	83,  // 193: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	82,  // 194: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	52,  // 195: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	163, // 196: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	86,  // 197: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	107, // 198: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	108, // 199: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	87,  // 200: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	164, // 201: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	165, // 202: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	102, // 203: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	98,  // 204: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 205: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 206: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	94,  // 207: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	95,  // 208: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	105, // 209: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	104, // 210: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	93,  // 211: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	45,  // 212: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	121, // 213: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	36,  // 214: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 215: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	92,  // 216: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	60,  // 217: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	88,  // 218: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 219: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	100, // 220: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	105, // 221: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	103, // 222: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	104, // 223: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	105, // 224: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 225: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	67,  // 226: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 227: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 228: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	105, // 229: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	230, // [230:230] is the sub-list for method output_type
+	230, // [230:230] is the sub-list for method input_type
+	230, // [230:230] is the sub-list for extension type_name
+	230, // [230:230] is the sub-list for extension extendee
+	0,   // [0:230] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -12899,6 +12975,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Command_Release)(nil),
 		(*Command_PauseWithReads)(nil),
 		(*Command_Excuse)(nil),
+		(*Command_Repeated)(nil),
 		(*Command_EndedBefore)(nil),
 		(*Command_Tick)(nil),
 		(*Command_Wake)(nil),

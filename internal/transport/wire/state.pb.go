@@ -1027,6 +1027,7 @@ type SubmissionRow struct {
 	Stage             *Stage                 `protobuf:"bytes,1370,opt,name=stage,proto3" json:"stage,omitempty"`
 	Joins             []*Listener            `protobuf:"bytes,1371,rep,name=joins,proto3" json:"joins,omitempty"`                          // the stages that wait for its end
 	OnFailure         string                 `protobuf:"bytes,1372,opt,name=on_failure,json=onFailure,proto3" json:"on_failure,omitempty"` // as in the Offer of the worker that was last given it
+	Derived           bool                   `protobuf:"varint,7400,opt,name=derived,proto3" json:"derived,omitempty"`                     // as in its request
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1439,6 +1440,13 @@ func (x *SubmissionRow) GetOnFailure() string {
 	return ""
 }
 
+func (x *SubmissionRow) GetDerived() bool {
+	if x != nil {
+		return x.Derived
+	}
+	return false
+}
+
 // Stage is what a submission waits for, or was run for.
 type Stage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1447,6 +1455,8 @@ type Stage struct {
 	Awaited       uint32                 `protobuf:"varint,3,opt,name=awaited,proto3" json:"awaited,omitempty"`                  // how many of them it has yet to hear from
 	Bytes         uint32                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`                      // of what it has heard
 	SignalDigest  uint64                 `protobuf:"fixed64,5,opt,name=signal_digest,json=signalDigest,proto3" json:"signal_digest,omitempty"`
+	Writes        uint32                 `protobuf:"varint,7400,opt,name=writes,proto3" json:"writes,omitempty"`                                   // how many of its slots, which are the last, are for its parent's writes of records
+	UnreadRefusal string                 `protobuf:"bytes,7401,opt,name=unread_refusal,json=unreadRefusal,proto3" json:"unread_refusal,omitempty"` // why it is parked if it would commit without having read of a refusal
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1514,6 +1524,20 @@ func (x *Stage) GetSignalDigest() uint64 {
 		return x.SignalDigest
 	}
 	return 0
+}
+
+func (x *Stage) GetWrites() uint32 {
+	if x != nil {
+		return x.Writes
+	}
+	return 0
+}
+
+func (x *Stage) GetUnreadRefusal() string {
+	if x != nil {
+		return x.UnreadRefusal
+	}
+	return ""
 }
 
 // UnclaimedRow is a signal whose id has no submission. It is early, or is what an ended stage has left.
@@ -6235,7 +6259,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x122\n" +
 	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12\x19\n" +
 	"\ayielded\x18\xae\x03 \x01(\tR\ayielded\x120\n" +
-	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xc3\r\n" +
+	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xde\r\n" +
 	"\rSubmissionRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1e\n" +
 	"\n" +
@@ -6310,13 +6334,16 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	" \x03(\v2\x15.sluice.wire.ListenerR\x05joins\x12\x1e\n" +
 	"\n" +
 	"on_failure\x18\xdc\n" +
-	" \x01(\tR\tonFailure\"\x9a\x01\n" +
+	" \x01(\tR\tonFailure\x12\x19\n" +
+	"\aderived\x18\xe89 \x01(\bR\aderived\"\xdb\x01\n" +
 	"\x05Stage\x12&\n" +
 	"\x05after\x18\x01 \x01(\x0e2\x10.sluice.v1.AfterR\x05after\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\rR\x05slots\x12\x18\n" +
 	"\aawaited\x18\x03 \x01(\rR\aawaited\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\rR\x05bytes\x12#\n" +
-	"\rsignal_digest\x18\x05 \x01(\x06R\fsignalDigest\"q\n" +
+	"\rsignal_digest\x18\x05 \x01(\x06R\fsignalDigest\x12\x17\n" +
+	"\x06writes\x18\xe89 \x01(\rR\x06writes\x12&\n" +
+	"\x0eunread_refusal\x18\xe99 \x01(\tR\runreadRefusal\"q\n" +
 	"\fUnclaimedRow\x12+\n" +
 	"\x06signal\x18\x01 \x01(\v2\x13.sluice.wire.SignalR\x06signal\x12\x1d\n" +
 	"\n" +

@@ -1457,6 +1457,8 @@ func _(m *Reply) {
 		m.Standing,
 		m.ApprovedAt,
 		m.HasCalls,
+		m.HasIntent,
+		m.HomeIsDown,
 		m.HasPlace,
 		m.ClosedLanes,
 		m.Undoing,
@@ -1525,6 +1527,8 @@ func (m *Reply) Append(b []byte) []byte {
 		m.Standing != nil ||
 		m.ApprovedAt != 0 ||
 		m.HasCalls ||
+		m.HasIntent ||
+		m.HomeIsDown ||
 		m.HasPlace ||
 		len(m.ClosedLanes) > 0 ||
 		m.Undoing ||

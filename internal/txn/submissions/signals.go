@@ -51,6 +51,9 @@ func (s *Table) Signal(workflow string, signal *wire.Signal) (digest uint64, err
 	return signal.Digest, nil
 }
 
+// StageHasEnded reports whether signals to an id are still answered for a stage that has ended. Until then the id is not new.
+func (s *Table) StageHasEnded(workflow string) bool { return s.unclaimedFor(workflow).GetEnded() }
+
 // hasRoomToEnd reports whether a new stage's signal could be remembered.
 func (s *Table) hasRoomToEnd(workflow string) bool {
 	return s.ownerHasRoom(endedByOwner, workflow, int(s.log.Unclaimed.GetEndedBytes()), s.endedLimit)

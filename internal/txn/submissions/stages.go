@@ -2,6 +2,7 @@ package submissions
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"sluice/api"
@@ -9,7 +10,7 @@ import (
 )
 
 // A **stage** is a submission that sleeps until it has heard from all that it waits for, or until its timeout (W18).
-// Each of those has a **slot** in it: its signal, its parent's held calls, or its parent's other children.
+// Each of those has a **slot** in it: its signal, its parent's held calls and writes, or its parent's other children.
 //
 // A stage hears until its first grant, and never afterwards. So every run sees the same, and the log's order alone
 // decides a race with the timeout. The clock cannot decide it:
@@ -45,6 +46,10 @@ type Call struct {
 	// Effect is 0 if the call was made with the commit itself, which gave it Result.
 	Effect uint64
 	Result []byte
+	// ResultUnknown is as in api.Ending.
+	ResultUnknown bool
+	// Write says that it stands for the run's writes of the record that Tool names. Those come after the held calls.
+	Write bool
 }
 
 // connect gives a new submission its slots, and what has come for them already.
@@ -61,8 +66,11 @@ func (s *Table) connect(row *Row, r *api.SubmitRequest, calls []Call) {
 		}
 	case api.After_EFFECTS:
 		for _, call := range calls {
+			if call.Write {
+				row.Stage.Writes++
+			}
 			if call.Effect == 0 {
-				s.addSlot(row, &api.Ending{Name: call.Tool, State: api.Ending_DONE, ResultJson: string(call.Result)})
+				s.addSlot(row, &api.Ending{Name: call.Tool, State: api.Ending_DONE, ResultJson: string(call.Result), ResultUnknown: call.ResultUnknown})
 			} else {
 				s.blobs.Insert(effectKey(call.Effect)).Listener = s.addSlot(row, &api.Ending{Name: call.Tool})
 			}
@@ -102,7 +110,7 @@ func (s *Table) addSlot(row *Row, e *api.Ending) *wire.Listener {
 func (s *Table) fill(row *Row, slot uint32, e *api.Ending) {
 	s.rows.Edit(row.Workflow)
 	kept, room := s.blobs.Edit(slotKey(row, slot)).Ending, min(wire.MaxHeardBytes, maxStageBytes-int(row.Stage.Bytes))
-	kept.State, kept.TooLarge = e.State, len(e.ResultJson) > room
+	kept.State, kept.TooLarge, kept.ResultUnknown = e.State, len(e.ResultJson) > room, e.ResultUnknown
 	kept.Reason = strings.Clone(strings.ToValidUTF8(e.Reason[:min(len(e.Reason), room)], ""))
 	if !kept.TooLarge {
 		kept.ResultJson = strings.Clone(strings.ToValidUTF8(e.ResultJson, ""))
@@ -163,7 +171,9 @@ func (s *Table) woke(row *Row) *api.Woke {
 	case api.After_SIGNAL:
 		w.SignalJson = endings[0].ResultJson
 	case api.After_EFFECTS:
-		w.Effects = endings
+		calls := row.Stage.Slots - row.Stage.Writes
+		unmade := slices.DeleteFunc(endings[calls:], func(write *api.Ending) bool { return write.State == api.Ending_DONE })
+		w.Effects = append(endings[:calls], unmade...)
 	case api.After_CHILDREN:
 		w.Children = endings
 	}

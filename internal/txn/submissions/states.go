@@ -179,6 +179,9 @@ func (s *Table) RunNow(row *Row) {
 	switch {
 	case row.State == parked:
 		s.transition(row, unparked, func() {
+			if row.Stage != nil && row.Reason == row.Stage.UnreadRefusal { // the operator has read it
+				row.Stage.UnreadRefusal = ""
+			}
 			row.Lost, row.Retries, row.Outrun, row.Compensated, row.WastedAnswers, row.Raised = 0, 0, 0, 0, 0, 0
 		})
 	case row.State == waiting && (row.Compensated > slowAfterCompensated || row.Raised > 0):

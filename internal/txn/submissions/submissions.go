@@ -2,7 +2,6 @@ package submissions
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -202,6 +201,7 @@ func (s *Table) Add(submit *wire.Submit, calls ...Call) *Row {
 		State: waiting, DueMs: s.nowMs() + max(max(r.AtMs, 0)-s.log.TimeOfDayMs(), r.DelayMs),
 	}
 	row.DueSetMs, row.AtMs = s.log.WallMs, r.AtMs
+	row.Derived = r.Derived && s.keepsOrigins()
 	s.setTurn(row, r)
 	if s.shelves() {
 		row.BlobBytes = uint64(len(r.InputJson))
@@ -317,9 +317,3 @@ func (s *Table) Describe(row *Row) *api.Submission {
 func bySince(a, b *wire.TakerRow) int { return cmp.Compare(a.Since, b.Since) }
 
 func byBirth(a, b *Row) int { return cmp.Compare(a.Born, b.Born) }
-
-var childID = regexp.MustCompile(`/[0-9a-f]{32}$`)
-
-// IsChildID matches the ids that the SDKs give to children. Such an id has a digest of its parent's id and of its own input,
-// so only an earlier commit of the same parent id, whose outcome has expired, can have used it.
-func IsChildID(workflow string) bool { return childID.MatchString(workflow) }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
@@ -92,6 +93,15 @@ func (s *Table) listenerOf(effect uint64) *wire.Listener {
 
 // ListensTo reports whether a stage would be run with the news that an effect has been refused.
 func (s *Table) ListensTo(effect uint64) bool { return s.listens(s.listenerOf(effect)) }
+
+// RequireReading takes a refused effect that is given up only because its stage listens.
+func (s *Table) RequireReading(effect uint64, reason string) {
+	l := s.listenerOf(effect)
+	row := s.hearer(l)
+	s.rows.Edit(row.Workflow).Stage.UnreadRefusal = fmt.Sprintf("its parent's call of %s was refused, and this stage would commit without having read that. "+
+		"Make up for the call, in the stage's code or by hand, and then run `sluice submissions retry`. The refusal: %.300s",
+		s.blobs.Get(slotKey(row, l.Slot)).Ending.Name, strings.ToValidUTF8(reason, ""))
+}
 
 // EffectGivenUp tells an effect's stage in the step that decides this, since the stage may time out before a home has ended the effect.
 func (s *Table) EffectGivenUp(effect uint64, reason string) {

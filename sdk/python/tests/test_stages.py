@@ -42,8 +42,22 @@ def test_an_answer_that_is_not_known_is_an_error():
         return Ending(state, name, "", None, too_large, "")
 
     effects = [call("twice", "DONE"), call("twice", "DONE"), call("slow", "PENDING"), call("big", "DONE", True)]
-    woke = Woke(True, None, effects, [], None)
+    woke = Woke(True, None, effects, [], None, lambda: None)
     assert not woke.refused()
     for tool, words in [("twice", "2 times"), ("slow", "PENDING"), ("big", "too large"), ("typo", "no held call")]:
         with pytest.raises(sluice.SluiceError, match=words):
             woke.answer(tool)
+
+
+def test_an_answer_that_was_not_kept_is_an_error():
+    woke = Woke(False, None, [Ending("DONE", "insert", "", None, False, "", True)], [], None, lambda: None)
+    with pytest.raises(sluice.SluiceError, match="keeps none"):
+        woke.answer("insert")
+
+
+def test_only_a_look_at_a_failed_call_counts_as_reading_of_it():
+    seen = []
+    effects = [Ending("DONE", "note", "", 1, False, ""), Ending("FAILED", "book", "", None, False, "full")]
+    woke = Woke(False, None, effects, [], None, lambda: seen.append(True))
+    assert not woke.timed_out and not woke.refused("note") and woke.answer("note") == 1 and not seen
+    assert woke.refused("book") and woke.refused() and woke.effects and len(seen) == 3

@@ -213,7 +213,7 @@ func (d *Driver) exchange(ctx context.Context, deadline time.Time, pattern *cata
 func (d *Driver) exchangeAs(ctx context.Context, deadline time.Time, pattern *catalog.Request, values *template.Values, unrepeatable bool, extra []header) (driver.Answer, response) {
 	request, err := d.render(pattern, values)
 	if err != nil {
-		return driver.Answer{Kind: driver.Refused, Reason: "the request cannot be made: " + err.Error()}, response{}
+		return driver.Answer{Kind: driver.Refused, NotSent: true, Reason: "the request cannot be made: " + err.Error()}, response{}
 	}
 	token, err := d.bearer.Token(ctx, deadline)
 	if err != nil {

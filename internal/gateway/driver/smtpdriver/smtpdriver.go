@@ -39,7 +39,7 @@ func (d *Driver) Close() {}
 func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
 	message, err := call.Request().Mail.Render(call.Values())
 	if err != nil {
-		return driver.Answer{Kind: driver.Refused, Reason: "the message cannot be made: " + err.Error()}
+		return driver.Answer{Kind: driver.Refused, NotSent: true, Reason: "the message cannot be made: " + err.Error()}
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()

@@ -114,7 +114,7 @@ export class TxHandle implements Tx {
   get woke(): Woke {
     const woke = this.state.owner.job.assignment?.given.woke;
     if (!woke) throw new SluiceError("INVALID", "tx.woke is only for a workflow that was submitted with after, or by onFailure");
-    return new Woke(woke);
+    return new Woke(woke, () => (this.state.sawRefusal = true));
   }
 
   #unfinished(): Task | undefined {
@@ -282,6 +282,7 @@ export class TxHandle implements Tx {
     const { owner, submissions } = this.state;
     const request = submitRequest(owner.job.link.level, name, input, schedule);
     this.state.check();
+    request.derived = !request.workflow;
     request.workflow ||= `${name}/${digest(owner.job.id, request.inputJson, String(submissions.length))}`;
     submissions.push(request);
     this.layer.addEffect({ repeat: false });

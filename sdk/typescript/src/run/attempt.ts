@@ -254,6 +254,7 @@ export class OpenAttempt {
       resultJson: commit.resultJson,
       decline: commit.decline,
       submissions: this.run.submissions,
+      sawRefusal: this.run.sawRefusal,
       covered: this.covered,
       reliedOn: this.run.reliedOn(),
       needsWorker: this.run.submitted && this.run.afterCommit.length + this.run.streams.size > 0,

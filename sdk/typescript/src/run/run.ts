@@ -57,6 +57,7 @@ export class Run {
   /** Once it is set, the run ends with this error, whatever its function does. */
   declined?: { error: unknown };
   runningSteps = 0;
+  sawRefusal = false; // as in CommitRequest
   questions = 0;
   readonly #declining = new Latch();
   readonly #tools = new Map<string, pb.Tool | undefined>();

@@ -279,6 +279,7 @@ class AttemptState:
                 result_json=self.commit.result_json,
                 decline=self.commit.decline,
                 submissions=self.run.submissions,
+                saw_refusal=self.run.saw_refusal,
                 covered=self.covered,
                 relied_on=self.run.relied_on(),
                 needs_worker=bool(self.assignment and (self.run.after_commit or self.run.streams)),

@@ -109,6 +109,7 @@ class Run:
         self.noted_steps: list[NotedStep] = []  # for the history
         self.question_counts: Counter[str] = Counter()
         self.submissions: list[pb.SubmitRequest] = []  # which its commit makes
+        self.saw_refusal = False  # as in CommitRequest
         self.documents: dict[RecordId, Seen] = {}  # each record that it has read or sent
         self.agents: Any = None  # what its agents have done, if it has any
         self.streams: dict[Any, Any] = {}  # see _tx/provisional.py for these four
@@ -118,6 +119,9 @@ class Run:
         self._guessing = guessing
         self._unmatched = {i: entry.made.identity() for i, entry in enumerate(last)}
         self._diverged = False  # some call so far differs from the last run's at its index
+
+    def note_refusal_seen(self) -> None:
+        self.saw_refusal = True
 
     def next(self, repair: pb.Repair) -> "Run":
         """Returns the run that follows. After one wrong guess, the attempt's blind calls are sent.

@@ -1,7 +1,7 @@
 """What a stage is told of the things that it waited for. docs/stages.md is the guide."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal, cast
 
 from .. import sluice_pb2 as pb
@@ -22,10 +22,12 @@ class Ending:
     id: str
     """Of a workflow."""
     result: Any
-    """As plain JSON, if it is DONE and not `too_large`."""
+    """As plain JSON, if it is DONE and neither `too_large` nor `result_unknown`."""
     too_large: bool
     reason: str
     """Why it has FAILED."""
+    result_unknown: bool = False
+    """It is DONE, but its answer was not kept, as of a SQL statement that is part of its commit."""
 
 
 @dataclass(frozen=True)
@@ -36,12 +38,17 @@ class Woke:
     """Something that it waited for has not come."""
     signal: Any
     """The signal's value, as plain JSON."""
-    effects: list[Ending]
-    """The held calls of the run that submitted it, in order."""
+    _effects: list[Ending]
     children: list[Ending]
     """In the order of `after`."""
     failure: Ending | None
     """The workflow whose `on_failure` this is."""
+    _saw_refusal: Callable[[], None] = field(repr=False, compare=False)
+
+    @property
+    def effects(self) -> list[Ending]:
+        """The held calls of the run that submitted it, in order, and then each record whose write is not DONE."""
+        return self._show(self._effects)
 
     def refused(self, tool: str | Callable[..., Any] | None = None) -> bool:
         """Whether a call of that tool, or of any, will never take effect: it was refused, given up or dropped."""
@@ -55,21 +62,29 @@ class Woke:
         if call.state != "DONE" or call.too_large:
             why = "that is too large" if call.too_large else f"the call is {call.state}"
             raise SluiceError(f"this stage has no answer of {call.name}, since {why}", Code.INVALID)
+        if call.result_unknown:
+            why = "a statement that is part of a commit keeps none: read its rows"
+            raise SluiceError(f"this stage has no answer of {call.name}, since {why}", Code.INVALID)
         return call.result
+
+    def _show(self, calls: list[Ending]) -> list[Ending]:
+        if any(call.state in ("FAILED", "DROPPED") for call in calls):
+            self._saw_refusal()
+        return calls
 
     def _calls(self, tool: Any) -> list[Ending]:
         name = tool if isinstance(tool, str) else tool._sluice_declared.name
-        if calls := [call for call in self.effects if call.name == name]:
-            return calls
+        if calls := [call for call in self._effects if call.name == name]:
+            return self._show(calls)
         raise SluiceError(f"this stage has waited for no held call of {name}", Code.INVALID)
 
 
-def woke_from_wire(woke: pb.Woke) -> Woke:
+def woke_from_wire(woke: pb.Woke, saw_refusal: Callable[[], None]) -> Woke:
     effects, children = list(map(_ending, woke.effects)), list(map(_ending, woke.children))
     failure = _ending(woke.failure) if woke.HasField("failure") else None
-    return Woke(woke.timed_out, decode(woke.signal_json), effects, children, failure)
+    return Woke(woke.timed_out, decode(woke.signal_json), effects, children, failure, saw_refusal)
 
 
 def _ending(e: pb.Ending) -> Ending:
     state = cast(EndingState, pb.Ending.State.Name(e.state))
-    return Ending(state, e.name, e.workflow, decode(e.result_json), e.too_large, e.reason)
+    return Ending(state, e.name, e.workflow, decode(e.result_json), e.too_large, e.reason, e.result_unknown)

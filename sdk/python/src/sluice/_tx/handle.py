@@ -88,7 +88,7 @@ class BaseTx:
             raise SluiceError(
                 "tx.woke is only for a workflow that was submitted with after, or by on_failure", Code.INVALID
             )
-        return woke_from_wire(assignment.given.woke)
+        return woke_from_wire(assignment.given.woke, self._run.note_refusal_seen)
 
     def check(self) -> None:
         """Raises `AbortedError` if the attempt is over. Every call and step does this first."""
@@ -243,6 +243,7 @@ class BaseTx:
                 # Not its place among all the run's submissions, which the branches of `tx.all` make in any order.
                 twins = sum((s.name, s.input_json) == (name, request.input_json) for s in self._run.submissions)
                 derived = f"{name}/{digest(self._state.workflow, request.input_json, str(twins)).hex()}"
+                request.derived = not request.workflow
                 request.workflow = request.workflow or derived
                 self._run.submissions.append(request)
                 self._frame.defer()
