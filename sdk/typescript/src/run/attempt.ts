@@ -256,6 +256,7 @@ export class OpenAttempt {
       submissions: this.run.submissions,
       sawRefusal: this.run.sawRefusal,
       covered: this.covered,
+      unseen: [...this.run.unseen],
       reliedOn: this.run.reliedOn(),
       needsWorker: this.run.submitted && this.run.afterCommit.length + this.run.streams.size > 0,
       steps: this.details ? describeSteps(this.run.notedSteps) : [],
