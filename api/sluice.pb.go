@@ -3889,7 +3889,10 @@ type CommitRequest struct {
 	// What the attempt's snapshots have covered. A put or a delete of such a record fails, unless the run has read that record itself.
 	Covered []string `protobuf:"bytes,1300,rep,name=covered,proto3" json:"covered,omitempty"`
 	// The run has read in its Woke that a held call is FAILED or DROPPED. Without this, a stage that was told of a refusal is parked.
-	SawRefusal    bool `protobuf:"varint,7400,opt,name=saw_refusal,json=sawRefusal,proto3" json:"saw_refusal,omitempty"`
+	SawRefusal bool `protobuf:"varint,7400,opt,name=saw_refusal,json=sawRefusal,proto3" json:"saw_refusal,omitempty"`
+	// The records that the run has written before its code was given their values. An SDK reads those for its own ends, as to merge
+	// an update. So for `covered`, no call of their collection's own tools counts as a reading of them.
+	Unseen        []string `protobuf:"bytes,7300,rep,name=unseen,proto3" json:"unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4020,6 +4023,13 @@ func (x *CommitRequest) GetSawRefusal() bool {
 		return x.SawRefusal
 	}
 	return false
+}
+
+func (x *CommitRequest) GetUnseen() []string {
+	if x != nil {
+		return x.Unseen
+	}
+	return nil
 }
 
 type CommitResponse struct {
@@ -10942,7 +10952,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_us\x18\x02 \x01(\rR\telapsedUs\x12\x1d\n" +
 	"\n" +
-	"service_us\x18\x03 \x01(\rR\tserviceUs\"\x84\x04\n" +
+	"service_us\x18\x03 \x01(\rR\tserviceUs\"\x9d\x04\n" +
 	"\rCommitRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1f\n" +
@@ -10960,7 +10970,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\acovered\x18\x94\n" +
 	" \x03(\tR\acovered\x12 \n" +
 	"\vsaw_refusal\x18\xe89 \x01(\bR\n" +
-	"sawRefusalB\b\n" +
+	"sawRefusal\x12\x17\n" +
+	"\x06unseen\x18\x849 \x03(\tR\x06unseenB\b\n" +
 	"\x06_calls\"i\n" +
 	"\x0eCommitResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12)\n" +

@@ -2694,6 +2694,19 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.Unseen) > 0 {
+		for iNdEx := len(m.Unseen) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Unseen[iNdEx])
+			copy(dAtA[i:], m.Unseen[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unseen[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xc8
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if len(m.Covered) > 0 {
 		for iNdEx := len(m.Covered) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Covered[iNdEx])
@@ -10153,6 +10166,12 @@ func (m *CommitRequest) SizeVT() (n int) {
 		for _, s := range m.Covered {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Unseen) > 0 {
+		for _, s := range m.Unseen {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	if m.SawRefusal {
@@ -19314,6 +19333,38 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Covered = append(m.Covered, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 7300:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unseen", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unseen = append(m.Unseen, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 7400:
 			if wireType != 0 {

@@ -3066,11 +3066,12 @@ type PendingIntent struct {
 	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`   // in its lane, if it has one
 	Effect        uint64                 `protobuf:"varint,2,opt,name=effect,proto3" json:"effect,omitempty"`   // whose result is the verdict, if there is one
 	SinceUs       int64                  `protobuf:"varint,3,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
-	Revoked       *api.Error             `protobuf:"bytes,4,opt,name=revoked,proto3" json:"revoked,omitempty"`                       // why the attempt aborts unless it is accepted
-	Owed          []string               `protobuf:"bytes,5,rep,name=owed,proto3" json:"owed,omitempty"`                             // the resources on which it counts as an undelivered effect
-	Deferred      []*Wait                `protobuf:"bytes,6,rep,name=deferred,proto3" json:"deferred,omitempty"`                     // aborts, and commands of later incarnations, which are executed after the verdict
-	SetAside      bool                   `protobuf:"varint,1100,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"` // others may pass it, unless they share a resource with it
-	Held          *Verdict               `protobuf:"bytes,1101,opt,name=held,proto3" json:"held,omitempty"`                          // its verdict, if that has come and must wait
+	Revoked       *api.Error             `protobuf:"bytes,4,opt,name=revoked,proto3" json:"revoked,omitempty"`                                // why the attempt aborts unless it is accepted
+	Owed          []string               `protobuf:"bytes,5,rep,name=owed,proto3" json:"owed,omitempty"`                                      // the resources on which it counts as an undelivered effect
+	Deferred      []*Wait                `protobuf:"bytes,6,rep,name=deferred,proto3" json:"deferred,omitempty"`                              // aborts, and commands of later incarnations, which are executed after the verdict
+	SetAside      bool                   `protobuf:"varint,1100,opt,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`          // it is late, and others wait for it at the gate
+	NeverPassed   bool                   `protobuf:"varint,7900,opt,name=never_passed,json=neverPassed,proto3" json:"never_passed,omitempty"` // it was set aside at level 5 or later
+	Held          *Verdict               `protobuf:"bytes,1101,opt,name=held,proto3" json:"held,omitempty"`                                   // its verdict, if that has come and must wait
 	Promise       *Promise               `protobuf:"bytes,1320,opt,name=promise,proto3" json:"promise,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3158,6 +3159,13 @@ func (x *PendingIntent) GetDeferred() []*Wait {
 func (x *PendingIntent) GetSetAside() bool {
 	if x != nil {
 		return x.SetAside
+	}
+	return false
+}
+
+func (x *PendingIntent) GetNeverPassed() bool {
+	if x != nil {
+		return x.NeverPassed
 	}
 	return false
 }
@@ -6478,7 +6486,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\fovertaken_at\x18\xea\a \x01(\x04R\vovertakenAt\"[\n" +
 	"\x11ContradictionsRow\x12#\n" +
 	"\rother_writers\x18\x01 \x03(\tR\fotherWriters\x12!\n" +
-	"\ffalse_bounds\x18\x02 \x03(\tR\vfalseBounds\"\xdd\x02\n" +
+	"\ffalse_bounds\x18\x02 \x03(\tR\vfalseBounds\"\x81\x03\n" +
 	"\rPendingIntent\x12\x18\n" +
 	"\aattempt\x18\a \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
@@ -6487,7 +6495,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\arevoked\x18\x04 \x01(\v2\x10.sluice.v1.ErrorR\arevoked\x12\x12\n" +
 	"\x04owed\x18\x05 \x03(\tR\x04owed\x12-\n" +
 	"\bdeferred\x18\x06 \x03(\v2\x11.sluice.wire.WaitR\bdeferred\x12\x1c\n" +
-	"\tset_aside\x18\xcc\b \x01(\bR\bsetAside\x12)\n" +
+	"\tset_aside\x18\xcc\b \x01(\bR\bsetAside\x12\"\n" +
+	"\fnever_passed\x18\xdc= \x01(\bR\vneverPassed\x12)\n" +
 	"\x04held\x18\xcd\b \x01(\v2\x14.sluice.wire.VerdictR\x04held\x12/\n" +
 	"\apromise\x18\xa8\n" +
 	" \x01(\v2\x14.sluice.wire.PromiseR\apromise\"\x97\x02\n" +

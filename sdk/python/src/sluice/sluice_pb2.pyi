@@ -515,7 +515,7 @@ class ServiceWait(_message.Message):
     def __init__(self, answered: bool = ..., elapsed_us: _Optional[int] = ..., service_us: _Optional[int] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("workflow", "attempt", "result_json", "run", "calls", "made", "decline", "slowest_step_ms", "submissions", "steps", "needs_worker", "relied_on", "covered", "saw_refusal")
+    __slots__ = ("workflow", "attempt", "result_json", "run", "calls", "made", "decline", "slowest_step_ms", "submissions", "steps", "needs_worker", "relied_on", "covered", "saw_refusal", "unseen")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -530,6 +530,7 @@ class CommitRequest(_message.Message):
     RELIED_ON_FIELD_NUMBER: _ClassVar[int]
     COVERED_FIELD_NUMBER: _ClassVar[int]
     SAW_REFUSAL_FIELD_NUMBER: _ClassVar[int]
+    UNSEEN_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     attempt: int
     result_json: str
@@ -544,7 +545,8 @@ class CommitRequest(_message.Message):
     relied_on: _containers.RepeatedCompositeFieldContainer[Tool]
     covered: _containers.RepeatedScalarFieldContainer[str]
     saw_refusal: bool
-    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., result_json: _Optional[str] = ..., run: _Optional[int] = ..., calls: _Optional[int] = ..., made: _Optional[_Iterable[_Union[MadeCall, _Mapping]]] = ..., decline: _Optional[str] = ..., slowest_step_ms: _Optional[int] = ..., submissions: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., steps: _Optional[_Iterable[_Union[HistoryStep, _Mapping]]] = ..., needs_worker: bool = ..., relied_on: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ..., covered: _Optional[_Iterable[str]] = ..., saw_refusal: bool = ...) -> None: ...
+    unseen: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., result_json: _Optional[str] = ..., run: _Optional[int] = ..., calls: _Optional[int] = ..., made: _Optional[_Iterable[_Union[MadeCall, _Mapping]]] = ..., decline: _Optional[str] = ..., slowest_step_ms: _Optional[int] = ..., submissions: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., steps: _Optional[_Iterable[_Union[HistoryStep, _Mapping]]] = ..., needs_worker: bool = ..., relied_on: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ..., covered: _Optional[_Iterable[str]] = ..., saw_refusal: bool = ..., unseen: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class CommitResponse(_message.Message):
     __slots__ = ("outcome", "repair")
