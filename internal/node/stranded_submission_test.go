@@ -33,7 +33,7 @@ func TestADeadHomesSubmissionsKeepNoWorkersSlots(t *testing.T) {
 			for n := i << 20; id == "" || idAt(2, id) != id; n++ {
 				id = fmt.Sprintf("job/%032x", n)
 			}
-			children = append(children, "{'workflow':'"+id+"','name':'job'}")
+			children = append(children, "{'workflow':'"+id+"','name':'job','derived':true}")
 		}
 		parent := c.begin(idAt(1, "parent"))
 		dead.powerOff(1, 2, 3)

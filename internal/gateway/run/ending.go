@@ -210,6 +210,10 @@ func (t *Attempt) prepare(ctx context.Context, e *ending) (event, error) {
 func (t *Attempt) completeSeal(ctx context.Context, e *ending) error {
 	seal, r := e.seal, e.request
 	e.unsent, e.steps = seal, t.addDecider(seal)
+	if err := t.checkPreparable(seal, e.steps); err != nil {
+		return err
+	}
+	t.nameTables(ctx, seal, e.steps)
 	if err := t.addReadDigests(ctx, seal); err != nil {
 		return err
 	}
@@ -236,6 +240,8 @@ func (t *Attempt) sendSeal(ctx context.Context, e *ending) (_ event, err error) 
 func (t *Attempt) takeFreshFacts(ctx context.Context, e *ending) error {
 	seal, reply := e.seal, e.reply
 	t.noteStale(seal, reply.Stale)
+	t.cover(reply.Stale.Covered)
+	t.changedSinceCovered = append(t.changedSinceCovered, reply.Stale.Overtaken...)
 	if err := t.awaitConfiguration(ctx, reply.ConfigurationVersion); err != nil {
 		return err
 	}
@@ -267,7 +273,7 @@ func (t *Attempt) takeFreshFacts(ctx context.Context, e *ending) error {
 		t.logsReads = true
 	}
 	for _, i := range reply.Stale.Searches {
-		delete(t.listings, nameOfListing(seal.Searches[i]))
+		t.forgetListings(func(s *wire.Search) bool { return nameOfListing(s) == nameOfListing(seal.Searches[i]) })
 	}
 	return nil
 }
