@@ -3299,8 +3299,8 @@ type CallRequest struct {
 	//
 	// With a run and an index, a unary caller that has hung up may send the very same request again.
 	// If the first copy still waits, both get its answer. If not, it is answered anew, and a change
-	// is still made only once. Any other request for an index that is in flight is INVALID, and so
-	// is another call at the index of one that succeeded.
+	// is still made only once. If two copies get different answers, the commit gets a repair. Any other request for an index
+	// that is in flight is INVALID, and so is another call at the index of one that was answered, or whose failure counts.
 	Run   uint32 `protobuf:"varint,5,opt,name=run,proto3" json:"run,omitempty"`
 	Index uint32 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	// Answered calls of this run that the gateway has not seen on this stream.
@@ -3607,10 +3607,12 @@ type Answer struct {
 	Error     *Error                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"` // for REFUSED and FAILED
 	Tag       uint64                 `protobuf:"fixed64,4,opt,name=tag,proto3" json:"tag,omitempty"`   // 0 for every successful call of a blind tool
 	// An order-independent answer does not depend on what the run did before the call.
-	OrderIndependent bool           `protobuf:"varint,5,opt,name=order_independent,json=orderIndependent,proto3" json:"order_independent,omitempty"`
-	Receipt          []byte         `protobuf:"bytes,6,opt,name=receipt,proto3" json:"receipt,omitempty"`        // opaque; may be empty
-	Waits            []*ServiceWait `protobuf:"bytes,7,rep,name=waits,proto3" json:"waits,omitempty"`            // the requests to a service that this call waited for
-	Status           *uint32        `protobuf:"varint,260,opt,name=status,proto3,oneof" json:"status,omitempty"` // for REFUSED: the HTTP status of a service's refusal, whose body is value_json
+	OrderIndependent bool   `protobuf:"varint,5,opt,name=order_independent,json=orderIndependent,proto3" json:"order_independent,omitempty"`
+	Receipt          []byte `protobuf:"bytes,6,opt,name=receipt,proto3" json:"receipt,omitempty"` // opaque; may be empty
+	// For FAILED: the failure may follow from what a resource holds. A run that acts on it must have the call, as it must a refused one.
+	FailureCounts bool           `protobuf:"varint,7900,opt,name=failure_counts,json=failureCounts,proto3" json:"failure_counts,omitempty"`
+	Waits         []*ServiceWait `protobuf:"bytes,7,rep,name=waits,proto3" json:"waits,omitempty"`            // the requests to a service that this call waited for
+	Status        *uint32        `protobuf:"varint,260,opt,name=status,proto3,oneof" json:"status,omitempty"` // for REFUSED: the HTTP status of a service's refusal, whose body is value_json
 	// For OK: a hosted function has taken effect, but this is why its result is not known. The workflow must not go on.
 	Lost          string          `protobuf:"bytes,261,opt,name=lost,proto3" json:"lost,omitempty"`
 	ToolKind      Answer_ToolKind `protobuf:"varint,262,opt,name=tool_kind,json=toolKind,proto3,enum=sluice.v1.Answer_ToolKind" json:"tool_kind,omitempty"` // for OK and HELD
@@ -3690,6 +3692,13 @@ func (x *Answer) GetReceipt() []byte {
 		return x.Receipt
 	}
 	return nil
+}
+
+func (x *Answer) GetFailureCounts() bool {
+	if x != nil {
+		return x.FailureCounts
+	}
+	return false
 }
 
 func (x *Answer) GetWaits() []*ServiceWait {
@@ -6496,7 +6505,8 @@ func (x *GetStatusRequest) GetMayBeOwed() bool {
 
 type Status struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
-	Leader            uint64                 `protobuf:"varint,1,opt,name=leader,proto3" json:"leader,omitempty"` // a replica's id
+	HasTokens         bool                   `protobuf:"varint,7900,opt,name=has_tokens,json=hasTokens,proto3" json:"has_tokens,omitempty"` // a gateway without tokens serves nobody
+	Leader            uint64                 `protobuf:"varint,1,opt,name=leader,proto3" json:"leader,omitempty"`                           // a replica's id
 	Epoch             uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ClockUs           int64                  `protobuf:"varint,3,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
 	Committed         uint64                 `protobuf:"varint,4,opt,name=committed,proto3" json:"committed,omitempty"`
@@ -6561,6 +6571,13 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
 	return file_api_sluice_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *Status) GetHasTokens() bool {
+	if x != nil {
+		return x.HasTokens
+	}
+	return false
 }
 
 func (x *Status) GetLeader() uint64 {
@@ -10913,7 +10930,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"unset_json\x18\x90\b \x01(\tR\tunsetJson\"g\n" +
 	"\fCallResponse\x12)\n" +
 	"\x06answer\x18\x01 \x01(\v2\x11.sluice.v1.AnswerR\x06answer\x12,\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\"\xd4\x04\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\"\xfc\x04\n" +
 	"\x06Answer\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.sluice.v1.Answer.KindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -10921,7 +10938,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05error\x18\x03 \x01(\v2\x10.sluice.v1.ErrorR\x05error\x12\x10\n" +
 	"\x03tag\x18\x04 \x01(\x06R\x03tag\x12+\n" +
 	"\x11order_independent\x18\x05 \x01(\bR\x10orderIndependent\x12\x18\n" +
-	"\areceipt\x18\x06 \x01(\fR\areceipt\x12,\n" +
+	"\areceipt\x18\x06 \x01(\fR\areceipt\x12&\n" +
+	"\x0efailure_counts\x18\xdc= \x01(\bR\rfailureCounts\x12,\n" +
 	"\x05waits\x18\a \x03(\v2\x16.sluice.v1.ServiceWaitR\x05waits\x12\x1c\n" +
 	"\x06status\x18\x84\x02 \x01(\rH\x00R\x06status\x88\x01\x01\x12\x13\n" +
 	"\x04lost\x18\x85\x02 \x01(\tR\x04lost\x128\n" +
@@ -11270,8 +11288,10 @@ const file_api_sluice_proto_rawDesc = "" +
 	" \x01(\bR\bsnapshot\"M\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\bR\amembers\x12\x1f\n" +
-	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\xfa\b\n" +
-	"\x06Status\x12\x16\n" +
+	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\x9a\t\n" +
+	"\x06Status\x12\x1e\n" +
+	"\n" +
+	"has_tokens\x18\xdc= \x01(\bR\thasTokens\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\x04R\x06leader\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\x12\x1c\n" +

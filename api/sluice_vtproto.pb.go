@@ -2442,6 +2442,20 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailureCounts {
+		i--
+		if m.FailureCounts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xed
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Collection) > 0 {
 		i -= len(m.Collection)
 		copy(dAtA[i:], m.Collection)
@@ -5141,6 +5155,20 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasTokens {
+		i--
+		if m.HasTokens {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xed
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.DroppedSignals != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DroppedSignals))
@@ -10062,6 +10090,9 @@ func (m *Answer) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FailureCounts {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11196,6 +11227,9 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.DroppedSignals != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DroppedSignals))
+	}
+	if m.HasTokens {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18701,6 +18735,26 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Collection = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailureCounts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FailureCounts = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25798,6 +25852,26 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasTokens", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasTokens = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

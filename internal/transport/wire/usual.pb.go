@@ -1384,6 +1384,7 @@ func _(m *PendingCall) {
 		m.Ceiling,
 		m.SharesWithOpposites,
 		m.HasNeighbours,
+		m.UndoTarget,
 		nil, 0,
 	}
 }
@@ -1415,7 +1416,8 @@ func (m *PendingCall) Append(b []byte) []byte {
 		m.Floor != nil ||
 		m.Ceiling != nil ||
 		m.SharesWithOpposites ||
-		m.HasNeighbours {
+		m.HasNeighbours ||
+		m.UndoTarget != 0 {
 		return Append(b, m)
 	}
 	if len(m.Name) > 0 {

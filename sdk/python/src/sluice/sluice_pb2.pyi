@@ -447,7 +447,7 @@ class CallResponse(_message.Message):
     def __init__(self, answer: _Optional[_Union[Answer, _Mapping]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ...) -> None: ...
 
 class Answer(_message.Message):
-    __slots__ = ("kind", "value_json", "error", "tag", "order_independent", "receipt", "waits", "status", "lost", "tool_kind", "collection", "headroom")
+    __slots__ = ("kind", "value_json", "error", "tag", "order_independent", "receipt", "failure_counts", "waits", "status", "lost", "tool_kind", "collection", "headroom")
     class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         KIND_UNSPECIFIED: _ClassVar[Answer.Kind]
@@ -474,6 +474,7 @@ class Answer(_message.Message):
     TAG_FIELD_NUMBER: _ClassVar[int]
     ORDER_INDEPENDENT_FIELD_NUMBER: _ClassVar[int]
     RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    FAILURE_COUNTS_FIELD_NUMBER: _ClassVar[int]
     WAITS_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     LOST_FIELD_NUMBER: _ClassVar[int]
@@ -486,13 +487,14 @@ class Answer(_message.Message):
     tag: int
     order_independent: bool
     receipt: bytes
+    failure_counts: bool
     waits: _containers.RepeatedCompositeFieldContainer[ServiceWait]
     status: int
     lost: str
     tool_kind: Answer.ToolKind
     collection: str
     headroom: _containers.RepeatedCompositeFieldContainer[Headroom]
-    def __init__(self, kind: _Optional[_Union[Answer.Kind, str]] = ..., value_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., tag: _Optional[int] = ..., order_independent: bool = ..., receipt: _Optional[bytes] = ..., waits: _Optional[_Iterable[_Union[ServiceWait, _Mapping]]] = ..., status: _Optional[int] = ..., lost: _Optional[str] = ..., tool_kind: _Optional[_Union[Answer.ToolKind, str]] = ..., collection: _Optional[str] = ..., headroom: _Optional[_Iterable[_Union[Headroom, _Mapping]]] = ...) -> None: ...
+    def __init__(self, kind: _Optional[_Union[Answer.Kind, str]] = ..., value_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., tag: _Optional[int] = ..., order_independent: bool = ..., receipt: _Optional[bytes] = ..., failure_counts: bool = ..., waits: _Optional[_Iterable[_Union[ServiceWait, _Mapping]]] = ..., status: _Optional[int] = ..., lost: _Optional[str] = ..., tool_kind: _Optional[_Union[Answer.ToolKind, str]] = ..., collection: _Optional[str] = ..., headroom: _Optional[_Iterable[_Union[Headroom, _Mapping]]] = ...) -> None: ...
 
 class Headroom(_message.Message):
     __slots__ = ("tool", "max_amount", "tag")
@@ -1103,7 +1105,8 @@ class GetStatusRequest(_message.Message):
     def __init__(self, members: bool = ..., may_be_owed: bool = ...) -> None: ...
 
 class Status(_message.Message):
-    __slots__ = ("leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "asleep_submissions", "shelf_bytes", "early_signals", "dropped_signals", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "finishing_upgrade", "outdated_workers", "prepared")
+    __slots__ = ("has_tokens", "leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "asleep_submissions", "shelf_bytes", "early_signals", "dropped_signals", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "finishing_upgrade", "outdated_workers", "prepared")
+    HAS_TOKENS_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
@@ -1135,6 +1138,7 @@ class Status(_message.Message):
     FINISHING_UPGRADE_FIELD_NUMBER: _ClassVar[int]
     OUTDATED_WORKERS_FIELD_NUMBER: _ClassVar[int]
     PREPARED_FIELD_NUMBER: _ClassVar[int]
+    has_tokens: bool
     leader: int
     epoch: int
     clock_us: int
@@ -1166,7 +1170,7 @@ class Status(_message.Message):
     finishing_upgrade: bool
     outdated_workers: _containers.RepeatedScalarFieldContainer[str]
     prepared: _containers.RepeatedCompositeFieldContainer[PreparedTransaction]
-    def __init__(self, leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., asleep_submissions: _Optional[int] = ..., shelf_bytes: _Optional[int] = ..., early_signals: _Optional[int] = ..., dropped_signals: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., finishing_upgrade: bool = ..., outdated_workers: _Optional[_Iterable[str]] = ..., prepared: _Optional[_Iterable[_Union[PreparedTransaction, _Mapping]]] = ...) -> None: ...
+    def __init__(self, has_tokens: bool = ..., leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., asleep_submissions: _Optional[int] = ..., shelf_bytes: _Optional[int] = ..., early_signals: _Optional[int] = ..., dropped_signals: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., finishing_upgrade: bool = ..., outdated_workers: _Optional[_Iterable[str]] = ..., prepared: _Optional[_Iterable[_Union[PreparedTransaction, _Mapping]]] = ...) -> None: ...
 
 class PreparedTransaction(_message.Message):
     __slots__ = ("service", "name", "coordinator", "age_ms", "trouble")
