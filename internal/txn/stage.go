@@ -135,7 +135,7 @@ func (m *Machine) tellRefusal(e *wire.Effect) {
 
 // parkIfUnread ends the attempt of a stage that would commit without having read of a refusal. It returns nil for any other. Otherwise:
 //
-//	a workflow charges and books, and submits a stage that only archives     the booking is refused, and is given up
+//	a workflow charges and orders, and submits a stage that only archives    the order is refused, and is given up
 //	the stage commits                                                        the charge stands, and nothing is listed
 func (m *Machine) parkIfUnread(t *attempts.Attempt, seal *wire.Seal) *wire.Reply {
 	if seal.SawRefusal || seal.Decline != nil {
