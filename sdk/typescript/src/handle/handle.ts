@@ -289,7 +289,7 @@ export class TxHandle implements Tx {
     request.derived = !request.workflow;
     request.workflow ||= `${name}/${digest(owner.job.id, request.inputJson, String(submissions.length))}`;
     submissions.push(request);
-    this.layer.addEffect({ repeat: false });
+    this.layer.addEffect({});
     return request.workflow;
   }
 
@@ -320,6 +320,6 @@ export class TxHandle implements Tx {
     this.#requireOwn("tx.afterCommit");
     refuseInSnapshot(this.state, "tx.afterCommit");
     this.state.afterCommit.push(fn);
-    this.layer.addEffect({ repeat: false });
+    this.layer.addEffect({});
   }
 }

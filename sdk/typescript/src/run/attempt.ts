@@ -257,6 +257,7 @@ export class OpenAttempt {
       sawRefusal: this.run.sawRefusal,
       covered: this.covered,
       unseen: [...this.run.unseen],
+      skipped: this.run.skipped,
       reliedOn: this.run.reliedOn(),
       needsWorker: this.run.submitted && this.run.afterCommit.length + this.run.streams.size > 0,
       steps: this.details ? describeSteps(this.run.notedSteps) : [],
