@@ -348,7 +348,7 @@ func (x Outcome_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome_State.Descriptor instead.
 func (Outcome_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{31, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{32, 0}
 }
 
 type SignalResponse_Result int32
@@ -397,7 +397,7 @@ func (x SignalResponse_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SignalResponse_Result.Descriptor instead.
 func (SignalResponse_Result) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{34, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{35, 0}
 }
 
 type Ending_State int32
@@ -449,7 +449,7 @@ func (x Ending_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Ending_State.Descriptor instead.
 func (Ending_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{36, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{37, 0}
 }
 
 type Submission_State int32
@@ -518,7 +518,7 @@ func (x Submission_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Submission_State.Descriptor instead.
 func (Submission_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{38, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{39, 0}
 }
 
 type SteerRequest_Action int32
@@ -570,7 +570,7 @@ func (x SteerRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SteerRequest_Action.Descriptor instead.
 func (SteerRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{40, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{41, 0}
 }
 
 type Release_Kind int32
@@ -639,7 +639,7 @@ func (x Release_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Release_Kind.Descriptor instead.
 func (Release_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{47, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{48, 0}
 }
 
 type Error_Code int32
@@ -743,7 +743,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{54, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{55, 0}
 }
 
 type Replica_State int32
@@ -798,7 +798,7 @@ func (x Replica_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replica_State.Descriptor instead.
 func (Replica_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{64, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{65, 0}
 }
 
 type Event_Kind int32
@@ -865,7 +865,7 @@ func (x Event_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Event_Kind.Descriptor instead.
 func (Event_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{75, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{76, 0}
 }
 
 type Owed_State int32
@@ -920,7 +920,7 @@ func (x Owed_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Owed_State.Descriptor instead.
 func (Owed_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{84, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{85, 0}
 }
 
 type ResolveRequest_Action int32
@@ -989,7 +989,7 @@ func (x ResolveRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ResolveRequest_Action.Descriptor instead.
 func (ResolveRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{88, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{89, 0}
 }
 
 type ApprovalDecision_Kind int32
@@ -1038,7 +1038,7 @@ func (x ApprovalDecision_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ApprovalDecision_Kind.Descriptor instead.
 func (ApprovalDecision_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{103, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{104, 0}
 }
 
 type ListHistoryRequest_State int32
@@ -1093,7 +1093,7 @@ func (x ListHistoryRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ListHistoryRequest_State.Descriptor instead.
 func (ListHistoryRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{105, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{106, 0}
 }
 
 type HistoryDelivery_Result int32
@@ -1148,7 +1148,7 @@ func (x HistoryDelivery_Result) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HistoryDelivery_Result.Descriptor instead.
 func (HistoryDelivery_Result) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{113, 0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{114, 0}
 }
 
 // Welcome tells a worker what it may call.
@@ -2229,10 +2229,11 @@ type Lease struct {
 	CarriesUnset bool `protobuf:"varint,6,opt,name=carries_unset,json=carriesUnset,proto3" json:"carries_unset,omitempty"` // always true; for SDKs of 0.2.0
 	// The protocol level in force, or 0 from a gateway of 0.2.0. Until the latest Lease has 4 or more,
 	// run only branch 0 of a submitted workflow, and send no `expect`, `after` or `snapshot`. Nothing else depends on it.
-	Level         uint32 `protobuf:"varint,1040,opt,name=level,proto3" json:"level,omitempty"`
-	Cluster       string `protobuf:"bytes,240,opt,name=cluster,proto3" json:"cluster,omitempty"` // set on a new lease: the cluster's name, in quotes so that it is never empty
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Level           uint32 `protobuf:"varint,1040,opt,name=level,proto3" json:"level,omitempty"`
+	Cluster         string `protobuf:"bytes,240,opt,name=cluster,proto3" json:"cluster,omitempty"`                                              // set on a new lease: the cluster's name, in quotes so that it is never empty
+	HasBeenAtLevel3 bool   `protobuf:"varint,7300,opt,name=has_been_at_level3,json=hasBeenAtLevel3,proto3" json:"has_been_at_level3,omitempty"` // as in Status
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Lease) Reset() {
@@ -2326,6 +2327,13 @@ func (x *Lease) GetCluster() string {
 		return x.Cluster
 	}
 	return ""
+}
+
+func (x *Lease) GetHasBeenAtLevel3() bool {
+	if x != nil {
+		return x.HasBeenAtLevel3
+	}
+	return false
 }
 
 // Register adds a worker's declarations to the cluster's configuration, and offers to run those that are functions.
@@ -3901,7 +3909,9 @@ type CommitRequest struct {
 	SawRefusal bool `protobuf:"varint,7400,opt,name=saw_refusal,json=sawRefusal,proto3" json:"saw_refusal,omitempty"`
 	// The records that the run has written before its code was given their values. An SDK reads those for its own ends, as to merge
 	// an update. So for `covered`, no call of their collection's own tools counts as a reading of them.
-	Unseen        []string `protobuf:"bytes,7300,rep,name=unseen,proto3" json:"unseen,omitempty"`
+	Unseen []string `protobuf:"bytes,7300,rep,name=unseen,proto3" json:"unseen,omitempty"`
+	// A model's requests that the client took for repeats, and answered with an earlier result. The commit fails if one may have been meant.
+	Skipped       []*SkippedRepeat `protobuf:"bytes,7301,rep,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4037,6 +4047,13 @@ func (x *CommitRequest) GetSawRefusal() bool {
 func (x *CommitRequest) GetUnseen() []string {
 	if x != nil {
 		return x.Unseen
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetSkipped() []*SkippedRepeat {
+	if x != nil {
+		return x.Skipped
 	}
 	return nil
 }
@@ -4321,6 +4338,67 @@ func (x *AbortRequest) GetStepless() bool {
 	return false
 }
 
+// SkippedRepeat is in doubt if the run has changed a resource of the first request's calls between the two requests.
+type SkippedRepeat struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calls         []uint32               `protobuf:"varint,1,rep,packed,name=calls,proto3" json:"calls,omitempty"`                      // the indexes of the calls that the first request made
+	AfterCalls    uint32                 `protobuf:"varint,2,opt,name=after_calls,json=afterCalls,proto3" json:"after_calls,omitempty"` // how many calls the run had made at the second request
+	Written       []string               `protobuf:"bytes,3,rep,name=written,proto3" json:"written,omitempty"`                          // the records written between the two, whose calls the client may have delayed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SkippedRepeat) Reset() {
+	*x = SkippedRepeat{}
+	mi := &file_api_sluice_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkippedRepeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkippedRepeat) ProtoMessage() {}
+
+func (x *SkippedRepeat) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkippedRepeat.ProtoReflect.Descriptor instead.
+func (*SkippedRepeat) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *SkippedRepeat) GetCalls() []uint32 {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *SkippedRepeat) GetAfterCalls() uint32 {
+	if x != nil {
+		return x.AfterCalls
+	}
+	return 0
+}
+
+func (x *SkippedRepeat) GetWritten() []string {
+	if x != nil {
+		return x.Written
+	}
+	return nil
+}
+
 type GetOutcomeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
@@ -4330,7 +4408,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_api_sluice_proto_msgTypes[30]
+	mi := &file_api_sluice_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4342,7 +4420,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[30]
+	mi := &file_api_sluice_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4355,7 +4433,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{30}
+	return file_api_sluice_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetOutcomeRequest) GetWorkflow() string {
@@ -4389,7 +4467,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_api_sluice_proto_msgTypes[31]
+	mi := &file_api_sluice_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4401,7 +4479,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[31]
+	mi := &file_api_sluice_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4414,7 +4492,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{31}
+	return file_api_sluice_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Outcome) GetState() Outcome_State {
@@ -4521,7 +4599,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_api_sluice_proto_msgTypes[32]
+	mi := &file_api_sluice_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4533,7 +4611,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[32]
+	mi := &file_api_sluice_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4546,7 +4624,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{32}
+	return file_api_sluice_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SubmitRequest) GetWorkflow() string {
@@ -4651,7 +4729,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_api_sluice_proto_msgTypes[33]
+	mi := &file_api_sluice_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4663,7 +4741,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[33]
+	mi := &file_api_sluice_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4676,7 +4754,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{33}
+	return file_api_sluice_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SignalRequest) GetWorkflow() string {
@@ -4702,7 +4780,7 @@ type SignalResponse struct {
 
 func (x *SignalResponse) Reset() {
 	*x = SignalResponse{}
-	mi := &file_api_sluice_proto_msgTypes[34]
+	mi := &file_api_sluice_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4714,7 +4792,7 @@ func (x *SignalResponse) String() string {
 func (*SignalResponse) ProtoMessage() {}
 
 func (x *SignalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[34]
+	mi := &file_api_sluice_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4727,7 +4805,7 @@ func (x *SignalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalResponse.ProtoReflect.Descriptor instead.
 func (*SignalResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{34}
+	return file_api_sluice_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SignalResponse) GetResult() SignalResponse_Result {
@@ -4751,7 +4829,7 @@ type Woke struct {
 
 func (x *Woke) Reset() {
 	*x = Woke{}
-	mi := &file_api_sluice_proto_msgTypes[35]
+	mi := &file_api_sluice_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4763,7 +4841,7 @@ func (x *Woke) String() string {
 func (*Woke) ProtoMessage() {}
 
 func (x *Woke) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[35]
+	mi := &file_api_sluice_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4776,7 +4854,7 @@ func (x *Woke) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Woke.ProtoReflect.Descriptor instead.
 func (*Woke) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{35}
+	return file_api_sluice_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Woke) GetTimedOut() bool {
@@ -4830,7 +4908,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_api_sluice_proto_msgTypes[36]
+	mi := &file_api_sluice_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4842,7 +4920,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[36]
+	mi := &file_api_sluice_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4855,7 +4933,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{36}
+	return file_api_sluice_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Ending) GetState() Ending_State {
@@ -4918,7 +4996,7 @@ type GetSubmissionRequest struct {
 
 func (x *GetSubmissionRequest) Reset() {
 	*x = GetSubmissionRequest{}
-	mi := &file_api_sluice_proto_msgTypes[37]
+	mi := &file_api_sluice_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4930,7 +5008,7 @@ func (x *GetSubmissionRequest) String() string {
 func (*GetSubmissionRequest) ProtoMessage() {}
 
 func (x *GetSubmissionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[37]
+	mi := &file_api_sluice_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4943,7 +5021,7 @@ func (x *GetSubmissionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSubmissionRequest.ProtoReflect.Descriptor instead.
 func (*GetSubmissionRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{37}
+	return file_api_sluice_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetSubmissionRequest) GetWorkflow() string {
@@ -4988,7 +5066,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_api_sluice_proto_msgTypes[38]
+	mi := &file_api_sluice_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5000,7 +5078,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[38]
+	mi := &file_api_sluice_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5013,7 +5091,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{38}
+	return file_api_sluice_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Submission) GetWorkflow() string {
@@ -5160,7 +5238,7 @@ type Question struct {
 
 func (x *Question) Reset() {
 	*x = Question{}
-	mi := &file_api_sluice_proto_msgTypes[39]
+	mi := &file_api_sluice_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5172,7 +5250,7 @@ func (x *Question) String() string {
 func (*Question) ProtoMessage() {}
 
 func (x *Question) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[39]
+	mi := &file_api_sluice_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5185,7 +5263,7 @@ func (x *Question) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Question.ProtoReflect.Descriptor instead.
 func (*Question) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{39}
+	return file_api_sluice_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Question) GetKey() []byte {
@@ -5215,7 +5293,7 @@ type SteerRequest struct {
 
 func (x *SteerRequest) Reset() {
 	*x = SteerRequest{}
-	mi := &file_api_sluice_proto_msgTypes[40]
+	mi := &file_api_sluice_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5227,7 +5305,7 @@ func (x *SteerRequest) String() string {
 func (*SteerRequest) ProtoMessage() {}
 
 func (x *SteerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[40]
+	mi := &file_api_sluice_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5240,7 +5318,7 @@ func (x *SteerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteerRequest.ProtoReflect.Descriptor instead.
 func (*SteerRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{40}
+	return file_api_sluice_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SteerRequest) GetWorkflow() string {
@@ -5294,7 +5372,7 @@ type Take struct {
 
 func (x *Take) Reset() {
 	*x = Take{}
-	mi := &file_api_sluice_proto_msgTypes[41]
+	mi := &file_api_sluice_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5306,7 +5384,7 @@ func (x *Take) String() string {
 func (*Take) ProtoMessage() {}
 
 func (x *Take) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[41]
+	mi := &file_api_sluice_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5319,7 +5397,7 @@ func (x *Take) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Take.ProtoReflect.Descriptor instead.
 func (*Take) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{41}
+	return file_api_sluice_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Take) GetLease() uint64 {
@@ -5381,7 +5459,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_api_sluice_proto_msgTypes[42]
+	mi := &file_api_sluice_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5393,7 +5471,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[42]
+	mi := &file_api_sluice_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5406,7 +5484,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{42}
+	return file_api_sluice_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Offer) GetSchema() uint64 {
@@ -5446,7 +5524,7 @@ type Assignments struct {
 
 func (x *Assignments) Reset() {
 	*x = Assignments{}
-	mi := &file_api_sluice_proto_msgTypes[43]
+	mi := &file_api_sluice_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5458,7 +5536,7 @@ func (x *Assignments) String() string {
 func (*Assignments) ProtoMessage() {}
 
 func (x *Assignments) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[43]
+	mi := &file_api_sluice_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5471,7 +5549,7 @@ func (x *Assignments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignments.ProtoReflect.Descriptor instead.
 func (*Assignments) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{43}
+	return file_api_sluice_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Assignments) GetAssignments() []*Assignment {
@@ -5500,7 +5578,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_api_sluice_proto_msgTypes[44]
+	mi := &file_api_sluice_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5512,7 +5590,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[44]
+	mi := &file_api_sluice_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5525,7 +5603,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{44}
+	return file_api_sluice_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Assignment) GetWorkflow() string {
@@ -5615,7 +5693,7 @@ type RecordedStep struct {
 
 func (x *RecordedStep) Reset() {
 	*x = RecordedStep{}
-	mi := &file_api_sluice_proto_msgTypes[45]
+	mi := &file_api_sluice_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5627,7 +5705,7 @@ func (x *RecordedStep) String() string {
 func (*RecordedStep) ProtoMessage() {}
 
 func (x *RecordedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[45]
+	mi := &file_api_sluice_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5640,7 +5718,7 @@ func (x *RecordedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordedStep.ProtoReflect.Descriptor instead.
 func (*RecordedStep) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{45}
+	return file_api_sluice_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RecordedStep) GetKey() []byte {
@@ -5671,7 +5749,7 @@ type RecordSteps struct {
 
 func (x *RecordSteps) Reset() {
 	*x = RecordSteps{}
-	mi := &file_api_sluice_proto_msgTypes[46]
+	mi := &file_api_sluice_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5683,7 +5761,7 @@ func (x *RecordSteps) String() string {
 func (*RecordSteps) ProtoMessage() {}
 
 func (x *RecordSteps) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[46]
+	mi := &file_api_sluice_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5696,7 +5774,7 @@ func (x *RecordSteps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordSteps.ProtoReflect.Descriptor instead.
 func (*RecordSteps) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{46}
+	return file_api_sluice_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RecordSteps) GetWorkflow() string {
@@ -5741,7 +5819,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_api_sluice_proto_msgTypes[47]
+	mi := &file_api_sluice_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5753,7 +5831,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[47]
+	mi := &file_api_sluice_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5766,7 +5844,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{47}
+	return file_api_sluice_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Release) GetWorkflow() string {
@@ -5833,7 +5911,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_api_sluice_proto_msgTypes[48]
+	mi := &file_api_sluice_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5845,7 +5923,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[48]
+	mi := &file_api_sluice_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5858,7 +5936,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{48}
+	return file_api_sluice_proto_rawDescGZIP(), []int{49}
 }
 
 type ListSubmissionsRequest struct {
@@ -5873,7 +5951,7 @@ type ListSubmissionsRequest struct {
 
 func (x *ListSubmissionsRequest) Reset() {
 	*x = ListSubmissionsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[49]
+	mi := &file_api_sluice_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5885,7 +5963,7 @@ func (x *ListSubmissionsRequest) String() string {
 func (*ListSubmissionsRequest) ProtoMessage() {}
 
 func (x *ListSubmissionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[49]
+	mi := &file_api_sluice_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5898,7 +5976,7 @@ func (x *ListSubmissionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubmissionsRequest.ProtoReflect.Descriptor instead.
 func (*ListSubmissionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{49}
+	return file_api_sluice_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListSubmissionsRequest) GetAfter() uint64 {
@@ -5937,7 +6015,7 @@ type ListSchedulesRequest struct {
 
 func (x *ListSchedulesRequest) Reset() {
 	*x = ListSchedulesRequest{}
-	mi := &file_api_sluice_proto_msgTypes[50]
+	mi := &file_api_sluice_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5949,7 +6027,7 @@ func (x *ListSchedulesRequest) String() string {
 func (*ListSchedulesRequest) ProtoMessage() {}
 
 func (x *ListSchedulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[50]
+	mi := &file_api_sluice_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5962,7 +6040,7 @@ func (x *ListSchedulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesRequest.ProtoReflect.Descriptor instead.
 func (*ListSchedulesRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{50}
+	return file_api_sluice_proto_rawDescGZIP(), []int{51}
 }
 
 type ListSchedulesResponse struct {
@@ -5974,7 +6052,7 @@ type ListSchedulesResponse struct {
 
 func (x *ListSchedulesResponse) Reset() {
 	*x = ListSchedulesResponse{}
-	mi := &file_api_sluice_proto_msgTypes[51]
+	mi := &file_api_sluice_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5986,7 +6064,7 @@ func (x *ListSchedulesResponse) String() string {
 func (*ListSchedulesResponse) ProtoMessage() {}
 
 func (x *ListSchedulesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[51]
+	mi := &file_api_sluice_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5999,7 +6077,7 @@ func (x *ListSchedulesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSchedulesResponse.ProtoReflect.Descriptor instead.
 func (*ListSchedulesResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{51}
+	return file_api_sluice_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListSchedulesResponse) GetSchedules() []*Schedule {
@@ -6027,7 +6105,7 @@ type Schedule struct {
 
 func (x *Schedule) Reset() {
 	*x = Schedule{}
-	mi := &file_api_sluice_proto_msgTypes[52]
+	mi := &file_api_sluice_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6039,7 +6117,7 @@ func (x *Schedule) String() string {
 func (*Schedule) ProtoMessage() {}
 
 func (x *Schedule) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[52]
+	mi := &file_api_sluice_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6052,7 +6130,7 @@ func (x *Schedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Schedule.ProtoReflect.Descriptor instead.
 func (*Schedule) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{52}
+	return file_api_sluice_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Schedule) GetName() string {
@@ -6127,7 +6205,7 @@ type ListSubmissionsResponse struct {
 
 func (x *ListSubmissionsResponse) Reset() {
 	*x = ListSubmissionsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[53]
+	mi := &file_api_sluice_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6139,7 +6217,7 @@ func (x *ListSubmissionsResponse) String() string {
 func (*ListSubmissionsResponse) ProtoMessage() {}
 
 func (x *ListSubmissionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[53]
+	mi := &file_api_sluice_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6152,7 +6230,7 @@ func (x *ListSubmissionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubmissionsResponse.ProtoReflect.Descriptor instead.
 func (*ListSubmissionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{53}
+	return file_api_sluice_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListSubmissionsResponse) GetSubmissions() []*Submission {
@@ -6178,7 +6256,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_sluice_proto_msgTypes[54]
+	mi := &file_api_sluice_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6190,7 +6268,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[54]
+	mi := &file_api_sluice_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6203,7 +6281,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{54}
+	return file_api_sluice_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -6249,7 +6327,7 @@ type ListToolsRequest struct {
 
 func (x *ListToolsRequest) Reset() {
 	*x = ListToolsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[55]
+	mi := &file_api_sluice_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6261,7 +6339,7 @@ func (x *ListToolsRequest) String() string {
 func (*ListToolsRequest) ProtoMessage() {}
 
 func (x *ListToolsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[55]
+	mi := &file_api_sluice_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6274,7 +6352,7 @@ func (x *ListToolsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListToolsRequest.ProtoReflect.Descriptor instead.
 func (*ListToolsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{55}
+	return file_api_sluice_proto_rawDescGZIP(), []int{56}
 }
 
 type ListToolsResponse struct {
@@ -6286,7 +6364,7 @@ type ListToolsResponse struct {
 
 func (x *ListToolsResponse) Reset() {
 	*x = ListToolsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[56]
+	mi := &file_api_sluice_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6298,7 +6376,7 @@ func (x *ListToolsResponse) String() string {
 func (*ListToolsResponse) ProtoMessage() {}
 
 func (x *ListToolsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[56]
+	mi := &file_api_sluice_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6311,7 +6389,7 @@ func (x *ListToolsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListToolsResponse.ProtoReflect.Descriptor instead.
 func (*ListToolsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{56}
+	return file_api_sluice_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListToolsResponse) GetTools() []*Tool {
@@ -6344,7 +6422,7 @@ type Tool struct {
 
 func (x *Tool) Reset() {
 	*x = Tool{}
-	mi := &file_api_sluice_proto_msgTypes[57]
+	mi := &file_api_sluice_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6356,7 +6434,7 @@ func (x *Tool) String() string {
 func (*Tool) ProtoMessage() {}
 
 func (x *Tool) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[57]
+	mi := &file_api_sluice_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6369,7 +6447,7 @@ func (x *Tool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tool.ProtoReflect.Descriptor instead.
 func (*Tool) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{57}
+	return file_api_sluice_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Tool) GetName() string {
@@ -6461,7 +6539,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_api_sluice_proto_msgTypes[58]
+	mi := &file_api_sluice_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6473,7 +6551,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[58]
+	mi := &file_api_sluice_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6486,7 +6564,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{58}
+	return file_api_sluice_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *GetStatusRequest) GetMembers() bool {
@@ -6534,18 +6612,19 @@ type Status struct {
 	SoleWriterContradicted []string `protobuf:"bytes,230,rep,name=sole_writer_contradicted,json=soleWriterContradicted,proto3" json:"sole_writer_contradicted,omitempty"`
 	// Likewise, those whose service has refused an undo that the declared min and max allow. Their debits and credits now take turns.
 	BoundsContradicted []string               `protobuf:"bytes,231,rep,name=bounds_contradicted,json=boundsContradicted,proto3" json:"bounds_contradicted,omitempty"`
-	Homes              []*Home                `protobuf:"bytes,300,rep,name=homes,proto3" json:"homes,omitempty"`                                                 // those that have been added; only with members
-	Level              uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                                                // of the protocol, which Upgrade raises
-	FinishingUpgrade   bool                   `protobuf:"varint,1020,opt,name=finishing_upgrade,json=finishingUpgrade,proto3" json:"finishing_upgrade,omitempty"` // the orderer still has work that it began under the rules of the level before
-	OutdatedWorkers    []string               `protobuf:"bytes,1041,rep,name=outdated_workers,json=outdatedWorkers,proto3" json:"outdated_workers,omitempty"`     // up to 20 whose SDKs are too old for the next level, so that Upgrade is refused
-	Prepared           []*PreparedTransaction `protobuf:"bytes,1100,rep,name=prepared,proto3" json:"prepared,omitempty"`                                          // those that this gateway has failed to end; only with members
+	Homes              []*Home                `protobuf:"bytes,300,rep,name=homes,proto3" json:"homes,omitempty"`                                                  // those that have been added; only with members
+	Level              uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                                                 // of the protocol, which Upgrade raises
+	FinishingUpgrade   bool                   `protobuf:"varint,1020,opt,name=finishing_upgrade,json=finishingUpgrade,proto3" json:"finishing_upgrade,omitempty"`  // the orderer still has work that it began under the rules of the level before
+	OutdatedWorkers    []string               `protobuf:"bytes,1041,rep,name=outdated_workers,json=outdatedWorkers,proto3" json:"outdated_workers,omitempty"`      // up to 20 whose SDKs are too old for the next level, so that Upgrade is refused
+	Prepared           []*PreparedTransaction `protobuf:"bytes,1100,rep,name=prepared,proto3" json:"prepared,omitempty"`                                           // those that this gateway has failed to end; only with members
+	HasBeenAtLevel3    bool                   `protobuf:"varint,7300,opt,name=has_been_at_level3,json=hasBeenAtLevel3,proto3" json:"has_been_at_level3,omitempty"` // so it may hold what a worker of 0.2.0 has stored
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_api_sluice_proto_msgTypes[59]
+	mi := &file_api_sluice_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6557,7 +6636,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[59]
+	mi := &file_api_sluice_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6570,7 +6649,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{59}
+	return file_api_sluice_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Status) GetHasTokens() bool {
@@ -6797,6 +6876,13 @@ func (x *Status) GetPrepared() []*PreparedTransaction {
 	return nil
 }
 
+func (x *Status) GetHasBeenAtLevel3() bool {
+	if x != nil {
+		return x.HasBeenAtLevel3
+	}
+	return false
+}
+
 // PreparedTransaction is one database's part of a commit over several. It keeps its rows locked until it is ended.
 type PreparedTransaction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6811,7 +6897,7 @@ type PreparedTransaction struct {
 
 func (x *PreparedTransaction) Reset() {
 	*x = PreparedTransaction{}
-	mi := &file_api_sluice_proto_msgTypes[60]
+	mi := &file_api_sluice_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6823,7 +6909,7 @@ func (x *PreparedTransaction) String() string {
 func (*PreparedTransaction) ProtoMessage() {}
 
 func (x *PreparedTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[60]
+	mi := &file_api_sluice_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6836,7 +6922,7 @@ func (x *PreparedTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PreparedTransaction.ProtoReflect.Descriptor instead.
 func (*PreparedTransaction) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{60}
+	return file_api_sluice_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *PreparedTransaction) GetService() string {
@@ -6892,7 +6978,7 @@ type Home struct {
 
 func (x *Home) Reset() {
 	*x = Home{}
-	mi := &file_api_sluice_proto_msgTypes[61]
+	mi := &file_api_sluice_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6904,7 +6990,7 @@ func (x *Home) String() string {
 func (*Home) ProtoMessage() {}
 
 func (x *Home) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[61]
+	mi := &file_api_sluice_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6917,7 +7003,7 @@ func (x *Home) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Home.ProtoReflect.Descriptor instead.
 func (*Home) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{61}
+	return file_api_sluice_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Home) GetNumber() uint32 {
@@ -6993,7 +7079,7 @@ type AddHomeRequest struct {
 
 func (x *AddHomeRequest) Reset() {
 	*x = AddHomeRequest{}
-	mi := &file_api_sluice_proto_msgTypes[62]
+	mi := &file_api_sluice_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7005,7 +7091,7 @@ func (x *AddHomeRequest) String() string {
 func (*AddHomeRequest) ProtoMessage() {}
 
 func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[62]
+	mi := &file_api_sluice_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7018,7 +7104,7 @@ func (x *AddHomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeRequest.ProtoReflect.Descriptor instead.
 func (*AddHomeRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{62}
+	return file_api_sluice_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *AddHomeRequest) GetNumber() uint32 {
@@ -7043,7 +7129,7 @@ type AddHomeResponse struct {
 
 func (x *AddHomeResponse) Reset() {
 	*x = AddHomeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[63]
+	mi := &file_api_sluice_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7055,7 +7141,7 @@ func (x *AddHomeResponse) String() string {
 func (*AddHomeResponse) ProtoMessage() {}
 
 func (x *AddHomeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[63]
+	mi := &file_api_sluice_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7068,7 +7154,7 @@ func (x *AddHomeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddHomeResponse.ProtoReflect.Descriptor instead.
 func (*AddHomeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{63}
+	return file_api_sluice_proto_rawDescGZIP(), []int{64}
 }
 
 // Replica is what a replica says of itself to the gateway that was asked.
@@ -7088,7 +7174,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_sluice_proto_msgTypes[64]
+	mi := &file_api_sluice_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7100,7 +7186,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[64]
+	mi := &file_api_sluice_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7113,7 +7199,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{64}
+	return file_api_sluice_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -7188,7 +7274,7 @@ type ReplicaHealth struct {
 
 func (x *ReplicaHealth) Reset() {
 	*x = ReplicaHealth{}
-	mi := &file_api_sluice_proto_msgTypes[65]
+	mi := &file_api_sluice_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7200,7 +7286,7 @@ func (x *ReplicaHealth) String() string {
 func (*ReplicaHealth) ProtoMessage() {}
 
 func (x *ReplicaHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[65]
+	mi := &file_api_sluice_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7213,7 +7299,7 @@ func (x *ReplicaHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaHealth.ProtoReflect.Descriptor instead.
 func (*ReplicaHealth) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{65}
+	return file_api_sluice_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReplicaHealth) GetSick() bool {
@@ -7273,7 +7359,7 @@ type UpgradeRequest struct {
 
 func (x *UpgradeRequest) Reset() {
 	*x = UpgradeRequest{}
-	mi := &file_api_sluice_proto_msgTypes[66]
+	mi := &file_api_sluice_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7285,7 +7371,7 @@ func (x *UpgradeRequest) String() string {
 func (*UpgradeRequest) ProtoMessage() {}
 
 func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[66]
+	mi := &file_api_sluice_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7298,7 +7384,7 @@ func (x *UpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeRequest.ProtoReflect.Descriptor instead.
 func (*UpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{66}
+	return file_api_sluice_proto_rawDescGZIP(), []int{67}
 }
 
 type UpgradeResponse struct {
@@ -7310,7 +7396,7 @@ type UpgradeResponse struct {
 
 func (x *UpgradeResponse) Reset() {
 	*x = UpgradeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[67]
+	mi := &file_api_sluice_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7322,7 +7408,7 @@ func (x *UpgradeResponse) String() string {
 func (*UpgradeResponse) ProtoMessage() {}
 
 func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[67]
+	mi := &file_api_sluice_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7335,7 +7421,7 @@ func (x *UpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpgradeResponse.ProtoReflect.Descriptor instead.
 func (*UpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{67}
+	return file_api_sluice_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *UpgradeResponse) GetLevel() uint32 {
@@ -7358,7 +7444,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_api_sluice_proto_msgTypes[68]
+	mi := &file_api_sluice_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7370,7 +7456,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[68]
+	mi := &file_api_sluice_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7383,7 +7469,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{68}
+	return file_api_sluice_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Gateway) GetName() string {
@@ -7438,7 +7524,7 @@ type ServiceStatus struct {
 
 func (x *ServiceStatus) Reset() {
 	*x = ServiceStatus{}
-	mi := &file_api_sluice_proto_msgTypes[69]
+	mi := &file_api_sluice_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7450,7 +7536,7 @@ func (x *ServiceStatus) String() string {
 func (*ServiceStatus) ProtoMessage() {}
 
 func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[69]
+	mi := &file_api_sluice_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7463,7 +7549,7 @@ func (x *ServiceStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceStatus.ProtoReflect.Descriptor instead.
 func (*ServiceStatus) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{69}
+	return file_api_sluice_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ServiceStatus) GetName() string {
@@ -7539,7 +7625,7 @@ type GetActivityRequest struct {
 
 func (x *GetActivityRequest) Reset() {
 	*x = GetActivityRequest{}
-	mi := &file_api_sluice_proto_msgTypes[70]
+	mi := &file_api_sluice_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7551,7 +7637,7 @@ func (x *GetActivityRequest) String() string {
 func (*GetActivityRequest) ProtoMessage() {}
 
 func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[70]
+	mi := &file_api_sluice_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7564,7 +7650,7 @@ func (x *GetActivityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetActivityRequest.ProtoReflect.Descriptor instead.
 func (*GetActivityRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{70}
+	return file_api_sluice_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *GetActivityRequest) GetWindowMs() uint32 {
@@ -7597,7 +7683,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_api_sluice_proto_msgTypes[71]
+	mi := &file_api_sluice_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7609,7 +7695,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[71]
+	mi := &file_api_sluice_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7622,7 +7708,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{71}
+	return file_api_sluice_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Activity) GetWindowMs() int64 {
@@ -7680,7 +7766,7 @@ type HotResource struct {
 
 func (x *HotResource) Reset() {
 	*x = HotResource{}
-	mi := &file_api_sluice_proto_msgTypes[72]
+	mi := &file_api_sluice_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7692,7 +7778,7 @@ func (x *HotResource) String() string {
 func (*HotResource) ProtoMessage() {}
 
 func (x *HotResource) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[72]
+	mi := &file_api_sluice_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7705,7 +7791,7 @@ func (x *HotResource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotResource.ProtoReflect.Descriptor instead.
 func (*HotResource) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{72}
+	return file_api_sluice_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *HotResource) GetResource() string {
@@ -7752,7 +7838,7 @@ type GetTimelineRequest struct {
 
 func (x *GetTimelineRequest) Reset() {
 	*x = GetTimelineRequest{}
-	mi := &file_api_sluice_proto_msgTypes[73]
+	mi := &file_api_sluice_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7764,7 +7850,7 @@ func (x *GetTimelineRequest) String() string {
 func (*GetTimelineRequest) ProtoMessage() {}
 
 func (x *GetTimelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[73]
+	mi := &file_api_sluice_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7777,7 +7863,7 @@ func (x *GetTimelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTimelineRequest.ProtoReflect.Descriptor instead.
 func (*GetTimelineRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{73}
+	return file_api_sluice_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *GetTimelineRequest) GetWorkflow() string {
@@ -7798,7 +7884,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_api_sluice_proto_msgTypes[74]
+	mi := &file_api_sluice_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7810,7 +7896,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[74]
+	mi := &file_api_sluice_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7823,7 +7909,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{74}
+	return file_api_sluice_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Timeline) GetEvents() []*Event {
@@ -7858,7 +7944,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_api_sluice_proto_msgTypes[75]
+	mi := &file_api_sluice_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7870,7 +7956,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[75]
+	mi := &file_api_sluice_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7883,7 +7969,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{75}
+	return file_api_sluice_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Event) GetKind() Event_Kind {
@@ -7957,7 +8043,7 @@ type ListLeasesRequest struct {
 
 func (x *ListLeasesRequest) Reset() {
 	*x = ListLeasesRequest{}
-	mi := &file_api_sluice_proto_msgTypes[76]
+	mi := &file_api_sluice_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7969,7 +8055,7 @@ func (x *ListLeasesRequest) String() string {
 func (*ListLeasesRequest) ProtoMessage() {}
 
 func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[76]
+	mi := &file_api_sluice_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7982,7 +8068,7 @@ func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
 func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{76}
+	return file_api_sluice_proto_rawDescGZIP(), []int{77}
 }
 
 type ListLeasesResponse struct {
@@ -7994,7 +8080,7 @@ type ListLeasesResponse struct {
 
 func (x *ListLeasesResponse) Reset() {
 	*x = ListLeasesResponse{}
-	mi := &file_api_sluice_proto_msgTypes[77]
+	mi := &file_api_sluice_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8006,7 +8092,7 @@ func (x *ListLeasesResponse) String() string {
 func (*ListLeasesResponse) ProtoMessage() {}
 
 func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[77]
+	mi := &file_api_sluice_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8019,7 +8105,7 @@ func (x *ListLeasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLeasesResponse.ProtoReflect.Descriptor instead.
 func (*ListLeasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{77}
+	return file_api_sluice_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ListLeasesResponse) GetLeases() []*Lease {
@@ -8040,7 +8126,7 @@ type ListWorkflowsRequest struct {
 
 func (x *ListWorkflowsRequest) Reset() {
 	*x = ListWorkflowsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[78]
+	mi := &file_api_sluice_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8052,7 +8138,7 @@ func (x *ListWorkflowsRequest) String() string {
 func (*ListWorkflowsRequest) ProtoMessage() {}
 
 func (x *ListWorkflowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[78]
+	mi := &file_api_sluice_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8065,7 +8151,7 @@ func (x *ListWorkflowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkflowsRequest.ProtoReflect.Descriptor instead.
 func (*ListWorkflowsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{78}
+	return file_api_sluice_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ListWorkflowsRequest) GetWorkflow() string {
@@ -8098,7 +8184,7 @@ type ListWorkflowsResponse struct {
 
 func (x *ListWorkflowsResponse) Reset() {
 	*x = ListWorkflowsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[79]
+	mi := &file_api_sluice_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8110,7 +8196,7 @@ func (x *ListWorkflowsResponse) String() string {
 func (*ListWorkflowsResponse) ProtoMessage() {}
 
 func (x *ListWorkflowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[79]
+	mi := &file_api_sluice_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8123,7 +8209,7 @@ func (x *ListWorkflowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWorkflowsResponse.ProtoReflect.Descriptor instead.
 func (*ListWorkflowsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{79}
+	return file_api_sluice_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ListWorkflowsResponse) GetWorkflows() []*Workflow {
@@ -8153,7 +8239,7 @@ type Workflow struct {
 
 func (x *Workflow) Reset() {
 	*x = Workflow{}
-	mi := &file_api_sluice_proto_msgTypes[80]
+	mi := &file_api_sluice_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8165,7 +8251,7 @@ func (x *Workflow) String() string {
 func (*Workflow) ProtoMessage() {}
 
 func (x *Workflow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[80]
+	mi := &file_api_sluice_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8178,7 +8264,7 @@ func (x *Workflow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Workflow.ProtoReflect.Descriptor instead.
 func (*Workflow) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{80}
+	return file_api_sluice_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Workflow) GetWorkflow() string {
@@ -8270,7 +8356,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_api_sluice_proto_msgTypes[81]
+	mi := &file_api_sluice_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8282,7 +8368,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[81]
+	mi := &file_api_sluice_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8295,7 +8381,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{81}
+	return file_api_sluice_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Wait) GetResource() string {
@@ -8335,7 +8421,7 @@ type ListOwedRequest struct {
 
 func (x *ListOwedRequest) Reset() {
 	*x = ListOwedRequest{}
-	mi := &file_api_sluice_proto_msgTypes[82]
+	mi := &file_api_sluice_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8347,7 +8433,7 @@ func (x *ListOwedRequest) String() string {
 func (*ListOwedRequest) ProtoMessage() {}
 
 func (x *ListOwedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[82]
+	mi := &file_api_sluice_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8360,7 +8446,7 @@ func (x *ListOwedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwedRequest.ProtoReflect.Descriptor instead.
 func (*ListOwedRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{82}
+	return file_api_sluice_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ListOwedRequest) GetWorkflow() string {
@@ -8383,7 +8469,7 @@ type ListOwedResponse struct {
 
 func (x *ListOwedResponse) Reset() {
 	*x = ListOwedResponse{}
-	mi := &file_api_sluice_proto_msgTypes[83]
+	mi := &file_api_sluice_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8395,7 +8481,7 @@ func (x *ListOwedResponse) String() string {
 func (*ListOwedResponse) ProtoMessage() {}
 
 func (x *ListOwedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[83]
+	mi := &file_api_sluice_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8408,7 +8494,7 @@ func (x *ListOwedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOwedResponse.ProtoReflect.Descriptor instead.
 func (*ListOwedResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{83}
+	return file_api_sluice_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ListOwedResponse) GetOwed() []*Owed {
@@ -8448,7 +8534,7 @@ type Owed struct {
 
 func (x *Owed) Reset() {
 	*x = Owed{}
-	mi := &file_api_sluice_proto_msgTypes[84]
+	mi := &file_api_sluice_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8460,7 +8546,7 @@ func (x *Owed) String() string {
 func (*Owed) ProtoMessage() {}
 
 func (x *Owed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[84]
+	mi := &file_api_sluice_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8473,7 +8559,7 @@ func (x *Owed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owed.ProtoReflect.Descriptor instead.
 func (*Owed) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{84}
+	return file_api_sluice_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Owed) GetEffect() uint64 {
@@ -8546,7 +8632,7 @@ type ListParkedRequest struct {
 
 func (x *ListParkedRequest) Reset() {
 	*x = ListParkedRequest{}
-	mi := &file_api_sluice_proto_msgTypes[85]
+	mi := &file_api_sluice_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8558,7 +8644,7 @@ func (x *ListParkedRequest) String() string {
 func (*ListParkedRequest) ProtoMessage() {}
 
 func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[85]
+	mi := &file_api_sluice_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8571,7 +8657,7 @@ func (x *ListParkedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedRequest.ProtoReflect.Descriptor instead.
 func (*ListParkedRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{85}
+	return file_api_sluice_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *ListParkedRequest) GetAfter() uint64 {
@@ -8611,7 +8697,7 @@ type ListParkedResponse struct {
 
 func (x *ListParkedResponse) Reset() {
 	*x = ListParkedResponse{}
-	mi := &file_api_sluice_proto_msgTypes[86]
+	mi := &file_api_sluice_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8623,7 +8709,7 @@ func (x *ListParkedResponse) String() string {
 func (*ListParkedResponse) ProtoMessage() {}
 
 func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[86]
+	mi := &file_api_sluice_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8636,7 +8722,7 @@ func (x *ListParkedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParkedResponse.ProtoReflect.Descriptor instead.
 func (*ListParkedResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{86}
+	return file_api_sluice_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *ListParkedResponse) GetParked() []*Parked {
@@ -8668,7 +8754,7 @@ type Parked struct {
 
 func (x *Parked) Reset() {
 	*x = Parked{}
-	mi := &file_api_sluice_proto_msgTypes[87]
+	mi := &file_api_sluice_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8680,7 +8766,7 @@ func (x *Parked) String() string {
 func (*Parked) ProtoMessage() {}
 
 func (x *Parked) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[87]
+	mi := &file_api_sluice_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8693,7 +8779,7 @@ func (x *Parked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parked.ProtoReflect.Descriptor instead.
 func (*Parked) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{87}
+	return file_api_sluice_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Parked) GetEffect() uint64 {
@@ -8802,15 +8888,17 @@ type ResolveRequest struct {
 	ResultJson string                 `protobuf:"bytes,3,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"` // for DONE, if later effects reference it
 	// Parked.round, which is required. The request fails if the effect has been
 	// retried since, when what was found out about it may no longer be true.
-	Round         uint32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
-	By            string `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"` // who is asking, in their own words. The gateway puts the token's name in front
+	Round uint32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
+	By    string `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"` // who is asking, in their own words. The gateway puts the token's name in front
+	// For REPLAY: also run SQL statements, triggers and defaults again, although they may store other values than they did.
+	Inexact       bool `protobuf:"varint,7100,opt,name=inexact,proto3" json:"inexact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_api_sluice_proto_msgTypes[88]
+	mi := &file_api_sluice_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8822,7 +8910,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[88]
+	mi := &file_api_sluice_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8835,7 +8923,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{88}
+	return file_api_sluice_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *ResolveRequest) GetService() string {
@@ -8880,6 +8968,13 @@ func (x *ResolveRequest) GetBy() string {
 	return ""
 }
 
+func (x *ResolveRequest) GetInexact() bool {
+	if x != nil {
+		return x.Inexact
+	}
+	return false
+}
+
 // ResolveResponse counts the workflows of a REPLAY.
 type ResolveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -8887,13 +8982,14 @@ type ResolveResponse struct {
 	Found         uint32                 `protobuf:"varint,1171,opt,name=found,proto3" json:"found,omitempty"`                    // the database had them after all
 	Kept          uint32                 `protobuf:"varint,1172,opt,name=kept,proto3" json:"kept,omitempty"`                      // they stay parked
 	InDoubt       uint32                 `protobuf:"varint,1173,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"` // they were being committed, and keep their lane stopped until they are resolved
+	Stopped       string                 `protobuf:"bytes,7100,opt,name=stopped,proto3" json:"stopped,omitempty"`                 // at which effect the replay has stopped, and why
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_api_sluice_proto_msgTypes[89]
+	mi := &file_api_sluice_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8905,7 +9001,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[89]
+	mi := &file_api_sluice_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8918,7 +9014,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{89}
+	return file_api_sluice_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *ResolveResponse) GetReplayed() uint32 {
@@ -8949,6 +9045,13 @@ func (x *ResolveResponse) GetInDoubt() uint32 {
 	return 0
 }
 
+func (x *ResolveResponse) GetStopped() string {
+	if x != nil {
+		return x.Stopped
+	}
+	return ""
+}
+
 type GetConfigurationRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -8957,7 +9060,7 @@ type GetConfigurationRequest struct {
 
 func (x *GetConfigurationRequest) Reset() {
 	*x = GetConfigurationRequest{}
-	mi := &file_api_sluice_proto_msgTypes[90]
+	mi := &file_api_sluice_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8969,7 +9072,7 @@ func (x *GetConfigurationRequest) String() string {
 func (*GetConfigurationRequest) ProtoMessage() {}
 
 func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[90]
+	mi := &file_api_sluice_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8982,7 +9085,7 @@ func (x *GetConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{90}
+	return file_api_sluice_proto_rawDescGZIP(), []int{91}
 }
 
 // Configuration is the sluice.toml that every gateway of the cluster uses.
@@ -8998,7 +9101,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_api_sluice_proto_msgTypes[91]
+	mi := &file_api_sluice_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9010,7 +9113,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[91]
+	mi := &file_api_sluice_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9023,7 +9126,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{91}
+	return file_api_sluice_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -9064,7 +9167,7 @@ type ForgetRequest struct {
 
 func (x *ForgetRequest) Reset() {
 	*x = ForgetRequest{}
-	mi := &file_api_sluice_proto_msgTypes[92]
+	mi := &file_api_sluice_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9076,7 +9179,7 @@ func (x *ForgetRequest) String() string {
 func (*ForgetRequest) ProtoMessage() {}
 
 func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[92]
+	mi := &file_api_sluice_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9089,7 +9192,7 @@ func (x *ForgetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetRequest.ProtoReflect.Descriptor instead.
 func (*ForgetRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{92}
+	return file_api_sluice_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *ForgetRequest) GetTool() string {
@@ -9118,7 +9221,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_api_sluice_proto_msgTypes[93]
+	mi := &file_api_sluice_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9130,7 +9233,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[93]
+	mi := &file_api_sluice_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9143,7 +9246,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{93}
+	return file_api_sluice_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Revision) GetVersion() uint64 {
@@ -9189,7 +9292,7 @@ type ConfigureRequest struct {
 
 func (x *ConfigureRequest) Reset() {
 	*x = ConfigureRequest{}
-	mi := &file_api_sluice_proto_msgTypes[94]
+	mi := &file_api_sluice_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9201,7 +9304,7 @@ func (x *ConfigureRequest) String() string {
 func (*ConfigureRequest) ProtoMessage() {}
 
 func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[94]
+	mi := &file_api_sluice_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9214,7 +9317,7 @@ func (x *ConfigureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{94}
+	return file_api_sluice_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *ConfigureRequest) GetText() string {
@@ -9261,7 +9364,7 @@ type ListResolutionsRequest struct {
 
 func (x *ListResolutionsRequest) Reset() {
 	*x = ListResolutionsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[95]
+	mi := &file_api_sluice_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9273,7 +9376,7 @@ func (x *ListResolutionsRequest) String() string {
 func (*ListResolutionsRequest) ProtoMessage() {}
 
 func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[95]
+	mi := &file_api_sluice_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9286,7 +9389,7 @@ func (x *ListResolutionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsRequest.ProtoReflect.Descriptor instead.
 func (*ListResolutionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{95}
+	return file_api_sluice_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *ListResolutionsRequest) GetLimit() uint32 {
@@ -9305,7 +9408,7 @@ type ListResolutionsResponse struct {
 
 func (x *ListResolutionsResponse) Reset() {
 	*x = ListResolutionsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[96]
+	mi := &file_api_sluice_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9317,7 +9420,7 @@ func (x *ListResolutionsResponse) String() string {
 func (*ListResolutionsResponse) ProtoMessage() {}
 
 func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[96]
+	mi := &file_api_sluice_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9330,7 +9433,7 @@ func (x *ListResolutionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResolutionsResponse.ProtoReflect.Descriptor instead.
 func (*ListResolutionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{96}
+	return file_api_sluice_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ListResolutionsResponse) GetResolutions() []*Resolution {
@@ -9355,7 +9458,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_api_sluice_proto_msgTypes[97]
+	mi := &file_api_sluice_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9367,7 +9470,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[97]
+	mi := &file_api_sluice_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9380,7 +9483,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{97}
+	return file_api_sluice_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Resolution) GetEffect() uint64 {
@@ -9435,7 +9538,7 @@ type ListApprovalsRequest struct {
 
 func (x *ListApprovalsRequest) Reset() {
 	*x = ListApprovalsRequest{}
-	mi := &file_api_sluice_proto_msgTypes[98]
+	mi := &file_api_sluice_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9447,7 +9550,7 @@ func (x *ListApprovalsRequest) String() string {
 func (*ListApprovalsRequest) ProtoMessage() {}
 
 func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[98]
+	mi := &file_api_sluice_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9460,7 +9563,7 @@ func (x *ListApprovalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsRequest.ProtoReflect.Descriptor instead.
 func (*ListApprovalsRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{98}
+	return file_api_sluice_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *ListApprovalsRequest) GetAfter() uint64 {
@@ -9487,7 +9590,7 @@ type ListApprovalsResponse struct {
 
 func (x *ListApprovalsResponse) Reset() {
 	*x = ListApprovalsResponse{}
-	mi := &file_api_sluice_proto_msgTypes[99]
+	mi := &file_api_sluice_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9499,7 +9602,7 @@ func (x *ListApprovalsResponse) String() string {
 func (*ListApprovalsResponse) ProtoMessage() {}
 
 func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[99]
+	mi := &file_api_sluice_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9512,7 +9615,7 @@ func (x *ListApprovalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApprovalsResponse.ProtoReflect.Descriptor instead.
 func (*ListApprovalsResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{99}
+	return file_api_sluice_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *ListApprovalsResponse) GetPending() []*Approval {
@@ -9545,7 +9648,7 @@ type Approval struct {
 
 func (x *Approval) Reset() {
 	*x = Approval{}
-	mi := &file_api_sluice_proto_msgTypes[100]
+	mi := &file_api_sluice_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9557,7 +9660,7 @@ func (x *Approval) String() string {
 func (*Approval) ProtoMessage() {}
 
 func (x *Approval) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[100]
+	mi := &file_api_sluice_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9570,7 +9673,7 @@ func (x *Approval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Approval.ProtoReflect.Descriptor instead.
 func (*Approval) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{100}
+	return file_api_sluice_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Approval) GetWorkflow() string {
@@ -9632,7 +9735,7 @@ type Preview struct {
 
 func (x *Preview) Reset() {
 	*x = Preview{}
-	mi := &file_api_sluice_proto_msgTypes[101]
+	mi := &file_api_sluice_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9644,7 +9747,7 @@ func (x *Preview) String() string {
 func (*Preview) ProtoMessage() {}
 
 func (x *Preview) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[101]
+	mi := &file_api_sluice_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9657,7 +9760,7 @@ func (x *Preview) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Preview.ProtoReflect.Descriptor instead.
 func (*Preview) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{101}
+	return file_api_sluice_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *Preview) GetEffects() []*Effect {
@@ -9681,7 +9784,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_api_sluice_proto_msgTypes[102]
+	mi := &file_api_sluice_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9693,7 +9796,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[102]
+	mi := &file_api_sluice_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9706,7 +9809,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{102}
+	return file_api_sluice_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *Effect) GetTool() string {
@@ -9767,7 +9870,7 @@ type ApprovalDecision struct {
 
 func (x *ApprovalDecision) Reset() {
 	*x = ApprovalDecision{}
-	mi := &file_api_sluice_proto_msgTypes[103]
+	mi := &file_api_sluice_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9779,7 +9882,7 @@ func (x *ApprovalDecision) String() string {
 func (*ApprovalDecision) ProtoMessage() {}
 
 func (x *ApprovalDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[103]
+	mi := &file_api_sluice_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9792,7 +9895,7 @@ func (x *ApprovalDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalDecision.ProtoReflect.Descriptor instead.
 func (*ApprovalDecision) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{103}
+	return file_api_sluice_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ApprovalDecision) GetWorkflow() string {
@@ -9846,7 +9949,7 @@ type JudgeResponse struct {
 
 func (x *JudgeResponse) Reset() {
 	*x = JudgeResponse{}
-	mi := &file_api_sluice_proto_msgTypes[104]
+	mi := &file_api_sluice_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9858,7 +9961,7 @@ func (x *JudgeResponse) String() string {
 func (*JudgeResponse) ProtoMessage() {}
 
 func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[104]
+	mi := &file_api_sluice_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9871,7 +9974,7 @@ func (x *JudgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JudgeResponse.ProtoReflect.Descriptor instead.
 func (*JudgeResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{104}
+	return file_api_sluice_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *JudgeResponse) GetLate() bool {
@@ -9896,7 +9999,7 @@ type ListHistoryRequest struct {
 
 func (x *ListHistoryRequest) Reset() {
 	*x = ListHistoryRequest{}
-	mi := &file_api_sluice_proto_msgTypes[105]
+	mi := &file_api_sluice_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9908,7 +10011,7 @@ func (x *ListHistoryRequest) String() string {
 func (*ListHistoryRequest) ProtoMessage() {}
 
 func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[105]
+	mi := &file_api_sluice_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9921,7 +10024,7 @@ func (x *ListHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ListHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{105}
+	return file_api_sluice_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *ListHistoryRequest) GetPrefix() string {
@@ -9986,7 +10089,7 @@ type ListHistoryResponse struct {
 
 func (x *ListHistoryResponse) Reset() {
 	*x = ListHistoryResponse{}
-	mi := &file_api_sluice_proto_msgTypes[106]
+	mi := &file_api_sluice_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9998,7 +10101,7 @@ func (x *ListHistoryResponse) String() string {
 func (*ListHistoryResponse) ProtoMessage() {}
 
 func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[106]
+	mi := &file_api_sluice_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10011,7 +10114,7 @@ func (x *ListHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ListHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{106}
+	return file_api_sluice_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *ListHistoryResponse) GetFinished() []*Finished {
@@ -10058,7 +10161,7 @@ type Finished struct {
 
 func (x *Finished) Reset() {
 	*x = Finished{}
-	mi := &file_api_sluice_proto_msgTypes[107]
+	mi := &file_api_sluice_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10070,7 +10173,7 @@ func (x *Finished) String() string {
 func (*Finished) ProtoMessage() {}
 
 func (x *Finished) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[107]
+	mi := &file_api_sluice_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10083,7 +10186,7 @@ func (x *Finished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finished.ProtoReflect.Descriptor instead.
 func (*Finished) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{107}
+	return file_api_sluice_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *Finished) GetWorkflow() string {
@@ -10130,7 +10233,7 @@ type GetHistoryRequest struct {
 
 func (x *GetHistoryRequest) Reset() {
 	*x = GetHistoryRequest{}
-	mi := &file_api_sluice_proto_msgTypes[108]
+	mi := &file_api_sluice_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10142,7 +10245,7 @@ func (x *GetHistoryRequest) String() string {
 func (*GetHistoryRequest) ProtoMessage() {}
 
 func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[108]
+	mi := &file_api_sluice_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10155,7 +10258,7 @@ func (x *GetHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistoryRequest.ProtoReflect.Descriptor instead.
 func (*GetHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{108}
+	return file_api_sluice_proto_rawDescGZIP(), []int{109}
 }
 
 func (x *GetHistoryRequest) GetWorkflow() string {
@@ -10183,7 +10286,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_api_sluice_proto_msgTypes[109]
+	mi := &file_api_sluice_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10195,7 +10298,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[109]
+	mi := &file_api_sluice_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10208,7 +10311,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{109}
+	return file_api_sluice_proto_rawDescGZIP(), []int{110}
 }
 
 func (x *History) GetOutcome() *Outcome {
@@ -10279,7 +10382,7 @@ type HistoryRun struct {
 
 func (x *HistoryRun) Reset() {
 	*x = HistoryRun{}
-	mi := &file_api_sluice_proto_msgTypes[110]
+	mi := &file_api_sluice_proto_msgTypes[111]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10291,7 +10394,7 @@ func (x *HistoryRun) String() string {
 func (*HistoryRun) ProtoMessage() {}
 
 func (x *HistoryRun) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[110]
+	mi := &file_api_sluice_proto_msgTypes[111]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10304,7 +10407,7 @@ func (x *HistoryRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRun.ProtoReflect.Descriptor instead.
 func (*HistoryRun) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{110}
+	return file_api_sluice_proto_rawDescGZIP(), []int{111}
 }
 
 func (x *HistoryRun) GetAttempt() uint32 {
@@ -10392,7 +10495,7 @@ type HistoryCall struct {
 
 func (x *HistoryCall) Reset() {
 	*x = HistoryCall{}
-	mi := &file_api_sluice_proto_msgTypes[111]
+	mi := &file_api_sluice_proto_msgTypes[112]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10404,7 +10507,7 @@ func (x *HistoryCall) String() string {
 func (*HistoryCall) ProtoMessage() {}
 
 func (x *HistoryCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[111]
+	mi := &file_api_sluice_proto_msgTypes[112]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10417,7 +10520,7 @@ func (x *HistoryCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryCall.ProtoReflect.Descriptor instead.
 func (*HistoryCall) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{111}
+	return file_api_sluice_proto_rawDescGZIP(), []int{112}
 }
 
 func (x *HistoryCall) GetIndex() uint32 {
@@ -10483,7 +10586,7 @@ type HistoryStep struct {
 
 func (x *HistoryStep) Reset() {
 	*x = HistoryStep{}
-	mi := &file_api_sluice_proto_msgTypes[112]
+	mi := &file_api_sluice_proto_msgTypes[113]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10495,7 +10598,7 @@ func (x *HistoryStep) String() string {
 func (*HistoryStep) ProtoMessage() {}
 
 func (x *HistoryStep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[112]
+	mi := &file_api_sluice_proto_msgTypes[113]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10508,7 +10611,7 @@ func (x *HistoryStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryStep.ProtoReflect.Descriptor instead.
 func (*HistoryStep) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{112}
+	return file_api_sluice_proto_rawDescGZIP(), []int{113}
 }
 
 func (x *HistoryStep) GetName() string {
@@ -10575,7 +10678,7 @@ type HistoryDelivery struct {
 
 func (x *HistoryDelivery) Reset() {
 	*x = HistoryDelivery{}
-	mi := &file_api_sluice_proto_msgTypes[113]
+	mi := &file_api_sluice_proto_msgTypes[114]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10587,7 +10690,7 @@ func (x *HistoryDelivery) String() string {
 func (*HistoryDelivery) ProtoMessage() {}
 
 func (x *HistoryDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[113]
+	mi := &file_api_sluice_proto_msgTypes[114]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10600,7 +10703,7 @@ func (x *HistoryDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryDelivery.ProtoReflect.Descriptor instead.
 func (*HistoryDelivery) Descriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{113}
+	return file_api_sluice_proto_rawDescGZIP(), []int{114}
 }
 
 func (x *HistoryDelivery) GetEffect() uint64 {
@@ -10783,7 +10886,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\bclock_us\x18\x03 \x01(\x03R\aclockUs\x12\x19\n" +
 	"\acluster\x18\xf0\x01 \x01(\tR\acluster\x12\x15\n" +
 	"\x05level\x18\x90\b \x01(\rR\x05level\x12\x15\n" +
-	"\x05moved\x18\xfe\b \x01(\bR\x05moved\"\xea\x01\n" +
+	"\x05moved\x18\xfe\b \x01(\bR\x05moved\"\x98\x02\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bclock_us\x18\x02 \x01(\x03R\aclockUs\x12\x16\n" +
@@ -10795,7 +10898,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x04move\x18\xfe\b \x01(\bR\x04move\x12#\n" +
 	"\rcarries_unset\x18\x06 \x01(\bR\fcarriesUnset\x12\x15\n" +
 	"\x05level\x18\x90\b \x01(\rR\x05level\x12\x19\n" +
-	"\acluster\x18\xf0\x01 \x01(\tR\acluster\"\xb1\x01\n" +
+	"\acluster\x18\xf0\x01 \x01(\tR\acluster\x12,\n" +
+	"\x12has_been_at_level3\x18\x849 \x01(\bR\x0fhasBeenAtLevel3\"\xb1\x01\n" +
 	"\bRegister\x12:\n" +
 	"\fdeclarations\x18\x01 \x03(\v2\x16.sluice.v1.DeclarationR\fdeclarations\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\rR\x05slots\x12\x14\n" +
@@ -10970,7 +11074,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_us\x18\x02 \x01(\rR\telapsedUs\x12\x1d\n" +
 	"\n" +
-	"service_us\x18\x03 \x01(\rR\tserviceUs\"\x9d\x04\n" +
+	"service_us\x18\x03 \x01(\rR\tserviceUs\"\xd2\x04\n" +
 	"\rCommitRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1f\n" +
@@ -10989,7 +11093,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	" \x03(\tR\acovered\x12 \n" +
 	"\vsaw_refusal\x18\xe89 \x01(\bR\n" +
 	"sawRefusal\x12\x17\n" +
-	"\x06unseen\x18\x849 \x03(\tR\x06unseenB\b\n" +
+	"\x06unseen\x18\x849 \x03(\tR\x06unseen\x123\n" +
+	"\askipped\x18\x859 \x03(\v2\x18.sluice.v1.SkippedRepeatR\askippedB\b\n" +
 	"\x06_calls\"i\n" +
 	"\x0eCommitResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12)\n" +
@@ -11009,7 +11114,12 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x15\n" +
 	"\x05grant\x18\x90\x03 \x01(\x04R\x05grant\x12\x1b\n" +
-	"\bstepless\x18\xbc\x05 \x01(\bR\bstepless\"/\n" +
+	"\bstepless\x18\xbc\x05 \x01(\bR\bstepless\"`\n" +
+	"\rSkippedRepeat\x12\x14\n" +
+	"\x05calls\x18\x01 \x03(\rR\x05calls\x12\x1f\n" +
+	"\vafter_calls\x18\x02 \x01(\rR\n" +
+	"afterCalls\x12\x18\n" +
+	"\awritten\x18\x03 \x03(\tR\awritten\"/\n" +
 	"\x11GetOutcomeRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\xe8\x03\n" +
 	"\aOutcome\x12.\n" +
@@ -11288,7 +11398,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	" \x01(\bR\bsnapshot\"M\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\bR\amembers\x12\x1f\n" +
-	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\x9a\t\n" +
+	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\xc8\t\n" +
 	"\x06Status\x12\x1e\n" +
 	"\n" +
 	"has_tokens\x18\xdc= \x01(\bR\thasTokens\x12\x16\n" +
@@ -11328,7 +11438,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05level\x18\xbc\x05 \x01(\rR\x05level\x12,\n" +
 	"\x11finishing_upgrade\x18\xfc\a \x01(\bR\x10finishingUpgrade\x12*\n" +
 	"\x10outdated_workers\x18\x91\b \x03(\tR\x0foutdatedWorkers\x12;\n" +
-	"\bprepared\x18\xcc\b \x03(\v2\x1e.sluice.v1.PreparedTransactionR\bprepared\"\x96\x01\n" +
+	"\bprepared\x18\xcc\b \x03(\v2\x1e.sluice.v1.PreparedTransactionR\bprepared\x12,\n" +
+	"\x12has_been_at_level3\x18\x849 \x01(\bR\x0fhasBeenAtLevel3\"\x96\x01\n" +
 	"\x13PreparedTransaction\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -11510,7 +11621,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	" \x01(\rR\x05round\x12\x10\n" +
 	"\x03key\x18\v \x01(\tR\x03key\x12(\n" +
 	"\x10call_result_json\x18\f \x01(\tR\x0ecallResultJson\x120\n" +
-	"\x14has_followers_in_run\x18\xfc\a \x01(\bR\x11hasFollowersInRun\"\xe3\x02\n" +
+	"\x14has_followers_in_run\x18\xfc\a \x01(\bR\x11hasFollowersInRun\"\xfe\x02\n" +
 	"\x0eResolveRequest\x12\x18\n" +
 	"\aservice\x18\x06 \x01(\tR\aservice\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x128\n" +
@@ -11518,7 +11629,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\vresult_json\x18\x03 \x01(\tR\n" +
 	"resultJson\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\rR\x05round\x12\x0e\n" +
-	"\x02by\x18\x05 \x01(\tR\x02by\"\x9d\x01\n" +
+	"\x02by\x18\x05 \x01(\tR\x02by\x12\x19\n" +
+	"\ainexact\x18\xbc7 \x01(\bR\ainexact\"\x9d\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05RETRY\x10\x01\x12\b\n" +
@@ -11528,12 +11640,13 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x1aGIVE_UP_AND_DROP_FOLLOWERS\x10\xfd\a\x12\n" +
 	"\n" +
 	"\x06RESEND\x10\x04\x12\v\n" +
-	"\x06REPLAY\x10\x92\t\"v\n" +
+	"\x06REPLAY\x10\x92\t\"\x91\x01\n" +
 	"\x0fResolveResponse\x12\x1b\n" +
 	"\breplayed\x18\x92\t \x01(\rR\breplayed\x12\x15\n" +
 	"\x05found\x18\x93\t \x01(\rR\x05found\x12\x13\n" +
 	"\x04kept\x18\x94\t \x01(\rR\x04kept\x12\x1a\n" +
-	"\bin_doubt\x18\x95\t \x01(\rR\ainDoubt\"\x19\n" +
+	"\bin_doubt\x18\x95\t \x01(\rR\ainDoubt\x12\x19\n" +
+	"\astopped\x18\xbc7 \x01(\tR\astopped\"\x19\n" +
 	"\x17GetConfigurationRequest\"\xa9\x01\n" +
 	"\rConfiguration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
@@ -11759,7 +11872,7 @@ func file_api_sluice_proto_rawDescGZIP() []byte {
 }
 
 var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 19)
-var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 115)
+var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 116)
 var file_api_sluice_proto_goTypes = []any{
 	(After)(0),                      // 0: sluice.v1.After
 	(Priority)(0),                   // 1: sluice.v1.Priority
@@ -11810,95 +11923,96 @@ var file_api_sluice_proto_goTypes = []any{
 	(*Repair)(nil),                  // 46: sluice.v1.Repair
 	(*Change)(nil),                  // 47: sluice.v1.Change
 	(*AbortRequest)(nil),            // 48: sluice.v1.AbortRequest
-	(*GetOutcomeRequest)(nil),       // 49: sluice.v1.GetOutcomeRequest
-	(*Outcome)(nil),                 // 50: sluice.v1.Outcome
-	(*SubmitRequest)(nil),           // 51: sluice.v1.SubmitRequest
-	(*SignalRequest)(nil),           // 52: sluice.v1.SignalRequest
-	(*SignalResponse)(nil),          // 53: sluice.v1.SignalResponse
-	(*Woke)(nil),                    // 54: sluice.v1.Woke
-	(*Ending)(nil),                  // 55: sluice.v1.Ending
-	(*GetSubmissionRequest)(nil),    // 56: sluice.v1.GetSubmissionRequest
-	(*Submission)(nil),              // 57: sluice.v1.Submission
-	(*Question)(nil),                // 58: sluice.v1.Question
-	(*SteerRequest)(nil),            // 59: sluice.v1.SteerRequest
-	(*Take)(nil),                    // 60: sluice.v1.Take
-	(*Offer)(nil),                   // 61: sluice.v1.Offer
-	(*Assignments)(nil),             // 62: sluice.v1.Assignments
-	(*Assignment)(nil),              // 63: sluice.v1.Assignment
-	(*RecordedStep)(nil),            // 64: sluice.v1.RecordedStep
-	(*RecordSteps)(nil),             // 65: sluice.v1.RecordSteps
-	(*Release)(nil),                 // 66: sluice.v1.Release
-	(*Acknowledgement)(nil),         // 67: sluice.v1.Acknowledgement
-	(*ListSubmissionsRequest)(nil),  // 68: sluice.v1.ListSubmissionsRequest
-	(*ListSchedulesRequest)(nil),    // 69: sluice.v1.ListSchedulesRequest
-	(*ListSchedulesResponse)(nil),   // 70: sluice.v1.ListSchedulesResponse
-	(*Schedule)(nil),                // 71: sluice.v1.Schedule
-	(*ListSubmissionsResponse)(nil), // 72: sluice.v1.ListSubmissionsResponse
-	(*Error)(nil),                   // 73: sluice.v1.Error
-	(*ListToolsRequest)(nil),        // 74: sluice.v1.ListToolsRequest
-	(*ListToolsResponse)(nil),       // 75: sluice.v1.ListToolsResponse
-	(*Tool)(nil),                    // 76: sluice.v1.Tool
-	(*GetStatusRequest)(nil),        // 77: sluice.v1.GetStatusRequest
-	(*Status)(nil),                  // 78: sluice.v1.Status
-	(*PreparedTransaction)(nil),     // 79: sluice.v1.PreparedTransaction
-	(*Home)(nil),                    // 80: sluice.v1.Home
-	(*AddHomeRequest)(nil),          // 81: sluice.v1.AddHomeRequest
-	(*AddHomeResponse)(nil),         // 82: sluice.v1.AddHomeResponse
-	(*Replica)(nil),                 // 83: sluice.v1.Replica
-	(*ReplicaHealth)(nil),           // 84: sluice.v1.ReplicaHealth
-	(*UpgradeRequest)(nil),          // 85: sluice.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),         // 86: sluice.v1.UpgradeResponse
-	(*Gateway)(nil),                 // 87: sluice.v1.Gateway
-	(*ServiceStatus)(nil),           // 88: sluice.v1.ServiceStatus
-	(*GetActivityRequest)(nil),      // 89: sluice.v1.GetActivityRequest
-	(*Activity)(nil),                // 90: sluice.v1.Activity
-	(*HotResource)(nil),             // 91: sluice.v1.HotResource
-	(*GetTimelineRequest)(nil),      // 92: sluice.v1.GetTimelineRequest
-	(*Timeline)(nil),                // 93: sluice.v1.Timeline
-	(*Event)(nil),                   // 94: sluice.v1.Event
-	(*ListLeasesRequest)(nil),       // 95: sluice.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),      // 96: sluice.v1.ListLeasesResponse
-	(*ListWorkflowsRequest)(nil),    // 97: sluice.v1.ListWorkflowsRequest
-	(*ListWorkflowsResponse)(nil),   // 98: sluice.v1.ListWorkflowsResponse
-	(*Workflow)(nil),                // 99: sluice.v1.Workflow
-	(*Wait)(nil),                    // 100: sluice.v1.Wait
-	(*ListOwedRequest)(nil),         // 101: sluice.v1.ListOwedRequest
-	(*ListOwedResponse)(nil),        // 102: sluice.v1.ListOwedResponse
-	(*Owed)(nil),                    // 103: sluice.v1.Owed
-	(*ListParkedRequest)(nil),       // 104: sluice.v1.ListParkedRequest
-	(*ListParkedResponse)(nil),      // 105: sluice.v1.ListParkedResponse
-	(*Parked)(nil),                  // 106: sluice.v1.Parked
-	(*ResolveRequest)(nil),          // 107: sluice.v1.ResolveRequest
-	(*ResolveResponse)(nil),         // 108: sluice.v1.ResolveResponse
-	(*GetConfigurationRequest)(nil), // 109: sluice.v1.GetConfigurationRequest
-	(*Configuration)(nil),           // 110: sluice.v1.Configuration
-	(*ForgetRequest)(nil),           // 111: sluice.v1.ForgetRequest
-	(*Revision)(nil),                // 112: sluice.v1.Revision
-	(*ConfigureRequest)(nil),        // 113: sluice.v1.ConfigureRequest
-	(*ListResolutionsRequest)(nil),  // 114: sluice.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil), // 115: sluice.v1.ListResolutionsResponse
-	(*Resolution)(nil),              // 116: sluice.v1.Resolution
-	(*ListApprovalsRequest)(nil),    // 117: sluice.v1.ListApprovalsRequest
-	(*ListApprovalsResponse)(nil),   // 118: sluice.v1.ListApprovalsResponse
-	(*Approval)(nil),                // 119: sluice.v1.Approval
-	(*Preview)(nil),                 // 120: sluice.v1.Preview
-	(*Effect)(nil),                  // 121: sluice.v1.Effect
-	(*ApprovalDecision)(nil),        // 122: sluice.v1.ApprovalDecision
-	(*JudgeResponse)(nil),           // 123: sluice.v1.JudgeResponse
-	(*ListHistoryRequest)(nil),      // 124: sluice.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),     // 125: sluice.v1.ListHistoryResponse
-	(*Finished)(nil),                // 126: sluice.v1.Finished
-	(*GetHistoryRequest)(nil),       // 127: sluice.v1.GetHistoryRequest
-	(*History)(nil),                 // 128: sluice.v1.History
-	(*HistoryRun)(nil),              // 129: sluice.v1.HistoryRun
-	(*HistoryCall)(nil),             // 130: sluice.v1.HistoryCall
-	(*HistoryStep)(nil),             // 131: sluice.v1.HistoryStep
-	(*HistoryDelivery)(nil),         // 132: sluice.v1.HistoryDelivery
-	nil,                             // 133: sluice.v1.Welcome.ShortcutsEntry
+	(*SkippedRepeat)(nil),           // 49: sluice.v1.SkippedRepeat
+	(*GetOutcomeRequest)(nil),       // 50: sluice.v1.GetOutcomeRequest
+	(*Outcome)(nil),                 // 51: sluice.v1.Outcome
+	(*SubmitRequest)(nil),           // 52: sluice.v1.SubmitRequest
+	(*SignalRequest)(nil),           // 53: sluice.v1.SignalRequest
+	(*SignalResponse)(nil),          // 54: sluice.v1.SignalResponse
+	(*Woke)(nil),                    // 55: sluice.v1.Woke
+	(*Ending)(nil),                  // 56: sluice.v1.Ending
+	(*GetSubmissionRequest)(nil),    // 57: sluice.v1.GetSubmissionRequest
+	(*Submission)(nil),              // 58: sluice.v1.Submission
+	(*Question)(nil),                // 59: sluice.v1.Question
+	(*SteerRequest)(nil),            // 60: sluice.v1.SteerRequest
+	(*Take)(nil),                    // 61: sluice.v1.Take
+	(*Offer)(nil),                   // 62: sluice.v1.Offer
+	(*Assignments)(nil),             // 63: sluice.v1.Assignments
+	(*Assignment)(nil),              // 64: sluice.v1.Assignment
+	(*RecordedStep)(nil),            // 65: sluice.v1.RecordedStep
+	(*RecordSteps)(nil),             // 66: sluice.v1.RecordSteps
+	(*Release)(nil),                 // 67: sluice.v1.Release
+	(*Acknowledgement)(nil),         // 68: sluice.v1.Acknowledgement
+	(*ListSubmissionsRequest)(nil),  // 69: sluice.v1.ListSubmissionsRequest
+	(*ListSchedulesRequest)(nil),    // 70: sluice.v1.ListSchedulesRequest
+	(*ListSchedulesResponse)(nil),   // 71: sluice.v1.ListSchedulesResponse
+	(*Schedule)(nil),                // 72: sluice.v1.Schedule
+	(*ListSubmissionsResponse)(nil), // 73: sluice.v1.ListSubmissionsResponse
+	(*Error)(nil),                   // 74: sluice.v1.Error
+	(*ListToolsRequest)(nil),        // 75: sluice.v1.ListToolsRequest
+	(*ListToolsResponse)(nil),       // 76: sluice.v1.ListToolsResponse
+	(*Tool)(nil),                    // 77: sluice.v1.Tool
+	(*GetStatusRequest)(nil),        // 78: sluice.v1.GetStatusRequest
+	(*Status)(nil),                  // 79: sluice.v1.Status
+	(*PreparedTransaction)(nil),     // 80: sluice.v1.PreparedTransaction
+	(*Home)(nil),                    // 81: sluice.v1.Home
+	(*AddHomeRequest)(nil),          // 82: sluice.v1.AddHomeRequest
+	(*AddHomeResponse)(nil),         // 83: sluice.v1.AddHomeResponse
+	(*Replica)(nil),                 // 84: sluice.v1.Replica
+	(*ReplicaHealth)(nil),           // 85: sluice.v1.ReplicaHealth
+	(*UpgradeRequest)(nil),          // 86: sluice.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),         // 87: sluice.v1.UpgradeResponse
+	(*Gateway)(nil),                 // 88: sluice.v1.Gateway
+	(*ServiceStatus)(nil),           // 89: sluice.v1.ServiceStatus
+	(*GetActivityRequest)(nil),      // 90: sluice.v1.GetActivityRequest
+	(*Activity)(nil),                // 91: sluice.v1.Activity
+	(*HotResource)(nil),             // 92: sluice.v1.HotResource
+	(*GetTimelineRequest)(nil),      // 93: sluice.v1.GetTimelineRequest
+	(*Timeline)(nil),                // 94: sluice.v1.Timeline
+	(*Event)(nil),                   // 95: sluice.v1.Event
+	(*ListLeasesRequest)(nil),       // 96: sluice.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),      // 97: sluice.v1.ListLeasesResponse
+	(*ListWorkflowsRequest)(nil),    // 98: sluice.v1.ListWorkflowsRequest
+	(*ListWorkflowsResponse)(nil),   // 99: sluice.v1.ListWorkflowsResponse
+	(*Workflow)(nil),                // 100: sluice.v1.Workflow
+	(*Wait)(nil),                    // 101: sluice.v1.Wait
+	(*ListOwedRequest)(nil),         // 102: sluice.v1.ListOwedRequest
+	(*ListOwedResponse)(nil),        // 103: sluice.v1.ListOwedResponse
+	(*Owed)(nil),                    // 104: sluice.v1.Owed
+	(*ListParkedRequest)(nil),       // 105: sluice.v1.ListParkedRequest
+	(*ListParkedResponse)(nil),      // 106: sluice.v1.ListParkedResponse
+	(*Parked)(nil),                  // 107: sluice.v1.Parked
+	(*ResolveRequest)(nil),          // 108: sluice.v1.ResolveRequest
+	(*ResolveResponse)(nil),         // 109: sluice.v1.ResolveResponse
+	(*GetConfigurationRequest)(nil), // 110: sluice.v1.GetConfigurationRequest
+	(*Configuration)(nil),           // 111: sluice.v1.Configuration
+	(*ForgetRequest)(nil),           // 112: sluice.v1.ForgetRequest
+	(*Revision)(nil),                // 113: sluice.v1.Revision
+	(*ConfigureRequest)(nil),        // 114: sluice.v1.ConfigureRequest
+	(*ListResolutionsRequest)(nil),  // 115: sluice.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil), // 116: sluice.v1.ListResolutionsResponse
+	(*Resolution)(nil),              // 117: sluice.v1.Resolution
+	(*ListApprovalsRequest)(nil),    // 118: sluice.v1.ListApprovalsRequest
+	(*ListApprovalsResponse)(nil),   // 119: sluice.v1.ListApprovalsResponse
+	(*Approval)(nil),                // 120: sluice.v1.Approval
+	(*Preview)(nil),                 // 121: sluice.v1.Preview
+	(*Effect)(nil),                  // 122: sluice.v1.Effect
+	(*ApprovalDecision)(nil),        // 123: sluice.v1.ApprovalDecision
+	(*JudgeResponse)(nil),           // 124: sluice.v1.JudgeResponse
+	(*ListHistoryRequest)(nil),      // 125: sluice.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),     // 126: sluice.v1.ListHistoryResponse
+	(*Finished)(nil),                // 127: sluice.v1.Finished
+	(*GetHistoryRequest)(nil),       // 128: sluice.v1.GetHistoryRequest
+	(*History)(nil),                 // 129: sluice.v1.History
+	(*HistoryRun)(nil),              // 130: sluice.v1.HistoryRun
+	(*HistoryCall)(nil),             // 131: sluice.v1.HistoryCall
+	(*HistoryStep)(nil),             // 132: sluice.v1.HistoryStep
+	(*HistoryDelivery)(nil),         // 133: sluice.v1.HistoryDelivery
+	nil,                             // 134: sluice.v1.Welcome.ShortcutsEntry
 }
 var file_api_sluice_proto_depIdxs = []int32{
-	76,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
-	133, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
+	77,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
+	134, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
 	21,  // 2: sluice.v1.Shortcut.arguments:type_name -> sluice.v1.ArgumentRule
 	24,  // 3: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
 	25,  // 4: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
@@ -11907,14 +12021,14 @@ var file_api_sluice_proto_depIdxs = []int32{
 	37,  // 7: sluice.v1.Request.call:type_name -> sluice.v1.CallRequest
 	44,  // 8: sluice.v1.Request.commit:type_name -> sluice.v1.CommitRequest
 	48,  // 9: sluice.v1.Request.abort:type_name -> sluice.v1.AbortRequest
-	51,  // 10: sluice.v1.Request.submit:type_name -> sluice.v1.SubmitRequest
-	56,  // 11: sluice.v1.Request.submission:type_name -> sluice.v1.GetSubmissionRequest
-	59,  // 12: sluice.v1.Request.steer:type_name -> sluice.v1.SteerRequest
-	60,  // 13: sluice.v1.Request.take:type_name -> sluice.v1.Take
-	65,  // 14: sluice.v1.Request.record_steps:type_name -> sluice.v1.RecordSteps
-	66,  // 15: sluice.v1.Request.release:type_name -> sluice.v1.Release
-	52,  // 16: sluice.v1.Request.signal:type_name -> sluice.v1.SignalRequest
-	49,  // 17: sluice.v1.Request.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	52,  // 10: sluice.v1.Request.submit:type_name -> sluice.v1.SubmitRequest
+	57,  // 11: sluice.v1.Request.submission:type_name -> sluice.v1.GetSubmissionRequest
+	60,  // 12: sluice.v1.Request.steer:type_name -> sluice.v1.SteerRequest
+	61,  // 13: sluice.v1.Request.take:type_name -> sluice.v1.Take
+	66,  // 14: sluice.v1.Request.record_steps:type_name -> sluice.v1.RecordSteps
+	67,  // 15: sluice.v1.Request.release:type_name -> sluice.v1.Release
+	53,  // 16: sluice.v1.Request.signal:type_name -> sluice.v1.SignalRequest
+	50,  // 17: sluice.v1.Request.outcome:type_name -> sluice.v1.GetOutcomeRequest
 	38,  // 18: sluice.v1.Request.note:type_name -> sluice.v1.Note
 	28,  // 19: sluice.v1.Request.register:type_name -> sluice.v1.Register
 	33,  // 20: sluice.v1.Request.return:type_name -> sluice.v1.Return
@@ -11922,13 +12036,13 @@ var file_api_sluice_proto_depIdxs = []int32{
 	36,  // 22: sluice.v1.Response.begin:type_name -> sluice.v1.BeginResponse
 	40,  // 23: sluice.v1.Response.call:type_name -> sluice.v1.CallResponse
 	45,  // 24: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
-	50,  // 25: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
-	57,  // 26: sluice.v1.Response.submission:type_name -> sluice.v1.Submission
-	62,  // 27: sluice.v1.Response.assignments:type_name -> sluice.v1.Assignments
-	67,  // 28: sluice.v1.Response.acknowledgement:type_name -> sluice.v1.Acknowledgement
-	53,  // 29: sluice.v1.Response.signal:type_name -> sluice.v1.SignalResponse
-	73,  // 30: sluice.v1.Response.error:type_name -> sluice.v1.Error
-	50,  // 31: sluice.v1.Response.outcome:type_name -> sluice.v1.Outcome
+	51,  // 25: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
+	58,  // 26: sluice.v1.Response.submission:type_name -> sluice.v1.Submission
+	63,  // 27: sluice.v1.Response.assignments:type_name -> sluice.v1.Assignments
+	68,  // 28: sluice.v1.Response.acknowledgement:type_name -> sluice.v1.Acknowledgement
+	54,  // 29: sluice.v1.Response.signal:type_name -> sluice.v1.SignalResponse
+	74,  // 30: sluice.v1.Response.error:type_name -> sluice.v1.Error
+	51,  // 31: sluice.v1.Response.outcome:type_name -> sluice.v1.Outcome
 	19,  // 32: sluice.v1.Response.registered:type_name -> sluice.v1.Welcome
 	34,  // 33: sluice.v1.Response.returned:type_name -> sluice.v1.Returned
 	32,  // 34: sluice.v1.Response.invoke:type_name -> sluice.v1.Invocation
@@ -11936,164 +12050,165 @@ var file_api_sluice_proto_depIdxs = []int32{
 	31,  // 36: sluice.v1.Declaration.tool:type_name -> sluice.v1.ToolDeclaration
 	30,  // 37: sluice.v1.Declaration.collection:type_name -> sluice.v1.CollectionDeclaration
 	2,   // 38: sluice.v1.Return.kind:type_name -> sluice.v1.Return.Kind
-	50,  // 39: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
+	51,  // 39: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
 	39,  // 40: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
 	39,  // 41: sluice.v1.Note.made:type_name -> sluice.v1.MadeCall
 	41,  // 42: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
-	50,  // 43: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
+	51,  // 43: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
 	3,   // 44: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
-	73,  // 45: sluice.v1.Answer.error:type_name -> sluice.v1.Error
+	74,  // 45: sluice.v1.Answer.error:type_name -> sluice.v1.Error
 	43,  // 46: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
 	4,   // 47: sluice.v1.Answer.tool_kind:type_name -> sluice.v1.Answer.ToolKind
 	42,  // 48: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
 	39,  // 49: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
-	51,  // 50: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
-	131, // 51: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
-	76,  // 52: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
-	50,  // 53: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
-	46,  // 54: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
-	41,  // 55: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
-	47,  // 56: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
-	76,  // 57: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
-	5,   // 58: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
-	73,  // 59: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
-	1,   // 60: sluice.v1.SubmitRequest.priority:type_name -> sluice.v1.Priority
-	0,   // 61: sluice.v1.SubmitRequest.after:type_name -> sluice.v1.After
-	6,   // 62: sluice.v1.SignalResponse.result:type_name -> sluice.v1.SignalResponse.Result
-	55,  // 63: sluice.v1.Woke.effects:type_name -> sluice.v1.Ending
-	55,  // 64: sluice.v1.Woke.children:type_name -> sluice.v1.Ending
-	55,  // 65: sluice.v1.Woke.failure:type_name -> sluice.v1.Ending
-	7,   // 66: sluice.v1.Ending.state:type_name -> sluice.v1.Ending.State
-	8,   // 67: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
-	50,  // 68: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
-	58,  // 69: sluice.v1.Submission.question:type_name -> sluice.v1.Question
-	1,   // 70: sluice.v1.Submission.priority:type_name -> sluice.v1.Priority
-	0,   // 71: sluice.v1.Submission.after:type_name -> sluice.v1.After
-	9,   // 72: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
-	61,  // 73: sluice.v1.Take.offers:type_name -> sluice.v1.Offer
-	63,  // 74: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
-	64,  // 75: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
-	54,  // 76: sluice.v1.Assignment.woke:type_name -> sluice.v1.Woke
-	64,  // 77: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
-	10,  // 78: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
-	58,  // 79: sluice.v1.Release.question:type_name -> sluice.v1.Question
-	8,   // 80: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
-	71,  // 81: sluice.v1.ListSchedulesResponse.schedules:type_name -> sluice.v1.Schedule
-	57,  // 82: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
-	11,  // 83: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
-	76,  // 84: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
-	88,  // 85: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
-	83,  // 86: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
-	87,  // 87: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
-	80,  // 88: sluice.v1.Status.homes:type_name -> sluice.v1.Home
-	79,  // 89: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
-	83,  // 90: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
-	88,  // 91: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
-	12,  // 92: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
-	84,  // 93: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
-	91,  // 94: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
-	94,  // 95: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
-	13,  // 96: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
-	27,  // 97: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
-	99,  // 98: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
-	100, // 99: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
-	119, // 100: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
-	103, // 101: sluice.v1.ListOwedResponse.owed:type_name -> sluice.v1.Owed
-	88,  // 102: sluice.v1.ListOwedResponse.services:type_name -> sluice.v1.ServiceStatus
-	14,  // 103: sluice.v1.Owed.state:type_name -> sluice.v1.Owed.State
-	106, // 104: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
-	15,  // 105: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
-	112, // 106: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
-	29,  // 107: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
-	116, // 108: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
-	15,  // 109: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
-	119, // 110: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
-	122, // 111: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
-	120, // 112: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
-	121, // 113: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
-	16,  // 114: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
-	17,  // 115: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
-	126, // 116: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
-	50,  // 117: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
-	50,  // 118: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
-	129, // 119: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
-	132, // 120: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
-	106, // 121: sluice.v1.History.parked:type_name -> sluice.v1.Parked
-	116, // 122: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
-	102, // 123: sluice.v1.History.late:type_name -> sluice.v1.ListOwedResponse
-	130, // 124: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
-	131, // 125: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
-	130, // 126: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
-	50,  // 127: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
-	3,   // 128: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
-	73,  // 129: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
-	18,  // 130: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
-	20,  // 131: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
-	35,  // 132: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
-	37,  // 133: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
-	44,  // 134: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
-	48,  // 135: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
-	51,  // 136: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
-	56,  // 137: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
-	59,  // 138: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
-	52,  // 139: sluice.v1.Sluice.Signal:input_type -> sluice.v1.SignalRequest
-	49,  // 140: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
-	74,  // 141: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
-	77,  // 142: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
-	89,  // 143: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
-	92,  // 144: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
-	95,  // 145: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
-	97,  // 146: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
-	124, // 147: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
-	127, // 148: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
-	68,  // 149: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
-	69,  // 150: sluice.v1.Admin.ListSchedules:input_type -> sluice.v1.ListSchedulesRequest
-	104, // 151: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
-	101, // 152: sluice.v1.Admin.ListOwed:input_type -> sluice.v1.ListOwedRequest
-	107, // 153: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
-	114, // 154: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
-	117, // 155: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
-	122, // 156: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
-	109, // 157: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
-	113, // 158: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
-	111, // 159: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
-	81,  // 160: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
-	85,  // 161: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
-	36,  // 162: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
-	40,  // 163: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
-	45,  // 164: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
-	50,  // 165: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
-	57,  // 166: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
-	57,  // 167: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
-	57,  // 168: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
-	53,  // 169: sluice.v1.Sluice.Signal:output_type -> sluice.v1.SignalResponse
-	50,  // 170: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
-	75,  // 171: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
-	78,  // 172: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
-	90,  // 173: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
-	93,  // 174: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
-	96,  // 175: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
-	98,  // 176: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
-	125, // 177: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
-	128, // 178: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
-	72,  // 179: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
-	70,  // 180: sluice.v1.Admin.ListSchedules:output_type -> sluice.v1.ListSchedulesResponse
-	105, // 181: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
-	102, // 182: sluice.v1.Admin.ListOwed:output_type -> sluice.v1.ListOwedResponse
-	108, // 183: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
-	115, // 184: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
-	118, // 185: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
-	123, // 186: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
-	110, // 187: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
-	110, // 188: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
-	110, // 189: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
-	82,  // 190: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
-	86,  // 191: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
-	162, // [162:192] is the sub-list for method output_type
-	132, // [132:162] is the sub-list for method input_type
-	132, // [132:132] is the sub-list for extension type_name
-	132, // [132:132] is the sub-list for extension extendee
-	0,   // [0:132] is the sub-list for field type_name
+	52,  // 50: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
+	132, // 51: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
+	77,  // 52: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
+	49,  // 53: sluice.v1.CommitRequest.skipped:type_name -> sluice.v1.SkippedRepeat
+	51,  // 54: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
+	46,  // 55: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
+	41,  // 56: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
+	47,  // 57: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
+	77,  // 58: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
+	5,   // 59: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
+	74,  // 60: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
+	1,   // 61: sluice.v1.SubmitRequest.priority:type_name -> sluice.v1.Priority
+	0,   // 62: sluice.v1.SubmitRequest.after:type_name -> sluice.v1.After
+	6,   // 63: sluice.v1.SignalResponse.result:type_name -> sluice.v1.SignalResponse.Result
+	56,  // 64: sluice.v1.Woke.effects:type_name -> sluice.v1.Ending
+	56,  // 65: sluice.v1.Woke.children:type_name -> sluice.v1.Ending
+	56,  // 66: sluice.v1.Woke.failure:type_name -> sluice.v1.Ending
+	7,   // 67: sluice.v1.Ending.state:type_name -> sluice.v1.Ending.State
+	8,   // 68: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
+	51,  // 69: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
+	59,  // 70: sluice.v1.Submission.question:type_name -> sluice.v1.Question
+	1,   // 71: sluice.v1.Submission.priority:type_name -> sluice.v1.Priority
+	0,   // 72: sluice.v1.Submission.after:type_name -> sluice.v1.After
+	9,   // 73: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
+	62,  // 74: sluice.v1.Take.offers:type_name -> sluice.v1.Offer
+	64,  // 75: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
+	65,  // 76: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
+	55,  // 77: sluice.v1.Assignment.woke:type_name -> sluice.v1.Woke
+	65,  // 78: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
+	10,  // 79: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
+	59,  // 80: sluice.v1.Release.question:type_name -> sluice.v1.Question
+	8,   // 81: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
+	72,  // 82: sluice.v1.ListSchedulesResponse.schedules:type_name -> sluice.v1.Schedule
+	58,  // 83: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
+	11,  // 84: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
+	77,  // 85: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
+	89,  // 86: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
+	84,  // 87: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
+	88,  // 88: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
+	81,  // 89: sluice.v1.Status.homes:type_name -> sluice.v1.Home
+	80,  // 90: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
+	84,  // 91: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
+	89,  // 92: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
+	12,  // 93: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
+	85,  // 94: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
+	92,  // 95: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
+	95,  // 96: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
+	13,  // 97: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
+	27,  // 98: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
+	100, // 99: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
+	101, // 100: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
+	120, // 101: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
+	104, // 102: sluice.v1.ListOwedResponse.owed:type_name -> sluice.v1.Owed
+	89,  // 103: sluice.v1.ListOwedResponse.services:type_name -> sluice.v1.ServiceStatus
+	14,  // 104: sluice.v1.Owed.state:type_name -> sluice.v1.Owed.State
+	107, // 105: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
+	15,  // 106: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
+	113, // 107: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
+	29,  // 108: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
+	117, // 109: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
+	15,  // 110: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
+	120, // 111: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
+	123, // 112: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
+	121, // 113: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
+	122, // 114: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
+	16,  // 115: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
+	17,  // 116: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
+	127, // 117: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
+	51,  // 118: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
+	51,  // 119: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
+	130, // 120: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
+	133, // 121: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
+	107, // 122: sluice.v1.History.parked:type_name -> sluice.v1.Parked
+	117, // 123: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
+	103, // 124: sluice.v1.History.late:type_name -> sluice.v1.ListOwedResponse
+	131, // 125: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
+	132, // 126: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
+	131, // 127: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
+	51,  // 128: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
+	3,   // 129: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
+	74,  // 130: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
+	18,  // 131: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
+	20,  // 132: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
+	35,  // 133: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
+	37,  // 134: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
+	44,  // 135: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
+	48,  // 136: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
+	52,  // 137: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
+	57,  // 138: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
+	60,  // 139: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
+	53,  // 140: sluice.v1.Sluice.Signal:input_type -> sluice.v1.SignalRequest
+	50,  // 141: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
+	75,  // 142: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
+	78,  // 143: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
+	90,  // 144: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
+	93,  // 145: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
+	96,  // 146: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
+	98,  // 147: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
+	125, // 148: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
+	128, // 149: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
+	69,  // 150: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
+	70,  // 151: sluice.v1.Admin.ListSchedules:input_type -> sluice.v1.ListSchedulesRequest
+	105, // 152: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
+	102, // 153: sluice.v1.Admin.ListOwed:input_type -> sluice.v1.ListOwedRequest
+	108, // 154: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
+	115, // 155: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
+	118, // 156: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
+	123, // 157: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
+	110, // 158: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
+	114, // 159: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
+	112, // 160: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
+	82,  // 161: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
+	86,  // 162: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
+	36,  // 163: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
+	40,  // 164: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
+	45,  // 165: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
+	51,  // 166: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
+	58,  // 167: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
+	58,  // 168: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
+	58,  // 169: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
+	54,  // 170: sluice.v1.Sluice.Signal:output_type -> sluice.v1.SignalResponse
+	51,  // 171: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
+	76,  // 172: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
+	79,  // 173: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
+	91,  // 174: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
+	94,  // 175: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
+	97,  // 176: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
+	99,  // 177: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
+	126, // 178: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
+	129, // 179: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
+	73,  // 180: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
+	71,  // 181: sluice.v1.Admin.ListSchedules:output_type -> sluice.v1.ListSchedulesResponse
+	106, // 182: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
+	103, // 183: sluice.v1.Admin.ListOwed:output_type -> sluice.v1.ListOwedResponse
+	109, // 184: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
+	116, // 185: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
+	119, // 186: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
+	124, // 187: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
+	111, // 188: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
+	111, // 189: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
+	111, // 190: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
+	83,  // 191: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
+	87,  // 192: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
+	163, // [163:193] is the sub-list for method output_type
+	133, // [133:163] is the sub-list for method input_type
+	133, // [133:133] is the sub-list for extension type_name
+	133, // [133:133] is the sub-list for extension extendee
+	0,   // [0:133] is the sub-list for field type_name
 }
 
 func init() { file_api_sluice_proto_init() }
@@ -12143,17 +12258,17 @@ func file_api_sluice_proto_init() {
 	file_api_sluice_proto_msgTypes[12].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[22].OneofWrappers = []any{}
 	file_api_sluice_proto_msgTypes[25].OneofWrappers = []any{}
-	file_api_sluice_proto_msgTypes[31].OneofWrappers = []any{}
-	file_api_sluice_proto_msgTypes[44].OneofWrappers = []any{}
-	file_api_sluice_proto_msgTypes[49].OneofWrappers = []any{}
-	file_api_sluice_proto_msgTypes[54].OneofWrappers = []any{}
+	file_api_sluice_proto_msgTypes[32].OneofWrappers = []any{}
+	file_api_sluice_proto_msgTypes[45].OneofWrappers = []any{}
+	file_api_sluice_proto_msgTypes[50].OneofWrappers = []any{}
+	file_api_sluice_proto_msgTypes[55].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_sluice_proto_rawDesc), len(file_api_sluice_proto_rawDesc)),
 			NumEnums:      19,
-			NumMessages:   115,
+			NumMessages:   116,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -2106,6 +2106,7 @@ type Reply struct {
 	Owed          []*api.Owed  `protobuf:"bytes,1191,rep,name=owed,proto3" json:"owed,omitempty"`
 	Lanes         []*LaneState `protobuf:"bytes,1300,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	RestedUs      int64        `protobuf:"varint,1301,opt,name=rested_us,json=restedUs,proto3" json:"rested_us,omitempty"` // to a KeepAlive: as in ClaimsRow
+	Floors        []*Floor     `protobuf:"bytes,7100,rep,name=floors,proto3" json:"floors,omitempty"`                      // for a heartbeat
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2621,6 +2622,13 @@ func (x *Reply) GetRestedUs() int64 {
 		return x.RestedUs
 	}
 	return 0
+}
+
+func (x *Reply) GetFloors() []*Floor {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
 }
 
 // Mark is a point in one history of the log. A copy that has gone its own way has another leadership there.
@@ -3939,9 +3947,10 @@ type LaneState struct {
 	Concluded     uint64                 `protobuf:"varint,4,opt,name=concluded,proto3" json:"concluded,omitempty"` // and the last before one whose verdict is held
 	Server        string                 `protobuf:"bytes,5,opt,name=server,proto3" json:"server,omitempty"`        // that gave the last verdict
 	Stopped       bool                   `protobuf:"varint,6,opt,name=stopped,proto3" json:"stopped,omitempty"`
-	PassedAt      uint64                 `protobuf:"varint,7,opt,name=passed_at,json=passedAt,proto3" json:"passed_at,omitempty"` // as in LaneRow
-	Written       []*ParticipantMark     `protobuf:"bytes,8,rep,name=written,proto3" json:"written,omitempty"`                    // likewise
-	Servers       []string               `protobuf:"bytes,9,rep,name=servers,proto3" json:"servers,omitempty"`                    // likewise
+	PassedAt      uint64                 `protobuf:"varint,7,opt,name=passed_at,json=passedAt,proto3" json:"passed_at,omitempty"`             // as in LaneRow
+	Written       []*ParticipantMark     `protobuf:"bytes,8,rep,name=written,proto3" json:"written,omitempty"`                                // likewise
+	Servers       []string               `protobuf:"bytes,9,rep,name=servers,proto3" json:"servers,omitempty"`                                // likewise
+	BarredAlone   bool                   `protobuf:"varint,7100,opt,name=barred_alone,json=barredAlone,proto3" json:"barred_alone,omitempty"` // it is stopped for its own database's loss, and has nothing in doubt in any other
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4037,6 +4046,13 @@ func (x *LaneState) GetServers() []string {
 		return x.Servers
 	}
 	return nil
+}
+
+func (x *LaneState) GetBarredAlone() bool {
+	if x != nil {
+		return x.BarredAlone
+	}
+	return false
 }
 
 // LogCall logs the intent of a reversible call. The reply has the pending call, and a
@@ -6534,6 +6550,8 @@ type Intents struct {
 	OrphansBefore uint64                 `protobuf:"varint,1320,opt,name=orphans_before,json=orphansBefore,proto3" json:"orphans_before,omitempty"` // as in LaneRow
 	Server        string                 `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`                                     // the one that gave the verdict on `decided`
 	Probe         bool                   `protobuf:"varint,1450,opt,name=probe,proto3" json:"probe,omitempty"`                                      // the relay must report whether the database answers
+	Floors        []*Floor               `protobuf:"bytes,7100,rep,name=floors,proto3" json:"floors,omitempty"`                                     // of the databases that `intents` use. One with nothing to show is left out
+	FirstHeld     uint64                 `protobuf:"varint,7101,opt,name=first_held,json=firstHeld,proto3" json:"first_held,omitempty"`             // the first number whose verdict is held, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6636,6 +6654,20 @@ func (x *Intents) GetProbe() bool {
 		return x.Probe
 	}
 	return false
+}
+
+func (x *Intents) GetFloors() []*Floor {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
+}
+
+func (x *Intents) GetFirstHeld() uint64 {
+	if x != nil {
+		return x.FirstHeld
+	}
+	return 0
 }
 
 // ParticipantMark stands for a lane's subordinates in one participant, up to an intent's.
@@ -6816,6 +6848,7 @@ type StoppedIntent struct {
 	Decided       uint64                 `protobuf:"varint,3,opt,name=decided,proto3" json:"decided,omitempty"`
 	Ids           []uint64               `protobuf:"fixed64,4,rep,packed,name=ids,proto3" json:"ids,omitempty"` // of the intents that followed `decided` when the lane stopped
 	Number        uint64                 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	Databases     []string               `protobuf:"bytes,7100,rep,name=databases,proto3" json:"databases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6883,6 +6916,13 @@ func (x *StoppedIntent) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *StoppedIntent) GetDatabases() []string {
+	if x != nil {
+		return x.Databases
+	}
+	return nil
 }
 
 // Verdicts is a lane's relay's report.
@@ -7175,7 +7215,8 @@ type Verdict struct {
 	AwaitsShare bool   `protobuf:"varint,870,opt,name=awaits_share,json=awaitsShare,proto3" json:"awaits_share,omitempty"` // it is busy only because slow intents have used up their share of the lane
 	// If accepted, the participants in which its subordinate may not have committed yet. If busy, those that cannot be reached.
 	Awaited       []string `protobuf:"bytes,1100,rep,name=awaited,proto3" json:"awaited,omitempty"`
-	Written       []string `protobuf:"bytes,1300,rep,name=written,proto3" json:"written,omitempty"` // if accepted, the participants to which it has written
+	Written       []string `protobuf:"bytes,1300,rep,name=written,proto3" json:"written,omitempty"`                  // if accepted, the participants to which it has written
+	Overwritten   []uint64 `protobuf:"fixed64,7100,rep,packed,name=overwritten,proto3" json:"overwritten,omitempty"` // if accepted, a digest of each record that it has put or deleted unread, as that was before
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7276,6 +7317,13 @@ func (x *Verdict) GetAwaited() []string {
 func (x *Verdict) GetWritten() []string {
 	if x != nil {
 		return x.Written
+	}
+	return nil
+}
+
+func (x *Verdict) GetOverwritten() []uint64 {
+	if x != nil {
+		return x.Overwritten
 	}
 	return nil
 }
@@ -9647,6 +9695,7 @@ func (x *Effect) GetOps() []*Op {
 type Links struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Lost              *Confirmed             `protobuf:"bytes,1170,opt,name=lost,proto3" json:"lost,omitempty"`                                                     // the effect is never sent, and stands for this, which its database has lost
+	Receipts          []*Confirmed           `protobuf:"bytes,7100,rep,name=receipts,proto3" json:"receipts,omitempty"`                                             // what its databases keep of an operator's word that it is done
 	Inherited         bool                   `protobuf:"varint,310,opt,name=inherited,proto3" json:"inherited,omitempty"`                                           // it was owed at a restore, and no operator has let it go since
 	InheritedEarlier  bool                   `protobuf:"varint,870,opt,name=inherited_earlier,json=inheritedEarlier,proto3" json:"inherited_earlier,omitempty"`     // it was still withheld at a later loss, so no RESEND lets it go
 	HoldWaived        bool                   `protobuf:"varint,844,opt,name=hold_waived,json=holdWaived,proto3" json:"hold_waived,omitempty"`                       // an operator has said that it may go without a good hold
@@ -9753,6 +9802,13 @@ func (*Links) Descriptor() ([]byte, []int) {
 func (x *Links) GetLost() *Confirmed {
 	if x != nil {
 		return x.Lost
+	}
+	return nil
+}
+
+func (x *Links) GetReceipts() []*Confirmed {
+	if x != nil {
+		return x.Receipts
 	}
 	return nil
 }
@@ -11819,7 +11875,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xaf\x17\n" +
+	"\x04body\"\xdc\x17\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -11906,7 +11962,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05lanes\x18\x94\n" +
 	" \x03(\v2\x16.sluice.wire.LaneStateR\x05lanes\x12\x1c\n" +
 	"\trested_us\x18\x95\n" +
-	" \x01(\x03R\brestedUs\"B\n" +
+	" \x01(\x03R\brestedUs\x12+\n" +
+	"\x06floors\x18\xbc7 \x03(\v2\x12.sluice.wire.FloorR\x06floors\"B\n" +
 	"\x04Mark\x12\x1e\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\x06R\n" +
@@ -12017,7 +12074,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vends_claims\x18\x96\n" +
 	" \x01(\bR\n" +
 	"endsClaims\x12\x17\n" +
-	"\x06covers\x18\xd86 \x01(\bR\x06covers\"\xa0\x02\n" +
+	"\x06covers\x18\xd86 \x01(\bR\x06covers\"\xc4\x02\n" +
 	"\tLaneState\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -12027,7 +12084,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\astopped\x18\x06 \x01(\bR\astopped\x12\x1b\n" +
 	"\tpassed_at\x18\a \x01(\x04R\bpassedAt\x126\n" +
 	"\awritten\x18\b \x03(\v2\x1c.sluice.wire.ParticipantMarkR\awritten\x12\x18\n" +
-	"\aservers\x18\t \x03(\tR\aservers\"\x90\x01\n" +
+	"\aservers\x18\t \x03(\tR\aservers\x12\"\n" +
+	"\fbarred_alone\x18\xbc7 \x01(\bR\vbarredAlone\"\x90\x01\n" +
 	"\aLogCall\x12;\n" +
 	"\fpending_call\x18\x01 \x01(\v2\x18.sluice.wire.PendingCallR\vpendingCall\x12\x1a\n" +
 	"\binformed\x18x \x01(\bR\binformed\x12,\n" +
@@ -12299,7 +12357,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04Kind\x12\b\n" +
 	"\x04LANE\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +
-	"\x04CALL\x10\x02\"\xd6\x02\n" +
+	"\x04CALL\x10\x02\"\xa3\x03\n" +
 	"\aIntents\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -12312,7 +12370,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x0eorphans_before\x18\xa8\n" +
 	" \x01(\x04R\rorphansBefore\x12\x17\n" +
 	"\x06server\x18\xe2\t \x01(\tR\x06server\x12\x15\n" +
-	"\x05probe\x18\xaa\v \x01(\bR\x05probe\"x\n" +
+	"\x05probe\x18\xaa\v \x01(\bR\x05probe\x12+\n" +
+	"\x06floors\x18\xbc7 \x03(\v2\x12.sluice.wire.FloorR\x06floors\x12\x1e\n" +
+	"\n" +
+	"first_held\x18\xbd7 \x01(\x04R\tfirstHeld\"x\n" +
 	"\x0fParticipantMark\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x123\n" +
@@ -12328,13 +12389,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"crowdedRow\x12\"\n" +
 	"\fseals_behind\x18\xeb\b \x01(\rR\vsealsBehind\x12&\n" +
 	"\x04pass\x18\xa8\n" +
-	" \x01(\v2\x11.sluice.wire.PassR\x04pass\"\x8f\x01\n" +
+	" \x01(\v2\x11.sluice.wire.PassR\x04pass\"\xae\x01\n" +
 	"\rStoppedIntent\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\adecided\x18\x03 \x01(\x04R\adecided\x12\x10\n" +
 	"\x03ids\x18\x04 \x03(\x06R\x03ids\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06number\"\xb1\x02\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1d\n" +
+	"\tdatabases\x18\xbc7 \x03(\tR\tdatabases\"\xb1\x02\n" +
 	"\bVerdicts\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -12358,7 +12420,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\apayload\x18\x05 \x01(\fR\apayload\x12+\n" +
 	"\x06result\x18\x06 \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1a\n" +
 	"\bsearched\x18\a \x01(\tR\bsearched\x12\x1a\n" +
-	"\bin_place\x18\xd86 \x01(\bR\ainPlace\"\x87\x03\n" +
+	"\bin_place\x18\xd86 \x01(\bR\ainPlace\"\xaa\x03\n" +
 	"\aVerdict\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Verdict.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
@@ -12370,7 +12432,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\fawaits_share\x18\xe6\x06 \x01(\bR\vawaitsShare\x12\x19\n" +
 	"\aawaited\x18\xcc\b \x03(\tR\aawaited\x12\x19\n" +
 	"\awritten\x18\x94\n" +
-	" \x03(\tR\awritten\"T\n" +
+	" \x03(\tR\awritten\x12!\n" +
+	"\voverwritten\x18\xbc7 \x03(\x06R\voverwritten\"T\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\f\n" +
 	"\bACCEPTED\x10\x01\x12\t\n" +
@@ -12601,9 +12664,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\x8b\x13\n" +
+	"\x12_version_at_commit\"\xc0\x13\n" +
 	"\x05Links\x12+\n" +
-	"\x04lost\x18\x92\t \x01(\v2\x16.sluice.wire.ConfirmedR\x04lost\x12\x1d\n" +
+	"\x04lost\x18\x92\t \x01(\v2\x16.sluice.wire.ConfirmedR\x04lost\x123\n" +
+	"\breceipts\x18\xbc7 \x03(\v2\x16.sluice.wire.ConfirmedR\breceipts\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12,\n" +
 	"\x11inherited_earlier\x18\xe6\x06 \x01(\bR\x10inheritedEarlier\x12 \n" +
 	"\vhold_waived\x18\xcc\x06 \x01(\bR\n" +
@@ -13006,17 +13070,18 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*api.ListResolutionsResponse)(nil), // 155: sluice.v1.ListResolutionsResponse
 	(*api.ListApprovalsResponse)(nil),   // 156: sluice.v1.ListApprovalsResponse
 	(*api.Owed)(nil),                    // 157: sluice.v1.Owed
-	(*api.Preview)(nil),                 // 158: sluice.v1.Preview
-	(Reservation)(0),                    // 159: sluice.wire.Reservation
-	(*api.SubmitRequest)(nil),           // 160: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 161: sluice.v1.Take
-	(*Pass)(nil),                        // 162: sluice.wire.Pass
-	(*api.ConfigureRequest)(nil),        // 163: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 164: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 165: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 166: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 167: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 168: sluice.v1.Return
+	(*Floor)(nil),                       // 158: sluice.wire.Floor
+	(*api.Preview)(nil),                 // 159: sluice.v1.Preview
+	(Reservation)(0),                    // 160: sluice.wire.Reservation
+	(*api.SubmitRequest)(nil),           // 161: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 162: sluice.v1.Take
+	(*Pass)(nil),                        // 163: sluice.wire.Pass
+	(*api.ConfigureRequest)(nil),        // 164: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 165: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 166: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 167: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 168: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 169: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	10,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -13129,137 +13194,140 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	104, // 107: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
 	157, // 108: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
 	33,  // 109: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
-	18,  // 110: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	16,  // 111: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	21,  // 112: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	20,  // 113: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	20,  // 114: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	1,   // 115: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	26,  // 116: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	26,  // 117: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	26,  // 118: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	29,  // 119: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	31,  // 120: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	119, // 121: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	43,  // 122: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	44,  // 123: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	24,  // 124: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	24,  // 125: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
-	61,  // 126: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
-	36,  // 127: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	39,  // 128: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	108, // 129: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	43,  // 130: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	32,  // 131: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	44,  // 132: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	46,  // 133: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	53,  // 134: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	140, // 135: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	42,  // 136: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	59,  // 137: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	57,  // 138: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	41,  // 139: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	39,  // 140: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	24,  // 141: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
-	32,  // 142: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
-	39,  // 143: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	116, // 144: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	158, // 145: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	26,  // 146: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	45,  // 147: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	159, // 148: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
-	2,   // 149: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	67,  // 150: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	48,  // 151: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	140, // 152: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	94,  // 153: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	140, // 154: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	57,  // 155: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	160, // 156: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	15,  // 157: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
-	120, // 158: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	57,  // 159: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	32,  // 160: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	108, // 161: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	161, // 162: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	3,   // 163: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	62,  // 164: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	61,  // 165: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	162, // 166: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	67,  // 167: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	61,  // 168: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	66,  // 169: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 170: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	45,  // 171: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	159, // 172: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	108, // 173: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 174: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	68,  // 175: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	84,  // 176: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	83,  // 177: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	163, // 178: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	84,  // 179: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	71,  // 180: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	81,  // 181: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 182: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	72,  // 183: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	86,  // 184: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	164, // 185: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	80,  // 186: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	81,  // 187: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 188: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	71,  // 189: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	73,  // 190: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	165, // 191: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	75,  // 192: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
-	77,  // 193: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
-	76,  // 194: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
-	165, // 195: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	84,  // 196: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	79,  // 197: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	87,  // 198: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	86,  // 199: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	85,  // 200: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	52,  // 201: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	166, // 202: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	89,  // 203: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	110, // 204: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	111, // 205: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	90,  // 206: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	167, // 207: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	168, // 208: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	105, // 209: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	101, // 210: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 211: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 212: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	97,  // 213: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	98,  // 214: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	108, // 215: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	107, // 216: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	96,  // 217: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	45,  // 218: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	124, // 219: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	36,  // 220: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 221: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	95,  // 222: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	60,  // 223: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	91,  // 224: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 225: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	103, // 226: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	108, // 227: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	106, // 228: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	107, // 229: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	108, // 230: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 231: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	67,  // 232: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 233: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 234: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	108, // 235: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	236, // [236:236] is the sub-list for method output_type
-	236, // [236:236] is the sub-list for method input_type
-	236, // [236:236] is the sub-list for extension type_name
-	236, // [236:236] is the sub-list for extension extendee
-	0,   // [0:236] is the sub-list for field type_name
+	158, // 110: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
+	18,  // 111: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	16,  // 112: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	21,  // 113: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	20,  // 114: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	20,  // 115: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	1,   // 116: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	26,  // 117: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	26,  // 118: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	26,  // 119: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	29,  // 120: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	31,  // 121: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	119, // 122: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	43,  // 123: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	44,  // 124: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	24,  // 125: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	24,  // 126: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
+	61,  // 127: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
+	36,  // 128: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	39,  // 129: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	108, // 130: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	43,  // 131: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	32,  // 132: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	44,  // 133: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	46,  // 134: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	53,  // 135: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	140, // 136: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	42,  // 137: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	59,  // 138: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	57,  // 139: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	41,  // 140: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	39,  // 141: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	24,  // 142: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
+	32,  // 143: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
+	39,  // 144: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	116, // 145: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	159, // 146: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	26,  // 147: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	45,  // 148: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	160, // 149: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	2,   // 150: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	67,  // 151: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	48,  // 152: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	140, // 153: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	94,  // 154: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	140, // 155: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	57,  // 156: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	161, // 157: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	15,  // 158: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
+	120, // 159: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	57,  // 160: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	32,  // 161: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	108, // 162: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	162, // 163: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	3,   // 164: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	62,  // 165: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	61,  // 166: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	158, // 167: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
+	163, // 168: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	67,  // 169: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	61,  // 170: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	66,  // 171: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 172: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	45,  // 173: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	160, // 174: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	108, // 175: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 176: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	68,  // 177: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	84,  // 178: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	83,  // 179: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	164, // 180: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	84,  // 181: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	71,  // 182: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	81,  // 183: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 184: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	72,  // 185: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	86,  // 186: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	165, // 187: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	80,  // 188: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	81,  // 189: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 190: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	71,  // 191: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	73,  // 192: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	166, // 193: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	75,  // 194: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
+	77,  // 195: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
+	76,  // 196: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
+	166, // 197: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	84,  // 198: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	79,  // 199: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	87,  // 200: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	86,  // 201: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	85,  // 202: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	52,  // 203: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	167, // 204: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	89,  // 205: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	110, // 206: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	111, // 207: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	90,  // 208: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	168, // 209: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	169, // 210: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	105, // 211: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	101, // 212: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 213: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 214: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	97,  // 215: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	98,  // 216: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	108, // 217: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	107, // 218: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	96,  // 219: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	45,  // 220: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	124, // 221: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	124, // 222: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
+	36,  // 223: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 224: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	95,  // 225: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	60,  // 226: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	91,  // 227: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 228: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	103, // 229: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	108, // 230: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	106, // 231: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	107, // 232: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	108, // 233: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 234: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	67,  // 235: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 236: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 237: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	108, // 238: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	239, // [239:239] is the sub-list for method output_type
+	239, // [239:239] is the sub-list for method input_type
+	239, // [239:239] is the sub-list for extension type_name
+	239, // [239:239] is the sub-list for extension extendee
+	0,   // [0:239] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }

@@ -1138,6 +1138,7 @@ func _(m *Links) {
 	_ = &Links{
 		protoimpl.MessageState{},
 		m.Lost,
+		m.Receipts,
 		m.Inherited,
 		m.InheritedEarlier,
 		m.HoldWaived,
@@ -1215,6 +1216,7 @@ func (m *Links) Append(b []byte) []byte {
 	if m == nil ||
 		len(m.unknownFields) > 0 ||
 		m.Lost != nil ||
+		len(m.Receipts) > 0 ||
 		m.Inherited ||
 		m.InheritedEarlier ||
 		m.HoldWaived ||
@@ -1508,6 +1510,7 @@ func _(m *Reply) {
 		m.Owed,
 		m.Lanes,
 		m.RestedUs,
+		m.Floors,
 		nil, 0,
 	}
 }
@@ -1574,7 +1577,8 @@ func (m *Reply) Append(b []byte) []byte {
 		m.Permit != nil ||
 		len(m.Owed) > 0 ||
 		len(m.Lanes) > 0 ||
-		m.RestedUs != 0 {
+		m.RestedUs != 0 ||
+		len(m.Floors) > 0 {
 		return Append(b, m)
 	}
 	if m.Id != 0 {

@@ -189,7 +189,7 @@ class Heartbeat(_message.Message):
     def __init__(self, lease: _Optional[int] = ..., worker: _Optional[str] = ..., clock_us: _Optional[int] = ..., cluster: _Optional[str] = ..., level: _Optional[int] = ..., moved: bool = ...) -> None: ...
 
 class Lease(_message.Message):
-    __slots__ = ("id", "clock_us", "worker", "backlogged", "busy", "move", "carries_unset", "level", "cluster")
+    __slots__ = ("id", "clock_us", "worker", "backlogged", "busy", "move", "carries_unset", "level", "cluster", "has_been_at_level3")
     ID_FIELD_NUMBER: _ClassVar[int]
     CLOCK_US_FIELD_NUMBER: _ClassVar[int]
     WORKER_FIELD_NUMBER: _ClassVar[int]
@@ -199,6 +199,7 @@ class Lease(_message.Message):
     CARRIES_UNSET_FIELD_NUMBER: _ClassVar[int]
     LEVEL_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
+    HAS_BEEN_AT_LEVEL3_FIELD_NUMBER: _ClassVar[int]
     id: int
     clock_us: int
     worker: str
@@ -208,7 +209,8 @@ class Lease(_message.Message):
     carries_unset: bool
     level: int
     cluster: str
-    def __init__(self, id: _Optional[int] = ..., clock_us: _Optional[int] = ..., worker: _Optional[str] = ..., backlogged: bool = ..., busy: bool = ..., move: bool = ..., carries_unset: bool = ..., level: _Optional[int] = ..., cluster: _Optional[str] = ...) -> None: ...
+    has_been_at_level3: bool
+    def __init__(self, id: _Optional[int] = ..., clock_us: _Optional[int] = ..., worker: _Optional[str] = ..., backlogged: bool = ..., busy: bool = ..., move: bool = ..., carries_unset: bool = ..., level: _Optional[int] = ..., cluster: _Optional[str] = ..., has_been_at_level3: bool = ...) -> None: ...
 
 class Register(_message.Message):
     __slots__ = ("declarations", "slots", "first", "completes", "reads_unset")
@@ -517,7 +519,7 @@ class ServiceWait(_message.Message):
     def __init__(self, answered: bool = ..., elapsed_us: _Optional[int] = ..., service_us: _Optional[int] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("workflow", "attempt", "result_json", "run", "calls", "made", "decline", "slowest_step_ms", "submissions", "steps", "needs_worker", "relied_on", "covered", "saw_refusal", "unseen")
+    __slots__ = ("workflow", "attempt", "result_json", "run", "calls", "made", "decline", "slowest_step_ms", "submissions", "steps", "needs_worker", "relied_on", "covered", "saw_refusal", "unseen", "skipped")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -533,6 +535,7 @@ class CommitRequest(_message.Message):
     COVERED_FIELD_NUMBER: _ClassVar[int]
     SAW_REFUSAL_FIELD_NUMBER: _ClassVar[int]
     UNSEEN_FIELD_NUMBER: _ClassVar[int]
+    SKIPPED_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     attempt: int
     result_json: str
@@ -548,7 +551,8 @@ class CommitRequest(_message.Message):
     covered: _containers.RepeatedScalarFieldContainer[str]
     saw_refusal: bool
     unseen: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., result_json: _Optional[str] = ..., run: _Optional[int] = ..., calls: _Optional[int] = ..., made: _Optional[_Iterable[_Union[MadeCall, _Mapping]]] = ..., decline: _Optional[str] = ..., slowest_step_ms: _Optional[int] = ..., submissions: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., steps: _Optional[_Iterable[_Union[HistoryStep, _Mapping]]] = ..., needs_worker: bool = ..., relied_on: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ..., covered: _Optional[_Iterable[str]] = ..., saw_refusal: bool = ..., unseen: _Optional[_Iterable[str]] = ...) -> None: ...
+    skipped: _containers.RepeatedCompositeFieldContainer[SkippedRepeat]
+    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., result_json: _Optional[str] = ..., run: _Optional[int] = ..., calls: _Optional[int] = ..., made: _Optional[_Iterable[_Union[MadeCall, _Mapping]]] = ..., decline: _Optional[str] = ..., slowest_step_ms: _Optional[int] = ..., submissions: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., steps: _Optional[_Iterable[_Union[HistoryStep, _Mapping]]] = ..., needs_worker: bool = ..., relied_on: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ..., covered: _Optional[_Iterable[str]] = ..., saw_refusal: bool = ..., unseen: _Optional[_Iterable[str]] = ..., skipped: _Optional[_Iterable[_Union[SkippedRepeat, _Mapping]]] = ...) -> None: ...
 
 class CommitResponse(_message.Message):
     __slots__ = ("outcome", "repair")
@@ -595,6 +599,16 @@ class AbortRequest(_message.Message):
     grant: int
     stepless: bool
     def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., reason: _Optional[str] = ..., grant: _Optional[int] = ..., stepless: bool = ...) -> None: ...
+
+class SkippedRepeat(_message.Message):
+    __slots__ = ("calls", "after_calls", "written")
+    CALLS_FIELD_NUMBER: _ClassVar[int]
+    AFTER_CALLS_FIELD_NUMBER: _ClassVar[int]
+    WRITTEN_FIELD_NUMBER: _ClassVar[int]
+    calls: _containers.RepeatedScalarFieldContainer[int]
+    after_calls: int
+    written: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, calls: _Optional[_Iterable[int]] = ..., after_calls: _Optional[int] = ..., written: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class GetOutcomeRequest(_message.Message):
     __slots__ = ("workflow",)
@@ -1105,7 +1119,7 @@ class GetStatusRequest(_message.Message):
     def __init__(self, members: bool = ..., may_be_owed: bool = ...) -> None: ...
 
 class Status(_message.Message):
-    __slots__ = ("has_tokens", "leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "asleep_submissions", "shelf_bytes", "early_signals", "dropped_signals", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "finishing_upgrade", "outdated_workers", "prepared")
+    __slots__ = ("has_tokens", "leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "asleep_submissions", "shelf_bytes", "early_signals", "dropped_signals", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "finishing_upgrade", "outdated_workers", "prepared", "has_been_at_level3")
     HAS_TOKENS_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
@@ -1138,6 +1152,7 @@ class Status(_message.Message):
     FINISHING_UPGRADE_FIELD_NUMBER: _ClassVar[int]
     OUTDATED_WORKERS_FIELD_NUMBER: _ClassVar[int]
     PREPARED_FIELD_NUMBER: _ClassVar[int]
+    HAS_BEEN_AT_LEVEL3_FIELD_NUMBER: _ClassVar[int]
     has_tokens: bool
     leader: int
     epoch: int
@@ -1170,7 +1185,8 @@ class Status(_message.Message):
     finishing_upgrade: bool
     outdated_workers: _containers.RepeatedScalarFieldContainer[str]
     prepared: _containers.RepeatedCompositeFieldContainer[PreparedTransaction]
-    def __init__(self, has_tokens: bool = ..., leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., asleep_submissions: _Optional[int] = ..., shelf_bytes: _Optional[int] = ..., early_signals: _Optional[int] = ..., dropped_signals: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., finishing_upgrade: bool = ..., outdated_workers: _Optional[_Iterable[str]] = ..., prepared: _Optional[_Iterable[_Union[PreparedTransaction, _Mapping]]] = ...) -> None: ...
+    has_been_at_level3: bool
+    def __init__(self, has_tokens: bool = ..., leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., asleep_submissions: _Optional[int] = ..., shelf_bytes: _Optional[int] = ..., early_signals: _Optional[int] = ..., dropped_signals: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., finishing_upgrade: bool = ..., outdated_workers: _Optional[_Iterable[str]] = ..., prepared: _Optional[_Iterable[_Union[PreparedTransaction, _Mapping]]] = ..., has_been_at_level3: bool = ...) -> None: ...
 
 class PreparedTransaction(_message.Message):
     __slots__ = ("service", "name", "coordinator", "age_ms", "trouble")
@@ -1573,7 +1589,7 @@ class Parked(_message.Message):
     def __init__(self, effect: _Optional[int] = ..., workflow: _Optional[str] = ..., service: _Optional[str] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., compensation: bool = ..., in_doubt: bool = ..., lost: bool = ..., reason: _Optional[str] = ..., followers: _Optional[_Iterable[int]] = ..., round: _Optional[int] = ..., key: _Optional[str] = ..., call_result_json: _Optional[str] = ..., has_followers_in_run: bool = ...) -> None: ...
 
 class ResolveRequest(_message.Message):
-    __slots__ = ("service", "effect", "action", "result_json", "round", "by")
+    __slots__ = ("service", "effect", "action", "result_json", "round", "by", "inexact")
     class Action(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ACTION_UNSPECIFIED: _ClassVar[ResolveRequest.Action]
@@ -1598,25 +1614,29 @@ class ResolveRequest(_message.Message):
     RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
     ROUND_FIELD_NUMBER: _ClassVar[int]
     BY_FIELD_NUMBER: _ClassVar[int]
+    INEXACT_FIELD_NUMBER: _ClassVar[int]
     service: str
     effect: int
     action: ResolveRequest.Action
     result_json: str
     round: int
     by: str
-    def __init__(self, service: _Optional[str] = ..., effect: _Optional[int] = ..., action: _Optional[_Union[ResolveRequest.Action, str]] = ..., result_json: _Optional[str] = ..., round: _Optional[int] = ..., by: _Optional[str] = ...) -> None: ...
+    inexact: bool
+    def __init__(self, service: _Optional[str] = ..., effect: _Optional[int] = ..., action: _Optional[_Union[ResolveRequest.Action, str]] = ..., result_json: _Optional[str] = ..., round: _Optional[int] = ..., by: _Optional[str] = ..., inexact: bool = ...) -> None: ...
 
 class ResolveResponse(_message.Message):
-    __slots__ = ("replayed", "found", "kept", "in_doubt")
+    __slots__ = ("replayed", "found", "kept", "in_doubt", "stopped")
     REPLAYED_FIELD_NUMBER: _ClassVar[int]
     FOUND_FIELD_NUMBER: _ClassVar[int]
     KEPT_FIELD_NUMBER: _ClassVar[int]
     IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
+    STOPPED_FIELD_NUMBER: _ClassVar[int]
     replayed: int
     found: int
     kept: int
     in_doubt: int
-    def __init__(self, replayed: _Optional[int] = ..., found: _Optional[int] = ..., kept: _Optional[int] = ..., in_doubt: _Optional[int] = ...) -> None: ...
+    stopped: str
+    def __init__(self, replayed: _Optional[int] = ..., found: _Optional[int] = ..., kept: _Optional[int] = ..., in_doubt: _Optional[int] = ..., stopped: _Optional[str] = ...) -> None: ...
 
 class GetConfigurationRequest(_message.Message):
     __slots__ = ()
