@@ -108,11 +108,11 @@ func (s *Schedule) Run(at time.Time) *api.SubmitRequest {
 	}
 }
 
-// CheckOwners refuses a schedule whose runs no worker with a token could be given.
-func (c *Catalog) CheckOwners(hasTokens bool) error {
+// CheckOwners refuses a schedule whose runs no worker with a token could be given. isOwner is nil without tokens.
+func (c *Catalog) CheckOwners(isOwner func(owner string) bool) error {
 	for _, s := range inOrder(c.Schedules) {
-		if hasTokens && !s.statesOwner {
-			return fmt.Errorf("the configuration: schedules.%s.owner: must be the name of the token whose workers run it, since this gateway has --tokens", s.name)
+		if isOwner != nil && !(s.statesOwner && isOwner(s.owner)) {
+			return fmt.Errorf("the configuration: schedules.%s.owner: must be the name of the token whose workers run it, since this gateway has --tokens. Add that token first", s.name)
 		}
 	}
 	return nil

@@ -45,6 +45,8 @@ type Config struct {
 	ClusterName string
 	// HasTokens says that every workflow id starts with its owner.
 	HasTokens bool
+	// IsOwner reports whether some token's ids start so. It is nil without tokens.
+	IsOwner func(owner string) bool
 }
 
 // Gateway is safe for concurrent use.

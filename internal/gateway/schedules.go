@@ -45,7 +45,7 @@ const maxMissed = 1 << 20
 
 // tickOf returns a schedule's next tick. That is the last of those that fell in an outage, or else the first that is due.
 func (g *Gateway) tickOf(schedule *catalog.Schedule, due *wire.DueSchedule, all *wire.DueSchedules) *wire.Tick {
-	if g.Identity.GetThrowaway() { // so that a test can use the production's file
+	if !g.HasTokens && g.View.AtLevel(5) && !g.View.Status().HasTokens { // so no worker has an owner
 		schedule = schedule.Disowned()
 	}
 	now := time.UnixMilli(all.Now.TimeOfDayMs)

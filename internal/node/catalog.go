@@ -21,7 +21,7 @@ const emptyConfiguration = "# This cluster was started without a configuration f
 // gateway does not, since it may have started before the central ones that have the file.
 func join(ctx context.Context, local bool, config gateway.Config) (*gateway.Gateway, error) {
 	if config.Catalog != nil {
-		config.CannotFound = cmp.Or(config.Catalog.CheckStated("the configuration"), config.Catalog.CheckOwners(config.HasTokens))
+		config.CannotFound = cmp.Or(config.Catalog.CheckStated("the configuration"), config.Catalog.CheckOwners(config.IsOwner))
 	}
 	g, err := gateway.Join(ctx, config)
 	if local || !errors.Is(err, gateway.ErrUnconfigured) {

@@ -120,7 +120,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	g, err := join(ctx, config.Local, gateway.Config{
 		ID: groups.gateway, Catalog: config.Catalog, Open: config.Throwaway.wrapping(services.Open), LeaderClient: groups.router, Identity: identity,
 		Offers: workers.Offers, Health: groups.orderer.Health, DetailsByDefault: config.DetailsByDefault, HasTokens: config.Tokens != nil,
-		ClusterName: config.Cluster,
+		ClusterName: config.Cluster, IsOwner: config.Tokens.Owners(),
 	})
 	if err == nil {
 		err = registerCallers(ctx, g, config.Tokens)

@@ -45,7 +45,8 @@ func (m *Machine) checkCallers(callers *wire.Callers) *api.Error {
 		return api.Errorf(api.Error_INVALID, "%s", wire.NeedsTokens)
 	}
 	known := m.configuration().Callers
-	hasRun := m.log.Committed > 0 || m.submissions.Len()+m.submissions.CountAsleep()+m.attempts.Len() > 0
+	hasRun := m.log.Committed > 0 || m.submissions.Len()+m.submissions.CountAsleep()+m.attempts.Len() > 0 ||
+		slices.ContainsFunc(m.log.Settings.Schedules, func(s *api.Schedule) bool { return wire.OwnerOf(s.WorkflowName) == "" })
 	hasHeir := slices.ContainsFunc(callers.Owners, func(t *wire.TokenOwner) bool { return t.Owner == "" })
 	if known.GetAnyone() && hasRun && !callers.Anyone && !callers.Serving && !hasHeir {
 		return api.Errorf(api.Error_INVALID, "this cluster has run workflows without tokens, and a token's name would make their ids new, "+

@@ -43,8 +43,8 @@ func (m *Machine) listSchedules() *api.ListSchedulesResponse {
 	}
 	offered := m.submissions.Offered()
 	for _, s := range list {
-		disowned := s.WorkflowName[len(wire.OwnerOf(s.WorkflowName)):] // as a test's gateway submits it
-		s.Offered = offered[s.WorkflowName] || m.log.Identity.GetThrowaway() && offered[disowned]
+		disowned := s.WorkflowName[len(wire.OwnerOf(s.WorkflowName)):] // as a gateway without tokens submits it
+		s.Offered = offered[s.WorkflowName] || m.configuration().Callers.GetAnyone() && offered[disowned]
 	}
 	return &api.ListSchedulesResponse{Schedules: list}
 }

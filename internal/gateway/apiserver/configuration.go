@@ -35,7 +35,7 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 	}
 	tools, err := catalog.ParseWith("the configuration", []byte(r.Text), present.Declarations)
 	if err == nil {
-		err = cmp.Or(tools.CheckKnownAt(level), tools.CheckOwners(a.gateway.HasTokens), a.checkCatalog(tools))
+		err = cmp.Or(tools.CheckKnownAt(level), tools.CheckOwners(a.gateway.IsOwner), a.checkCatalog(tools))
 	}
 	if err == nil && tools.Text != present.Text {
 		err = a.checkStatedAt(ctx, tools, level)
@@ -46,7 +46,7 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 	if err != nil {
 		return nil, api.Errorf(api.Error_INVALID, "%s", validText(err.Error()))
 	}
-	if len(tools.Tools) == 0 {
+	if len(tools.Tools)+len(tools.Schedules)+len(tools.Settings().Workflows) == 0 {
 		return nil, api.Errorf(api.Error_INVALID, "the configuration has no tools: is the file empty or cut short?")
 	}
 	r.Text, r.By = tools.Text, signed(ctx, r.By)

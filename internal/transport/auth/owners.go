@@ -35,15 +35,24 @@ func (c *Caller) Workflow(id string) string {
 // ownerSet is every owner that a gateway has heard of, in its file or from the cluster.
 type ownerSet struct{ sync.Map }
 
-func (s *ownerSet) add(owner string) {
-	if owner != "" {
-		s.Store(owner, true)
-	}
+func (s *ownerSet) add(owner string) { s.Store(owner, true) }
+
+func (s *ownerSet) has(owner string) bool {
+	_, found := s.Load(owner)
+	return found
 }
 
 func (s *ownerSet) owns(id string) bool {
-	_, found := s.Load(id[:strings.IndexByte(id, ':')+1])
-	return found
+	name, _, hasColon := strings.Cut(id, ":")
+	return hasColon && s.has(name+":")
+}
+
+// Owners returns a test of whether a text is some token's Owner, or nil if there are no tokens.
+func (t *Tokens) Owners() func(owner string) bool {
+	if t == nil {
+		return nil
+	}
+	return t.owners.has
 }
 
 // Registrar is given each token's Owner, by the start of its hash. It returns every owner that the cluster knows,
