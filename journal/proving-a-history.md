@@ -15,6 +15,7 @@ Sluice inferred what a database held from counts, start times and timeline numbe
 These were weighed by reasoning, and only the last was built. The floor has eight statements, since they reach the log out of order. A restore that lacks only a statement which eight others overtook is found by the next audit, and not by the floor.
 
 The first version hung in the simulator. An audit named a lost statement but left its key in the floor, so every later batch failed its check. An audit now reports whatever it misses of the floor, whether or not the tail still has it.
+Fresh seeds of the test on real PostgreSQL then found that a loss could leave the floor empty. A second restore, from further back, was not named until the replay. The floor now falls to what the audit has found.
 
 ## What a replay may do
 

@@ -184,6 +184,7 @@ func (c *Relay) audit(ctx context.Context, name string) (lost int, err error) {
 		return 0, err
 	}
 	floor := reply.Floor
+	a.loss.Has = &wire.Floor{Reaches: slices.DeleteFunc(slices.Clone(a.asked.Reaches), func(r *wire.Reach) bool { return r.Number == 0 })}
 	if err := a.checkContested(ctx, reply.Contested); err != nil {
 		return 0, err
 	}
@@ -299,6 +300,9 @@ func (a *auditor) checkPage(ctx context.Context, page *wire.TailPage) error {
 			a.noteBehind(r)
 		case asked && found:
 			whole, a.doubted = with(whole, r), without(a.doubted, r)
+			if has := a.loss.Has; len(has.Statements) < wire.FloorStatements {
+				has.Statements = append(has.Statements, c.Mark())
+			}
 		case asked:
 			if !a.named[c.Key] {
 				a.loss.Ids, a.named[c.Key] = append(a.loss.Ids, page.First+uint64(i)), true
@@ -393,7 +397,8 @@ func (a *auditor) report(ctx context.Context) error {
 		parts = append(parts, &wire.Lacking{Database: a.loss.Database, Server: a.loss.Server, Ids: ids})
 	}
 	if n := len(parts); n > 0 {
-		parts[n-1].Behind, parts[n-1].Keys, parts[n-1].Surplus = a.loss.Behind, a.loss.Keys, a.loss.Surplus
+		last := parts[n-1]
+		last.Behind, last.Keys, last.Surplus, last.Has = a.loss.Behind, a.loss.Keys, a.loss.Surplus, a.loss.Has
 	} else if len(a.loss.Behind) > 0 {
 		parts = append(parts, a.loss)
 	}

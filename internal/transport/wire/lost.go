@@ -2,6 +2,9 @@ package wire
 
 import "slices"
 
+// FloorStatements is more than one, since concurrent statements reach the log in another order than that of their commits.
+const FloorStatements = 8
+
 // ReplayLane names the lane in which a database's lost intents are replayed.
 func ReplayLane(database string) string { return database + "/replay" }
 

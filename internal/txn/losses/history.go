@@ -14,8 +14,6 @@ import (
 //	a dump is restored on a running participant, which so loses A     its own lane has lost nothing, and sells A's pallet to B
 
 const (
-	// floorStatements is more than one, since concurrent statements reach the log in another order than that of their commits.
-	floorStatements = 8
 	// keptContested and contestedBytes bound the contested intents of a database, and the steps that are kept of each.
 	keptContested, contestedBytes = 1024, 2 << 10
 )
@@ -54,7 +52,7 @@ func (t *Tail) Require(database string, c *wire.Confirmed) {
 	}
 	floor := t.editHistory(database).Floor
 	if !c.IsIntent() {
-		floor.Statements = cluster.KeepLast(floor.Statements, c.Mark(), floorStatements)
+		floor.Statements = cluster.KeepLast(floor.Statements, c.Mark(), wire.FloorStatements)
 		return
 	}
 	r := c.ReachIn(database)
@@ -64,7 +62,8 @@ func (t *Tail) Require(database string, c *wire.Confirmed) {
 	floor.Reaches = raise(floor.Reaches, r)
 }
 
-// Lower takes what a loss has found missing out of the floor. It returns the reaches of what it has taken out.
+// Lower takes what a loss has found missing out of the floor, and returns the reaches of that.
+// It puts in what the database has instead, or a second restore from further back would pass unnoticed.
 func (t *Tail) Lower(loss *wire.Lacking) (lacked []*wire.Reach) {
 	if t.history(loss.Database) == nil {
 		return nil
@@ -75,6 +74,9 @@ func (t *Tail) Lower(loss *wire.Lacking) (lacked []*wire.Reach) {
 			known.Number, lacked = r.Number, append(lacked, r)
 		}
 	}
+	if len(lacked) > 0 && loss.Has != nil {
+		floor.Reaches = wire.Copy(loss.Has).Reaches
+	}
 	isLacked := func(c *wire.Confirmed) bool { return slices.Contains(loss.Keys, c.Key) }
 	for _, c := range floor.Statements {
 		if isLacked(c) {
@@ -82,6 +84,12 @@ func (t *Tail) Lower(loss *wire.Lacking) (lacked []*wire.Reach) {
 		}
 	}
 	floor.Statements = slices.DeleteFunc(floor.Statements, isLacked)
+	for _, c := range loss.Has.GetStatements() {
+		isIt := func(known *wire.Confirmed) bool { return known.Key == c.Key }
+		if len(lacked) > 0 && len(floor.Statements) < wire.FloorStatements && !slices.ContainsFunc(floor.Statements, isIt) {
+			floor.Statements = slices.Insert(floor.Statements, 0, c.Mark())
+		}
+	}
 	return lacked
 }
 
