@@ -185,12 +185,12 @@ func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context
 		}
 		var input In
 		if err := decode(arguments, &input); err != nil {
-			return nil, Refuse(fmt.Sprintf("the arguments do not fit a %T: %v", input, err), nil)
+			return nil, refusal{reason: fmt.Sprintf("the arguments do not fit a %T: %v", input, err), unrun: true}
 		}
 		// After the commit a refusal would be too late.
 		if !invocation.Undo && (invocation.Complete || tier != "irreversible") {
 			if hole, spelling := respelled(t.Resources, arguments, input); hole != "" {
-				return nil, Refuse(fmt.Sprintf("%s names a resource of %s, so it must be spelled %s", hole, name, spelling), nil)
+				return nil, refusal{reason: fmt.Sprintf("%s names a resource of %s, so it must be spelled %s", hole, name, spelling), unrun: true}
 			}
 		}
 		if invocation.Complete {
@@ -292,11 +292,12 @@ func IdempotencyKey(ctx context.Context) string {
 
 // Refuse returns the error with which a function says no. It promises that the function has changed nothing.
 // The workflow gets a [RefusedError] with the reason, and with data as its Body.
-func Refuse(reason string, data any) error { return refusal{reason, data} }
+func Refuse(reason string, data any) error { return refusal{reason: reason, data: data} }
 
 type refusal struct {
 	reason string
 	data   any
+	unrun  bool // as in api.Return
 }
 
 func (r refusal) Error() string { return r.reason }

@@ -68,12 +68,17 @@ func decodeUntypedNumber(d *jsontext.Decoder, into *any) error {
 		return err
 	}
 	number := token.String()
-	if rounded, exact := parseFloat(number, 64); exact {
+	if rounded, exact := parseFloat(number, 64); exact && !isOtherInteger(number, rounded) {
 		*into = rounded
 	} else {
 		*into = json.Number(number)
 	}
 	return nil
+}
+
+// isOtherInteger finds an id such as 1790112233445566700, whose float is spelled alike, but converts to 1790112233445566720.
+func isOtherInteger(number string, rounded float64) bool {
+	return !strings.ContainsAny(number, ".eE") && number != strconv.FormatFloat(rounded, 'f', 0, 64)
 }
 
 // decodeFloat is offered a pointer to every value. It takes the floats of either size, named types included.

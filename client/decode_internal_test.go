@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/json"
 	"regexp"
 	"strings"
 	"testing"
@@ -31,4 +32,13 @@ func BenchmarkLongNumber(b *testing.B) {
 			longNumber.Match(data)
 		}
 	})
+}
+
+func TestAnUntypedIntegerIsAFloatOnlyIfThatIsTheSameNumber(t *testing.T) {
+	for text, want := range map[string]any{"1790112233445566700": json.Number("1790112233445566700"), "1000000000000000000": 1e18} {
+		var got any
+		if err := decode([]byte(text), &got); err != nil || got != want {
+			t.Errorf("%s is a %T, %[2]v, with the error %v", text, got, err)
+		}
+	}
 }

@@ -209,7 +209,7 @@ func (h *host) returnOf(invocation *api.Invocation, value []byte, err error) *ap
 		if data, err := encode(no.data); err == nil && len(data) <= maxResultBytes {
 			result.ValueJson = string(data)
 		}
-		result.Kind = api.Return_REFUSED
+		result.Kind, result.Unrun = api.Return_REFUSED, no.unrun
 		return result
 	}
 	if again, ok := errors.AsType[retry](err); ok {

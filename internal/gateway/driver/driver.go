@@ -116,7 +116,8 @@ type Answer struct {
 	Balance *int64 // of an account, also in a refusal
 	Server  string // that has committed a call, if its driver is Replicated
 
-	// StatusOnly says that a refusal was read from a status alone, which a proxy could have sent.
+	// StatusOnly says that a refusal was read from a status alone, which a proxy could have sent, or was made by a
+	// worker's SDK. So it may not come from whatever remembers the key.
 	StatusOnly bool
 	// Particular says that the service is up, and that a Retry or a NoAnswer is its reply to this
 	// very request, such as a mail server's 450 for one recipient. Other failures may be an outage.

@@ -1,6 +1,7 @@
 """A number that a float would round arrives as a `Decimal`. It must still be a number when a model passes it on."""
 
 import dataclasses
+from datetime import datetime
 from decimal import Decimal
 from typing import Annotated, Any
 
@@ -69,3 +70,18 @@ def test_an_update_keeps_the_text_of_other_numbers(app):  # noqa: F811
     app.run(lambda tx: prices.set(tx, key, {"net": Decimal("10.50")}))
     app.run(lambda tx: prices.update(tx, key, tax=Decimal("2.10")))
     assert app.run(lambda tx: list(map(str, prices.get(tx, key).values()))).value == ["10.50", "2.10"]
+
+
+@pytest.mark.parametrize("nested", [False, True])
+def test_an_append_keeps_the_other_items_as_they_are_stored(app, nested):  # noqa: F811
+    key, old, new = unique(), "2027-01-02T01:30:00.123456789+02:00", datetime(2030, 1, 1)
+    times = app.records(f"times_{nested}".lower(), dict[str, list[datetime]] if nested else list[datetime])
+
+    def prepend(tx):
+        tx.call(f"{times.name}.put", {"key": key, "value": {"at": [old]} if nested else [old]})
+        read = times.get(tx, key)
+        times.update(tx, key, at=[new, *read["at"]]) if nested else times.set(tx, key, [new, *read])
+        return tx.call(f"{times.name}.get", {"key": key})
+
+    stored = app.run(prepend).value
+    assert (stored["at"] if nested else stored) == [new.isoformat(), old]

@@ -6,6 +6,7 @@ import dataclasses
 import json
 import math
 from datetime import date
+from typing import Annotated
 
 import pydantic
 import pytest
@@ -15,6 +16,7 @@ from support import GATEWAYS, REVERSIBLE, app, unique  # noqa: F401
 import sluice
 from sluice._values.codec import Codec
 from sluice._values.salvage import salvage
+from sluice._worker.host import _failed
 
 # ruff: noqa: F811
 
@@ -114,3 +116,37 @@ class Counted:
 )
 def test_the_rest_is_not_sent_if_it_would_be_another_value(kind, result):
     assert salvage(Codec(kind), result, 1000) == ""
+
+
+def test_an_undo_takes_an_argument_that_has_lapsed(app):
+    charged, refunded = [], []
+
+    def unexpired(day):
+        assert not charged, "it has expired"
+        return day
+
+    def refund(_, until: date) -> None:
+        refunded.append(until)
+
+    @app.reversible(name=unique(), undo=refund, **REVERSIBLE)
+    def charge(day: Annotated[date, pydantic.AfterValidator(unexpired)]) -> None:
+        charged.append(day)
+
+    with pytest.raises(ZeroDivisionError):
+        app.run(lambda tx: [charge(tx, date(2030, 1, 2)), 1 / 0])
+    until(lambda: refunded)
+    assert refunded == charged
+
+
+def test_a_refusal_of_the_arguments_is_marked_as_the_sdks():
+    app = sluice.App()
+
+    @app.irreversible(decides=True, dedupe="key", remembers_refusals=True, resources=[])
+    def book(pickup: pydantic.FutureDate) -> None:
+        raise sluice.Refused("full")
+
+    for pickup, unrun in ("2020-01-02", True), ("2999-01-02", False):
+        invocation = sluice.sluice_pb2.Invocation(arguments_json=json.dumps({"pickup": pickup}))
+        with pytest.raises(sluice.Refused) as refusal:
+            app._handlers["book"](invocation)
+        assert _failed(invocation, refusal.value).unrun == unrun

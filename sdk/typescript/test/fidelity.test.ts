@@ -9,6 +9,11 @@ import { erasable, makeApp, unique, until } from "./shop.js";
 
 const app = makeApp();
 const limits = app.records("limits", z.object({ note: z.string(), most: z.number(), price: z.number() }));
+const Events = z.array(z.object({ at: z.coerce.date() })).catch([]);
+const [loads, logs] = [app.records("timed_loads", z.object({ events: Events })), app.records("timed_logs", Events)];
+const quoted = new Set<string>();
+const unexpired = z.string().refine((quote) => !quoted.has(quote));
+const accept = app.reversible("accept_quote", unexpired, (quote) => void quoted.add(quote), { ...erasable, undoSchema: z.string(), undo: (_, quote) => quoted.delete(quote) });
 const refunded: string[] = [];
 const pay = app.reversible("pay_by_name", z.string(), (name) => ({ receipt: name, label: name.slice(0, 4) }), { ...erasable, undo: ({ receipt }) => refunded.push(receipt) });
 
@@ -18,6 +23,24 @@ test("an update keeps the text of the numbers that it does not name", async () =
   await app.run((tx) => limits.update(tx, key, { note: "checked" }));
   const { value } = await app.run(async (tx) => [(await tx.tryCall("limits.get", { key })).json, (await limits.get(tx, key))!.most]);
   assert.deepEqual(value, ['{"note":"checked","most":1e+16,"price":10.50}', 1e16]);
+});
+
+test("an append keeps the other items as they are stored, and erases none that its schema has hidden", async () => {
+  const [key, old, added] = [unique(), { at: "2027-01-02T01:30:00.123456+02:00" }, { at: new Date(0) }];
+  const prepend = (events: object[]) => async (tx: Tx) => {
+    await tx.call("timed_loads.put", { key, value: { events } });
+    await tx.call("timed_logs.put", { key, value: events });
+    await loads.update(tx, key, { events: [added, ...(await loads.get(tx, key))!.events] });
+    await logs.set(tx, key, [added, ...(await logs.get(tx, key))!]);
+    return [(await tx.call<any>("timed_loads.get", { key })).events[1], (await tx.call<any>("timed_logs.get", { key }))[1]];
+  };
+  assert.deepEqual((await app.run(prepend([old]))).value, [old, old]);
+  await assert.rejects(app.run(prepend([old, { at: "soon" }])), /would lose them/);
+});
+
+test("an undo has its own schema for an input that has lapsed", async () => {
+  await assert.rejects(app.run((tx) => accept(tx, "a").then(() => Promise.reject(new Error("its own error")))), /its own error/);
+  await until(async () => quoted.size === 0);
 });
 
 test("half an emoji in a result does not lose its undo", async () => {

@@ -139,7 +139,7 @@ func (w *Workers) serve(message *wire.Forward, s *served) {
 // trimmed leaves out what the gateway that asked would drop, so that the log does not carry it.
 func trimmed(r *api.Return) *api.Return {
 	value, lost := valueOf(r)
-	short := &api.Return{Invocation: r.Invocation, Kind: r.Kind, ValueJson: string(value), Message: reasonOf(r), RetryAfterMs: r.RetryAfterMs}
+	short := &api.Return{Invocation: r.Invocation, Kind: r.Kind, ValueJson: string(value), Message: reasonOf(r), RetryAfterMs: r.RetryAfterMs, Unrun: r.Unrun}
 	if r.Kind == api.Return_DONE {
 		short.Message = lost
 	}

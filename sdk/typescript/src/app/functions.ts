@@ -11,7 +11,7 @@ import { decode, decodeReturned, encode, snapshot, throughJson, wellFormed } fro
 import { guardLostParts, salvage } from "../values/salvage.js";
 import { jsonSchemaOf, parseInput, type Schema } from "../values/schema.js";
 import { checkInput, encodeResult, finished, refuseGenerator } from "../values/values.js";
-import { maxResultBytes, type Registry, ResultLost, withinLimit } from "../worker/host.js";
+import { maxResultBytes, type Registry, ResultLost, Unrun, withinLimit } from "../worker/host.js";
 
 /** The optional settings of any function. */
 export interface ReadOptions {
@@ -72,6 +72,8 @@ export interface IrreversibleOptions extends ChangeOptions {
 export interface ReversibleOptions<Input, Result> extends ChangeOptions {
   /** Is given the function's result, as it comes back from JSON, and then its input. It may run in any worker. */
   undo: (result: Result, input: Input, invocation: Invocation) => unknown;
+  /** Parses the undo's input in place of the function's schema. Give one if that has a condition which can lapse, such as a time in the future. */
+  undoSchema?: Schema<any, Input>;
   /**
    * Whether a read could tell a call that has been undone from one that was never made, as when a cancelled order is still listed.
    * A workflow then fails, and does not commit on an answer that its own undone call may have caused.
@@ -102,7 +104,7 @@ type Options = Partial<ReversibleOptions<any, any> & IrreversibleOptions>;
 
 const readKeys = ["description", "version", "resources", "timeoutMs"];
 const changeKeys = [...readKeys, "dedupe", "remembersRefusals", "keyLifetimeMs", "approvalMs", "repeat"];
-const optionKeys = { read: [...readKeys, "isolation"], irreversible: [...changeKeys, "decides", "neverRefuses", "mayRefuse"], reversible: [...changeKeys, "undo", "undoLeavesTrace"] };
+const optionKeys = { read: [...readKeys, "isolation"], irreversible: [...changeKeys, "decides", "neverRefuses", "mayRefuse"], reversible: [...changeKeys, "undo", "undoSchema", "undoLeavesTrace"] };
 
 /** Declares a function, and returns what calls it. A tool's arguments are an object, so any other input is its member "input". */
 export function addFunction(app: Registry, tier: Tier, name: string, schema: Schema<any, any>, fn: (input: any, invocation: Invocation) => unknown, options: Options = {}): HostedFunction<any, any> {
@@ -125,8 +127,10 @@ export function addFunction(app: Registry, tier: Tier, name: string, schema: Sch
   };
 
   const inputOf = (invocation: pb.Invocation): Promise<unknown> => {
-    return parseInput(schema, givenOf(invocation)).catch((error) => {
-      throw new Refused(`the arguments do not fit the schema of ${tool}: ${describe(error)}`);
+    const undosOwn = invocation.undo && options.undoSchema;
+    return parseInput(undosOwn || schema, givenOf(invocation)).catch((error) => {
+      const advice = invocation.undo && !undosOwn ? ". If they were valid only for a time, give it an undoSchema" : "";
+      throw new Unrun(`the arguments do not fit the schema of ${tool}: ${describe(error)}${advice}`);
     });
   };
 
@@ -140,7 +144,7 @@ export function addFunction(app: Registry, tier: Tier, name: string, schema: Sch
 
   const requireOneSpelling = async (invocation: pb.Invocation): Promise<void> => {
     const [first] = await respellings(schema, holes, givenOf(invocation));
-    if (first) throw new Refused(`${first.hole.join(".") || "its input"} names a resource of ${tool}, so it must be spelled ${encode(first.spelling, path)}`);
+    if (first) throw new Unrun(`${first.hole.join(".") || "its input"} names a resource of ${tool}, so it must be spelled ${encode(first.spelling, path)}`);
   };
 
   /** Checks a held call for a caller that does not have the function. */
@@ -162,10 +166,10 @@ export function addFunction(app: Registry, tier: Tier, name: string, schema: Sch
 
   /** Finds a default that was not filled in, because the input cannot hold it or the cluster is being upgraded. */
   const requireSameForUndo = async (invocation: pb.Invocation, input: unknown): Promise<void> => {
-    if (!isDeepStrictEqual(input, await inputOf(invocation))) throw new Refused(`the undo of ${tool} would get other arguments: give those that have no fixed default`);
+    if (!isDeepStrictEqual(input, await inputOf(invocation))) throw new Unrun(`the undo of ${tool} would get other arguments: give those that have no fixed default`);
     const given = givenOf(invocation);
     const lost = defaultedMember(given, input, own, path) && defaultedMember(await withAllDefaults(schema, given, path), input, own, path);
-    if (lost) throw new Refused(`the default of ${lost} cannot be kept for the undo, since it is no input of its schema: give it, or put the default before the transform`);
+    if (lost) throw new Unrun(`the default of ${lost} cannot be kept for the undo, since it is no input of its schema: give it, or put the default before the transform`);
   };
 
   const serve = async (invocation: pb.Invocation): Promise<string> => {

@@ -6,6 +6,7 @@ import type { Layer } from "../handle/layer.js";
 import type { Tx } from "../run/tx.js";
 import type { Frozen } from "../values/frozen.js";
 import { encode, isObject, sameJson, snapshot, throughJson } from "../values/json.js";
+import { withStoredParts } from "../values/kept.js";
 import { mayKnow } from "../values/outline.js";
 import { jsonSchemaOf, parse, type Schema } from "../values/schema.js";
 import { difference, hasUnknown } from "../values/values.js";
@@ -97,8 +98,11 @@ export class Records<T> {
       }
       await this.#requireAsRead(current, key, readings);
       const list = readings.find(Array.isArray);
-      if (list && hasUnknown(list, await this.#knownOf(key, list))) throw wouldLoseMembers(`${this.name}/${key}`);
-      return { document: asHistory(await this.#documentOf(key, taken), handle.state.explained) };
+      const known = list && (await this.#knownOf(key, list));
+      if (hasUnknown(list, known)) throw wouldLoseMembers(`${this.name}/${key}`);
+      const document = await this.#documentOf(key, taken);
+      const kept = list && withStoredParts(document, list, known);
+      return { document: asHistory(list && (await this.#readAlike(key, kept, document)) ? kept : document, handle.state.explained) };
     });
   }
 
@@ -245,7 +249,15 @@ export class Records<T> {
     if (lossy) throw wouldLoseMembers(`${path}.${lossy}`);
     const back: any = await this.#load(`the new value of ${path}`, { ...stored, ...throughJson(members, path) });
     requireReadBack(members, { ...back }, path);
-    return Object.fromEntries(names.map((name) => [name, throughJson(back[name], path)]));
+    const spelled = Object.fromEntries(names.map((name) => [name, throughJson(back[name], path)]));
+    const containers = nested.filter((name) => Array.isArray(stored[name]) || isObject(stored[name]));
+    const kept = { ...spelled, ...Object.fromEntries(containers.map((name) => [name, withStoredParts(spelled[name], stored[name], known[name])])) };
+    return (await this.#readAlike(key, { ...stored, ...kept }, { ...stored, ...spelled })) ? kept : spelled;
+  }
+
+  /** Checks withStoredParts, which a schema that sorts a list would mislead. */
+  async #readAlike(key: string, a: unknown, b: unknown): Promise<boolean> {
+    return sameJson(a, b) || sameJson(await this.#knownOf(key, a), await this.#knownOf(key, b));
   }
 }
 

@@ -77,9 +77,9 @@ export function checkInput(schema: Schema<any, unknown>, input: unknown, path: s
   return parsed.some((result) => result instanceof Promise) ? Promise.all(parsed.map(async (result) => result)).then(compare) : compare(parsed as Parameters<typeof compare>[0]);
 }
 
-/** Reports whether some stored JSON has a member, at any depth, that its schema has dropped in making known. */
+/** Reports whether some stored JSON has a member or an item, at any depth, that its schema has dropped in making known. */
 export function hasUnknown(stored: unknown, known: unknown): boolean {
-  if (Array.isArray(stored) && Array.isArray(known)) return stored.some((item, i) => hasUnknown(item, known[i]));
+  if (Array.isArray(stored) && Array.isArray(known)) return stored.length > known.length || stored.some((item, i) => hasUnknown(item, known[i]));
   return isObject(stored) && isObject(known) && Object.entries(stored).some(([name, member]) => !Object.hasOwn(known, name) || hasUnknown(member, known[name]));
 }
 

@@ -172,7 +172,7 @@ export class Host {
   /** Only Refused and Retry say that nothing happened. */
   #failed({ name, undo }: pb.Invocation, error: unknown): Return {
     const message = describe(error).slice(0, maxMessageLength);
-    if (error instanceof Refused) return { kind: pb.Return_Kind.REFUSED, message, valueJson: this.#dataOf(error) };
+    if (error instanceof Refused) return { kind: pb.Return_Kind.REFUSED, message, valueJson: this.#dataOf(error), unrun: error instanceof Unrun };
     if (error instanceof Retry) return { kind: pb.Return_Kind.RETRY, message, retryAfterMs: Math.round(Math.min(Math.max(error.afterMs || 0, 0), 3_600_000)) };
     const what = undo ? `the undo of ${name}` : name;
     if (error instanceof ResultLost) {
@@ -192,6 +192,9 @@ export class Host {
     }
   }
 }
+
+/** A refusal of a function's arguments. The function has not been asked, and an earlier run of it may have taken effect. */
+export class Unrun extends Refused {}
 
 /** Returns some JSON, unless it is too large for a result. */
 export function withinLimit(valueJson: string): string {

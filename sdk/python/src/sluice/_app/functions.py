@@ -25,10 +25,11 @@ from .._values.json import decode, encode
 from .._values.salvage import restore, salvage
 from .._values.signature import Sent, Signature, signature_of
 from .._wire.style import on_own_thread
-from .._worker.host import MAX_RESULT_BYTES, ResultLost, current_invocation, done, log
+from .._worker.host import MAX_RESULT_BYTES, ResultLost, Unrun, current_invocation, done, log
 from .base import BaseApp
 from .declared import Declared, Decorator, Function, Kind, refuse_generator, refuse_tx, taking_tx
 from .resources import holes_of, respelled
+from .undo import arguments_for_undo
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -268,10 +269,10 @@ class HostedTool:
         return done("null") if filled == given else done(encode(filled.members), filled.unset)
 
     def _prepare(self, invocation: pb.Invocation, lost: _LostParts) -> Callable[[], Any]:
-        """Refuses what the function cannot be given, since nothing has happened yet."""
+        """Refuses what the function cannot be given."""
         try:
-            bound = self._signature.load(invocation.arguments_json, invocation.unset_json)
             if not invocation.undo:
+                bound = self._signature.load(invocation.arguments_json, invocation.unset_json)
                 self._require_same_for_undo(invocation, bound)
                 if self.declaration.tier != "irreversible":  # whose workflow has committed
                     self._require_one_spelling(invocation)
@@ -279,10 +280,13 @@ class HostedTool:
             if not invocation.result_json:
                 raise Refused(f"the undo of {self.name} needs the call's result, which was lost")
             assert self._undo is not None
+            bound = arguments_for_undo(self._signature, self._undo, invocation)
             result = restore(self._signature.result, invocation.result_json, lost.refuse)
             return functools.partial(self._undo, result, *bound.args, **bound.kwargs)
         except ValueError as error:
-            raise Refused(f"the values do not fit the type hints of {self.name}: {error}") from error
+            raise Unrun(f"the values do not fit the type hints of {self.name}: {error}") from error
+        except Refused as refusal:  # which a validator may raise too
+            raise Unrun(str(refusal), refusal.data) from refusal
 
     def _require_one_spelling(self, invocation: pb.Invocation) -> None:
         for hole, spelling, _ in respelled(self._signature, self._holes, decode(invocation.arguments_json)):

@@ -18,6 +18,7 @@ from .._values.codec import HOW_TO_KEEP, Codec, Misnamed, plain
 from .._values.difference import difference, has_unknown, members_of
 from .._values.frozen import freeze
 from .._values.json import decode_stored, encode, same_value
+from .._values.kept import with_stored_parts
 from .._wire.style import Job
 from .base import BaseApp
 from .search import as_stored, choices_in
@@ -116,8 +117,8 @@ class Records(Generic[T]):
     def set(self, tx: Any = None, key: Any = None, value: Any = None, /) -> Any:
         """Writes a whole value. It refuses to replace an object that the workflow has read: `update` that."""
         tx, record = require_tx(tx, f"{self.name}.set"), self._record(key)
-        document, check = self._document(key, value), functools.partial(self._require_known, key)
-        return tx._do(f"{self.name}.set", lambda: documents.replace(tx._frame, tx._style, record, document, check))
+        document, merge = self._document(key, value), functools.partial(self._in_place_of, key)
+        return tx._do(f"{self.name}.set", lambda: documents.replace(tx._frame, tx._style, record, document, merge))
 
     @overload
     def update(self, tx: Tx, key: str, /, **members: Any) -> None: ...
@@ -214,9 +215,18 @@ class Records(Generic[T]):
             return self._codec.whole(self._load(key, stored))
         return stored
 
-    def _require_known(self, key: str, stored: Any) -> None:
-        if isinstance(stored, list) and has_unknown(stored, self._known(key, stored)):
+    def _in_place_of(self, key: str, document: Any, stored: Any) -> Any:
+        """Returns what to store in place of a record that has been read."""
+        if not isinstance(stored, list):
+            return document
+        if has_unknown(stored, known := self._known(key, stored)):
             raise _would_lose_members(f"{self.name}/{key}")
+        kept = with_stored_parts(document, stored, known)
+        return kept if self._read_alike(key, kept, document) else document
+
+    def _read_alike(self, key: str, a: Any, b: Any) -> bool:
+        """Checks `with_stored_parts`, which a validator that sorts a list would mislead."""
+        return encode(a) == encode(b) or encode(self._known(key, a)) == encode(self._known(key, b))
 
     def _members(self, key: str, given: dict[str, Any], stored: Any) -> dict[str, Any]:
         """Returns the JSON of some new members of a record, and of those that its type changes with them."""
@@ -248,7 +258,9 @@ class Records(Generic[T]):
                 raise TypeError(f"{changed}: {HOW_TO_KEEP}{old_name if has_unknown(stored, known) else ''}")
             if has_unknown(stored.get(name), known.get(name)):  # a newer worker's street may not be in the new city
                 raise _would_lose_members(f"{resource}.{name}")
-        return members
+        nested = [name for name in members if isinstance(stored.get(name), list | dict)]
+        kept = members | {name: with_stored_parts(members[name], stored[name], known.get(name)) for name in nested}
+        return kept if not nested or self._read_alike(key, stored | kept, stored | members) else members
 
 
 class Collections(BaseApp):

@@ -90,11 +90,11 @@ async def find(frame: Frame, style: Style, collection: str, search: Search) -> d
 
 
 async def replace(
-    frame: Frame, style: Style, record: RecordId, document: Any, check: Callable[[Any], None] = lambda _: None
+    frame: Frame, style: Style, record: RecordId, document: Any, merge: Callable[[Any, Any], Any] | None = None
 ) -> None:
     """Writes a whole record, or with None deletes it. That reads nothing unless the record has been read.
 
-    `check` is given each reading that the write would replace.
+    `merge` is given the new JSON and the reading that it replaces, and returns what to store.
     """
     document = as_history(document, frame.run.explained)
     turn = await frame.take_turn(style)
@@ -106,10 +106,9 @@ async def replace(
                 f"{name}/{key} has been read, and set would rewrite the members that you have not changed: "
                 f"use {name}.update(tx, key, member=value), or discard the record first"
             )
-        for reading in readings:
-            check(reading)
         if readings:
             _require_unchanged(record, "it", readings, await as_it_is(frame, style, record))
+            document = merge(document, readings[-1]) if merge else document
         elif record in frame.run.documents:
             frame.run.unseen.add("/".join(record))
         await _keep(frame, style, record, document)

@@ -127,6 +127,18 @@ class Signature:
         bound.apply_defaults()
         return bound
 
+    def retyped(self, kinds: Mapping[str, Any]) -> "Signature":
+        """Returns a signature in which some parameters have other hints."""
+        own = self._signature.parameters.values()
+        parameters = [each.replace(annotation=kinds.get(each.name, each.annotation)) for each in own]
+        return Signature("its undo", self._signature.replace(parameters=parameters))
+
+    def counterparts(self, undo: inspect.Signature) -> dict[str, inspect.Parameter]:
+        """Returns, by name, the parameter of an undo that is given each of these."""
+        names = inspect.BoundArguments(self._signature, {name: name for name in self._signature.parameters})  # type: ignore[arg-type, unused-ignore]
+        given = undo.bind(None, *names.args, **names.kwargs).arguments
+        return {name: undo.parameters[own] for own, name in given.items() if isinstance(name, str)}
+
     def with_defaults(self, sent: Sent, *, whole: bool = False) -> Sent:
         """Fills in the defaults, so that a call and its undo get the same ones, even if they are made at random.
 

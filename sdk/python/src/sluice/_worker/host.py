@@ -47,6 +47,10 @@ log = logging.getLogger("sluice.functions")
 log.addHandler(_UnlessConfigured(logging.WARNING))
 
 
+class Unrun(Refused):
+    """A refusal of a function's arguments. It has not been asked, and an earlier run may have taken effect."""
+
+
 class ResultLost(Exception):
     """A function has returned, so it has taken effect, but its result cannot be sent.
 
@@ -244,7 +248,9 @@ def _failed(invocation: pb.Invocation, error: BaseException) -> pb.Return:
     """Only `Refused` and `Retry` say that nothing happened."""
     message = str(error)[:MAX_MESSAGE_CHARACTERS].encode(errors="replace").decode()
     if isinstance(error, Refused):
-        return pb.Return(kind=pb.Return.REFUSED, message=message, value_json=_data_of(error))
+        return pb.Return(
+            kind=pb.Return.REFUSED, message=message, value_json=_data_of(error), unrun=isinstance(error, Unrun)
+        )
     if isinstance(error, Retry):
         return pb.Return(kind=pb.Return.RETRY, message=message, retry_after_ms=int(min(error.after, 3600) * 1000))
     what = f"the undo of {invocation.name}" if invocation.undo else invocation.name
