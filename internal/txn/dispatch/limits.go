@@ -46,6 +46,7 @@ func (o builtInOwner) Limits(service string) *wire.ServiceLimits {
 		return all
 	}
 	d.builtInLimits.Concurrency, d.builtInLimits.DrainRate = max(1, all.Concurrency-sharedConcurrency(all)), all.DrainRate
+	d.builtInLimits.Definition = all.Definition
 	return &d.builtInLimits
 }
 
@@ -64,6 +65,9 @@ func (d *Dispatcher) ShareSettings() {
 	for _, s := range all.Services {
 		limits := &wire.ServiceLimits{Name: s.Name}
 		limits.Concurrency, limits.DrainRate = d.share(s)
+		if sharesDefinitions(all) {
+			limits.Definition = s.Definition
+		}
 		share.Services = append(share.Services, limits)
 	}
 	for _, f := range d.feeds {

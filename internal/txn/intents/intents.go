@@ -31,6 +31,8 @@ type Owner interface {
 	NewEffect(workflow, service string) *wire.Effect
 	// PushIntents hands intents to a gateway's relay.
 	PushIntents(gateway uint64, job *wire.Job)
+	// Floor returns, for reading, what a database must show at each use, or nil.
+	Floor(database string) *wire.Floor
 }
 
 // Parts is the other parts that intents use.
@@ -247,8 +249,13 @@ func (in *Table) Purchases(service string) int64 { return in.purchases[service] 
 
 func (in *Table) countPurchases(seal *wire.Seal, n int64) {
 	for _, held := range seal.Held {
-		if held.IsPurchase() {
+		if held.GoesFirst() {
 			in.purchases[held.Service] += n
+		}
+	}
+	for _, a := range seal.Records {
+		if a.LeadingMs != 0 {
+			in.purchases[a.Service] += n
 		}
 	}
 }
