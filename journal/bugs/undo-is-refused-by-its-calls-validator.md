@@ -1,6 +1,6 @@
 # undo-is-refused-by-its-calls-validator: a refund is parked because its charge's argument has lapsed
 
-**Fixed.** Found by a model that tested the clients and connectors from outside.
+**Fixed.** It needs a hint or a schema of the undo's own. Found by a model that tested the clients and connectors from outside.
 
 ## How it showed
 
