@@ -280,6 +280,7 @@ class AttemptState:
                 result_json=self.commit.result_json,
                 decline=self.commit.decline,
                 submissions=self.run.submissions,
+                saw_refusal=self.run.saw_refusal,
                 covered=self.covered,
                 unseen=sorted(self.run.unseen),
                 skipped=self.run.skipped,
