@@ -118,6 +118,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [test-fixture](test-fixture.md) | a cluster for users' tests, which fakes tools and skips time |
 | [shelf](shelf.md) | millions of waiting workflows on disk, and the waker |
 | [gathered-steps](gathered-steps.md) | one command for the recorded steps of all a gateway's workers |
+| [one-check-of-an-id](one-check-of-an-id.md) | how an id is known to be new, what a stage must be told, and whose fault a lost attempt is |
 | [stages](stages.md) | signals, effects, joins and handlers: when a stage stops hearing, and why a failure is told or parked |
 | [submitted-work](submitted-work.md), [delays-and-memory](delays-and-memory.md) | tries, parking, inputs that do not fit, and branches; delays by the log's clock, and a bound on workflows that grow |
 | [holds](holds.md) | why a hold that expires is not renewed, and its purchase waits before the commit |

@@ -62,6 +62,8 @@ type Gateway struct {
 	prepared atomic.Pointer[[]*api.PreparedTransaction]
 	digest   atomic.Pointer[wire.Digest]
 	copyOf   *wire.Original // see Inert
+
+	takes atomic.Uint64 // how many it has logged
 }
 
 // Join announces a gateway to the cluster, and returns once that is logged. The gateway works until life ends.

@@ -195,7 +195,13 @@ func (g *Gateway) Take(ctx context.Context, r *api.Take, owner string, most int)
 	logged := proto.CloneOf(r)
 	logged.ReadsUnset = false // which is this gateway's business
 	take := &wire.Take{Request: logged, Owner: owner, Most: uint32(most), TimeoutUs: g.Catalog().Runtime.Timeout.Microseconds()}
+	if g.logEndsTakes() {
+		take.Id = g.Runner.ID + g.takes.Add(1)
+	}
 	reply, err := wire.UnlessRefused(g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Take{Take: take}}))
+	if err != nil && ctx.Err() != nil && take.Id != 0 {
+		g.LeaderClient.Send(&wire.Command{Body: &wire.Command_UnansweredTake{UnansweredTake: &wire.Take{Id: take.Id, Request: &api.Take{Lease: r.Lease}}}})
+	}
 	for _, a := range reply.GetAssignments() {
 		if input, list := unset.Split(a.InputJson); input != a.InputJson && !g.isCallersOwn(a) {
 			a.InputJson, a.UnsetJson = input, list

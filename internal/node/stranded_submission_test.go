@@ -118,3 +118,34 @@ func TestAQuestionThatChangesAfterEveryAnswerEndsVisibly(t *testing.T) {
 		return status.State == api.Submission_PARKED
 	})
 }
+
+func TestAParentNeitherWaitsNorKeepsChargingWhileItsChildsHomeIsDown(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c := prepare(t)
+		dead := c.startWithHomes(2)[2]
+		worker := c.dial(c.gateways[0])
+		var charges atomic.Int32
+		server, err := worker.Serve(t.Context(), map[string]client.Handler{
+			"child": client.Handle(func(context.Context, *client.Tx, any) (any, error) { return nil, nil }),
+			"parent": client.Handle(func(ctx context.Context, tx *client.Tx, _ any) (any, error) {
+				if _, err := client.Call[any](ctx, tx, "charge", client.Args{"key": "ann", "n": 1}); err != nil {
+					return nil, err
+				}
+				charges.Add(1)
+				return tx.Submit(ctx, client.Submission{ID: idAt(2, "child"), Name: "child"})
+			}),
+		}, 1)
+		must(t, err)
+		defer server.Stop()
+		dead.powerOff(1, 2, 3)
+		id, err := worker.Submit(t.Context(), client.Submission{ID: idAt(1, "parent"), Name: "parent"})
+		must(t, err)
+		parent := func() response { return c.curl("GetSubmission", "{'workflow':'"+id+"'}") }
+		c.await("the parent has given its slot back six times", func() bool { return parent().Get("starts").Int() > 6 })
+		if n := charges.Load(); n != 2 {
+			t.Errorf("it has charged %d times", n)
+		}
+		dead.powerOn(1, 2, 3)
+		c.await("the parent commits", func() bool { return parent().Get("state").Str == "COMMITTED" })
+	})
+}

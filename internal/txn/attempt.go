@@ -15,7 +15,7 @@ import (
 
 // serve executes a command on behalf of an attempt.
 func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
-	m.noteFailedRead(command)
+	m.noteFailedRead(command.Attempt.Workflow, cmp.Or(command.GetAbort().GetFailedRead(), command.GetKeepAlive().GetFailedRead()))
 	t, ended := m.find(command.Attempt)
 	if t == nil && ended == nil {
 		ended = m.dispatch.CheckLookup(command.Lookup, m.log.OutcomeHorizon)

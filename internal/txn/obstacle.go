@@ -10,10 +10,10 @@ import (
 
 // This file joins the obstacles of package submissions to attempts.
 
-// noteFailedRead takes any command. The attempt of an abort may have run out of time already, while it waited for that read.
-func (m *Machine) noteFailedRead(command *wire.Command) {
-	if read := command.GetAbort().GetFailedRead(); read != nil {
-		m.submissions.NoteObstacle(command.Attempt.Workflow, &wire.Obstacle{Read: read})
+// noteFailedRead takes the read that has stalled or failed an attempt, or nil. The attempt may have run out of time already, while it waited for that.
+func (m *Machine) noteFailedRead(workflow string, read *wire.Payload) {
+	if read != nil {
+		m.submissions.NoteObstacle(workflow, &wire.Obstacle{Read: read})
 	}
 }
 

@@ -33,7 +33,10 @@ func (m *Machine) serveSubmission(gateway uint64, command *wire.Command) (reply 
 		m.releaseGrant(body.Release, nil)
 	case *wire.Command_PauseWithReads:
 		m.releaseGrant(body.PauseWithReads.Release, body.PauseWithReads.Reads)
+	case *wire.Command_UnansweredTake:
+		m.submissions.EndTake(body.UnansweredTake)
 	case *wire.Command_Excuse:
+		m.noteFailedRead(body.Excuse.GetWorkflow(), body.Excuse.GetFailedRead())
 		m.submissions.Excuse(body.Excuse.GetWorkflow(), body.Excuse.GetGrant())
 	case *wire.Command_Wake:
 		m.submissions.Wake(body.Wake)

@@ -11,6 +11,7 @@ import (
 
 // taker is what a worker knows of submitted workflows.
 type taker struct {
+	takes  uint64 // how many it has sent
 	heard  uint64
 	grants map[string]uint64 // by workflow
 }
@@ -56,6 +57,11 @@ func (w *world) stepSubmission(verb string, a arguments) bool {
 		return true
 	case "take":
 		w.takeSubmissions(a.words[0], a)
+		return true
+	case "disconnect":
+		take := &wire.Take{Id: w.taker(a.words[0]).takes, Request: &api.Take{Lease: w.workers[a.words[0]]}}
+		take.Id -= uint64(w.number(a.named["takes-ago"]))
+		w.log(1, &wire.Command{Body: &wire.Command_UnansweredTake{UnansweredTake: take}}, func(*wire.Reply) {})
 		return true
 	case "waker":
 		w.steerWaker(a.words[0] == "lags")
@@ -135,8 +141,11 @@ func (w *world) takeSubmissions(worker string, a arguments) {
 		take.Offers[0].OnFailure = handler
 		take.Names, take.Offers = append(take.Names, handler), append(take.Offers, &api.Offer{})
 	}
-	w.log(1, &wire.Command{Body: &wire.Command_Take{Take: &wire.Take{Request: take, Most: uint32(w.number(a.named["most"])), TimeoutUs: w.duration(cmp.Or(a.named["timeout"], "5m")).Microseconds()}}}, func(r *wire.Reply) {
-		if len(r.Assignments) == 0 || a.named["is"] == "deaf" {
+	k.takes++
+	number := k.takes
+	w.log(1, &wire.Command{Body: &wire.Command_Take{Take: &wire.Take{Id: k.takes, Request: take, Most: uint32(w.number(a.named["most"])), TimeoutUs: w.duration(cmp.Or(a.named["timeout"], "5m")).Microseconds()}}}, func(r *wire.Reply) {
+		ended := len(r.Assignments) == 0 && (r.Error != nil || take.Slots == 0 || number != k.takes)
+		if ended || a.named["is"] == "deaf" {
 			return
 		}
 		for _, given := range r.Assignments {

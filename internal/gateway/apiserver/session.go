@@ -26,6 +26,8 @@ type session struct {
 
 	mu       sync.Mutex
 	attempts map[attemptKey]*openAttempt
+
+	beginning sync.Map // see noteBeginning
 }
 
 type attemptKey struct {
@@ -72,14 +74,17 @@ func (d *session) admit(r *api.BeginRequest, decide func(begin func() (*api.Begi
 	if r.Attempt == 0 {
 		r.Attempt = 1 + rand.Uint32N(math.MaxInt32)
 	}
+	begun := d.noteBeginning(r)
 	d.reserve(r, func(refusal error) {
 		if refusal != nil {
+			begun()
 			d.Recorder.Refused(asError(refusal))
 			decide(nil, refusal)
 			return
 		}
 		decide(func() (*api.BeginResponse, error) {
 			defer d.release()
+			defer begun()
 			response, err := d.begin(r, asked)
 			if err != nil {
 				d.Recorder.Refused(asError(err))
@@ -133,6 +138,9 @@ func (d *session) begin(r *api.BeginRequest, asked time.Duration) (*api.BeginRes
 	}
 	if t == nil {
 		return &api.BeginResponse{Attempt: r.Attempt, Outcome: outcome}, nil
+	}
+	if caller := d.callerOf(r); caller != nil {
+		t.ActFor(caller.Attempt)
 	}
 	open := &openAttempt{Attempt: t, incarnation: r.Incarnation, grant: r.Grant}
 	open.seen.Begin(d.Recorder, r, asked)

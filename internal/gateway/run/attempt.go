@@ -83,6 +83,10 @@ type Attempt struct {
 	stalls        int // how many of its calls and commits are stalled: see stall.go
 	timeout       time.Duration
 
+	submittedCaller *Attempt // of a snapshot: see forcaller.go
+	snapshotOutages snapshotOutages
+	failedLookup    *wire.Payload // of an id that it submits, whose home is down
+
 	basesSince uint64 // the oldest version of the configuration under which one of bases may have been loaded
 }
 

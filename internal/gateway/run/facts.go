@@ -160,7 +160,7 @@ func (t *Attempt) callService(ctx context.Context, c *Call, request func() ([]*a
 	outage := failure.Retryable
 	// Nothing tells a read's bug from an outage behind it, and only a submitted workflow's failure is for good. Any other
 	// declines, and so is repaired if the read raised because of a stale answer.
-	failure.Retryable = failure.Retryable || failure.GetRaised() && t.id.Grant != 0
+	failure.Retryable = failure.Retryable || failure.GetRaised() && t.submitted() != nil
 	c.metOutage = failure.Retryable
 	if outage {
 		return failure

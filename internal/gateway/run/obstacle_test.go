@@ -1,6 +1,7 @@
 package run_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -36,4 +37,72 @@ func TestASubmissionChargesOnceAnHourWhileItsLaterReadFails(t *testing.T) {
 			r.want("the end, and the balance", []any{run(), r.balances["ann"]}, []any{"COMMITTED", 95})
 		})
 	}
+}
+
+// watched makes a call as the API server does.
+func (a *agent) watched(tool string, key any) pending[*api.Answer] {
+	c, err := a.attempt.Accept(&api.CallRequest{Run: 1, Index: uint32(len(a.calls)), Tool: tool, ArgumentsJson: arguments(key, 0)})
+	a.must(err)
+	return start(a.rig, func() *api.Answer {
+		defer a.attempt.WatchForStall(c)()
+		response, _ := a.attempt.Answer(a.Context(), c)
+		return response.GetAnswer()
+	})
+}
+
+func (a *agent) beginSnapshot() *agent {
+	s := &agent{rig: a.rig, run: 1, request: &api.BeginRequest{
+		Workflow: "snapshot", Attempt: a.request.Attempt, Snapshot: true, Caller: a.request.Workflow, CallerAttempt: a.request.Attempt,
+	}}
+	s.open()
+	s.attempt.ActFor(a.attempt)
+	return s
+}
+
+func TestAnOutageThatOutlastsEachAttemptLosesNoneAndChargesTwice(t *testing.T) {
+	for name, reader := range map[string]func(*agent) *agent{"in the workflow": func(a *agent) *agent { return a }, "in a snapshot": (*agent).beginSnapshot} {
+		t.Run(name, func(t *testing.T) {
+			onRigWith(t, strings.Replace(companyConfig, "[runtime]", "[runtime]\ntimeout = \"60s\"", 1), func(r *rig) {
+				r.move("ann", 100)
+				for range 7 {
+					a, answered := r.take(), make(chan struct{})
+					r.down, r.slow["profile bob 0"] = true, answered
+					charge := a.startCall("charge", "ann", 5)
+					if charge.waits() { // for the read that stopped the last attempt
+						close(answered)
+						<-charge.done
+						r.must(r.gateway.Release(r.Context(), &api.Release{Workflow: "a", Grant: a.request.Grant}, nil))
+					} else {
+						read := reader(a).watched("profile", "bob")
+						time.Sleep(16 * time.Second)
+						r.must(r.gateway.Release(r.Context(), &api.Release{Workflow: "a", Grant: a.request.Grant, Kind: api.Release_HUNG}, nil))
+						close(answered)
+						<-read.done
+					}
+					r.sleep(time.Minute)
+				}
+				status, err := r.gateway.Submission(r.Context(), &api.GetSubmissionRequest{Workflow: "a"})
+				r.must(err)
+				r.want("the charges, and the lost attempts", []any{r.count("charge ann 5"), status.Lost}, []int{2, 0})
+			})
+		})
+	}
+}
+
+func TestAReadThatRaisesInASubmittedWorkflowsSnapshotMayBeRetried(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		r.raises = true
+		r.want("retryable", (<-r.take().beginSnapshot().watched("profile", "bob").done).GetError().GetRetryable(), true)
+	})
+}
+
+func TestARetryEndsThePauseThatAServiceAskedFor(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		r.must(r.gateway.Release(r.Context(), &api.Release{Workflow: "a", Grant: r.take().request.Grant, RetryAfterMs: 3_600_000}, nil))
+		paused, err := r.gateway.Submission(r.Context(), &api.GetSubmissionRequest{Workflow: "a"})
+		r.must(err)
+		retried, err := r.gateway.Steer(r.Context(), &api.SteerRequest{Workflow: "a", Action: api.SteerRequest_RETRY})
+		r.must(err)
+		r.want("the minutes by which it is due sooner", (paused.DueMs-retried.DueMs+30_000)/60_000, 60)
+	})
 }

@@ -112,7 +112,11 @@ func (t *Attempt) keepAlive() {
 }
 
 func (t *Attempt) keepAliveBody() *wire.Command_KeepAlive {
-	return &wire.Command_KeepAlive{KeepAlive: &wire.KeepAlive{Absent: t.absent && !t.sealed, Stalled: t.stalls > 0}}
+	body := &wire.KeepAlive{Absent: t.absent && !t.sealed, Stalled: t.stalled()}
+	if body.Stalled && t.runner.logHearsOfAllOutages() {
+		body.FailedRead = t.readInOutage()
+	}
+	return &wire.Command_KeepAlive{KeepAlive: body}
 }
 
 // refreshOpaqueReads first drops the reads that neither this run nor the last has used. A read with a fresh request id

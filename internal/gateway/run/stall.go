@@ -18,11 +18,12 @@ import (
 
 // WatchForStall starts to time a call, or a commit if c is nil. Call stop when that has its answer.
 func (t *Attempt) WatchForStall(c *Call) (stop func()) {
-	if t.id.Grant == 0 {
+	submitted := t.submitted()
+	if submitted == nil {
 		return func() {}
 	}
 	counted := make(chan struct{})
-	stopTimer := t.AfterFunc(t.timeout/4, func() {
+	stopTimer := t.AfterFunc(min(t.timeout, submitted.timeout)/4, func() {
 		t.countStall(+1)
 		close(counted)
 	})
@@ -40,19 +41,34 @@ func (t *Attempt) countStall(change int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.stalls += change
+	if t.submittedCaller != nil {
+		t.tellCaller()
+	} else {
+		t.reportStall(change > 0)
+	}
+}
+
+// reportStall tells the log that a stall has begun, or ended.
+func (t *Attempt) reportStall(begun bool) {
 	switch {
-	case t.outOfTime() && change > 0:
-		t.excuse()
 	case !t.outOfTime():
 		t.logged = true
 		t.runner.LeaderClient.Send(&wire.Command{Attempt: t.id, Lookup: t.lookup, Body: t.keepAliveBody()})
+	case begun:
+		t.excuse()
 	}
 }
+
+func (t *Attempt) stalled() bool { return t.stalls > 0 || len(t.snapshotOutages) > 0 }
 
 // excuseIfFailed excuses an attempt if a call, or any of a commit's, has outlasted it and a service has failed that call.
 func (t *Attempt) excuseIfFailed(c *Call) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.submittedCaller != nil {
+		t.tellCaller()
+		return
+	}
 	if !t.outOfTime() {
 		return
 	}
@@ -72,5 +88,9 @@ func (c *Call) failedByService() bool {
 func (t *Attempt) outOfTime() bool { return t.outcome != nil || t.Overdue() }
 
 func (t *Attempt) excuse() {
-	t.runner.LeaderClient.Send(&wire.Command{Body: &wire.Command_Excuse{Excuse: &wire.Excuse{Workflow: t.id.Workflow, Grant: t.id.Grant}}})
+	excuse := &wire.Excuse{Workflow: t.id.Workflow, Grant: t.id.Grant}
+	if t.runner.logHearsOfAllOutages() {
+		excuse.FailedRead = t.readInOutage()
+	}
+	t.runner.LeaderClient.Send(&wire.Command{Body: &wire.Command_Excuse{Excuse: excuse}})
 }

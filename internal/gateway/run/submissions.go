@@ -121,6 +121,9 @@ func (t *Attempt) lookUp(ctx context.Context, id *wire.Attempt) (reply *wire.Rep
 	if err != nil {
 		return nil, nil, unavailable(err)
 	}
+	if reply.HomeIsDown && t.runner.logHearsOfAllOutages() {
+		t.failedLookup = &wire.Payload{Submits: id.Workflow}
+	}
 	return reply, peek.Lookup, nil
 }
 

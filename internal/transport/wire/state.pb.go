@@ -1828,6 +1828,8 @@ type TakerRow struct {
 	TimeoutUs     int64                  `protobuf:"varint,7,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"` // as in Take
 	Most          uint32                 `protobuf:"varint,1145,opt,name=most,proto3" json:"most,omitempty"`                         // likewise
 	Offers        []*api.Offer           `protobuf:"bytes,1040,rep,name=offers,proto3" json:"offers,omitempty"`                      // one for each name. There are none if its last Take came before level 4
+	Take          uint64                 `protobuf:"varint,7400,opt,name=take,proto3" json:"take,omitempty"`                         // the id of its last Take, if that has waited, and
+	SinceUs       int64                  `protobuf:"varint,7401,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`    // when it came
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1923,6 +1925,20 @@ func (x *TakerRow) GetOffers() []*api.Offer {
 		return x.Offers
 	}
 	return nil
+}
+
+func (x *TakerRow) GetTake() uint64 {
+	if x != nil {
+		return x.Take
+	}
+	return 0
+}
+
+func (x *TakerRow) GetSinceUs() int64 {
+	if x != nil {
+		return x.SinceUs
+	}
+	return 0
 }
 
 // WorkflowNameRow is a name that some worker has offered.
@@ -6643,7 +6659,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\"<\n" +
 	"\x06Waiter\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x12\x18\n" +
-	"\acommand\x18\x02 \x01(\x04R\acommand\"\x8d\x02\n" +
+	"\acommand\x18\x02 \x01(\x04R\acommand\"\xbe\x02\n" +
 	"\bTakerRow\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x14\n" +
@@ -6655,7 +6671,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"timeout_us\x18\a \x01(\x03R\ttimeoutUs\x12\x13\n" +
 	"\x04most\x18\xf9\b \x01(\rR\x04most\x12)\n" +
-	"\x06offers\x18\x90\b \x03(\v2\x10.sluice.v1.OfferR\x06offers\"%\n" +
+	"\x06offers\x18\x90\b \x03(\v2\x10.sluice.v1.OfferR\x06offers\x12\x13\n" +
+	"\x04take\x18\xe89 \x01(\x04R\x04take\x12\x1a\n" +
+	"\bsince_us\x18\xe99 \x01(\x03R\asinceUs\"%\n" +
 	"\x0fWorkflowNameRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x82\x02\n" +
 	"\bTraceRow\x12\x1a\n" +

@@ -49,4 +49,4 @@ func (s *State) Level() uint32 { return s.Settings.Level }
 
 // OutwaitsOperator reports whether a refusal that lasts until an operator settles a parked effect is retryable for an attempt.
 // A caller who runs a workflow itself is told at once. A submitted workflow would fail for good, so it is tried again.
-func (s *State) OutwaitsOperator(id *wire.Attempt) bool { return id.Grant != 0 }
+func (s *State) OutwaitsOperator(id *wire.Attempt) bool { return id.Grant != 0 || id.ForSubmission }

@@ -122,7 +122,7 @@ func (s *Table) Take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {
 		s.owner.Tell(last, &wire.Reply{})
 	}
 	s.setOffers(taker, r)
-	taker.Lease, taker.TimeoutUs = r.Lease, take.TimeoutUs
+	taker.Lease, taker.TimeoutUs, taker.Take = r.Lease, take.TimeoutUs, 0
 	if s.boundsTakes() {
 		taker.Most = take.Most
 	}
@@ -136,6 +136,9 @@ func (s *Table) Take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {
 		return &wire.Reply{Assignments: unheard}
 	}
 	taker.Waiter, taker.Since = waiter, s.log.Next()
+	if s.sparesUnheardGrants() {
+		taker.Take, taker.SinceUs = take.Id, s.log.ClockUs
+	}
 	s.joinQueues(taker)
 	return nil
 }
@@ -306,6 +309,16 @@ type batch struct {
 	bytes  map[*wire.TakerRow]int
 }
 
+// answer has a worker's Take answered at the end of the Dispatch.
+func (r *batch) answer(taker *wire.TakerRow) {
+	if r.grants == nil {
+		r.grants, r.bytes = map[*wire.TakerRow][]*api.Assignment{}, map[*wire.TakerRow]int{}
+	}
+	if _, listed := r.grants[taker]; !listed {
+		r.takers, r.grants[taker] = append(r.takers, taker), nil
+	}
+}
+
 // Dispatch grants the submissions that are due to the Takes that wait. Call it at the end of each entry.
 func (s *Table) Dispatch() {
 	if s.Len() == 0 {
@@ -345,7 +358,7 @@ func (s *Table) offer(r *batch, q *queue, row *Row) bool {
 		for range q.takers {
 			taker := q.takers[q.nextTaker%len(q.takers)]
 			q.nextTaker++
-			if s.hasRoom(r, taker, row) {
+			if s.hasRoom(r, taker, row) && !s.mustAskAgain(r, taker, row) {
 				s.grant(r, row, taker)
 				return true
 			}
@@ -400,12 +413,7 @@ func (s *Table) grant(r *batch, row *Row, taker *wire.TakerRow) {
 		row.ExpiresUs, row.Attempted = s.log.ClockUs+taker.TimeoutUs+releaseWithinUs, false
 	})
 	s.takers.Edit(taker.Lease).LastGrant = row.Grant
-	if r.grants == nil {
-		r.grants, r.bytes = map[*wire.TakerRow][]*api.Assignment{}, map[*wire.TakerRow]int{}
-	}
-	if r.grants[taker] == nil {
-		r.takers = append(r.takers, taker)
-	}
+	r.answer(taker)
 	a := s.assignment(row)
 	r.grants[taker] = append(r.grants[taker], a)
 	r.bytes[taker] += a.SizeVT()

@@ -171,7 +171,7 @@ func (s *Table) Park(row *Row, reason string) {
 	s.transition(row, gaveUp, func() { row.Reason = reason })
 }
 
-// RunNow takes an operator's word that a submission may run, if it is parked, has a long pause or has slept through a restore. Its counts start again.
+// RunNow takes an operator's word that a submission may run, if it is parked, pauses between attempts or has slept through a restore. Its counts start again.
 func (s *Table) RunNow(row *Row) {
 	if row.Obstacle != nil {
 		s.setObstacle(row, nil)
@@ -184,7 +184,8 @@ func (s *Table) RunNow(row *Row) {
 			}
 			row.Lost, row.Retries, row.Outrun, row.Compensated, row.WastedAnswers, row.Raised = 0, 0, 0, 0, 0, 0
 		})
-	case row.State == waiting && (row.Compensated > slowAfterCompensated || row.Raised > 0):
+	case row.State == waiting && (row.Compensated > slowAfterCompensated || row.Raised > 0),
+		row.State == waiting && row.Starts > 0 && row.DueMs > s.nowMs() && s.retryEndsEveryPause():
 		s.requeue(row, rescheduled, 1, func() { row.Retries, row.Compensated, row.Raised = 0, 0, 0 })
 	case row.State == asleep && outlivedRestore(s.log.Restored, row):
 		s.rows.Edit(row.Workflow).ShelvedAt = 0 // so it sleeps on above the watermark

@@ -1,0 +1,23 @@
+# approval-revives-an-ended-stage: an order was both captured and refunded
+
+**Fixed.** A model that tested submissions and stages from outside found it.
+
+## How it showed
+
+With a home, a stage committed while a second submitter waited for approval. After the yes it was there again, and timed out.
+
+## Cause
+
+The gateway asked the home before the seal, and the log believed that for any time.
+
+## Fix
+
+A seal carries each id's lookup, and is sent back if one no longer reaches the outcome horizon. An intent had the same gap, and now keeps which of its ids end. [The design](../one-check-of-an-id.md) has the options.
+
+## Test
+
+The scripts `child_ends_while_its_parent_awaits_a_yes` and `child_ends_while_its_parent_awaits_a_verdict`.
+
+## Cost
+
+With homes, a parent with chosen ids that has waited for over `record_memory` seals once more. After a yes that needs a worker.

@@ -1,0 +1,23 @@
+# rerun-says-no-and-then-it-commits: a caller got a final error for an id that committed
+
+**Fixed.** A model that tested the clients from outside found it.
+
+## How it showed
+
+After an unknown outcome the caller ran its id again, and got its own `Fail`, or `ID_REUSED` for its own child. The first attempt's decider then accepted.
+
+## Cause
+
+Only a seal that would commit waited for another attempt's intent.
+
+## Fix
+
+A Begin and every seal wait for the verdict, and so does the news of an abort (W27). [The design](../one-check-of-an-id.md) has the options.
+
+## Test
+
+The script `attempts_wait_for_their_ids_verdict`.
+
+## Cost
+
+A branch that loses hears so only with the winner's verdict. An attempt that is sealed but has no intent yet is not waited for, since it may itself wait for the other.
