@@ -745,6 +745,7 @@ type Lacking struct {
 	Server        string                 `protobuf:"bytes,4,opt,name=server,proto3" json:"server,omitempty"`
 	Keys          []string               `protobuf:"bytes,7100,rep,name=keys,proto3" json:"keys,omitempty"`       // of those of the floor's statements that it lacks
 	Surplus       []*Reach               `protobuf:"bytes,7101,rep,name=surplus,proto3" json:"surplus,omitempty"` // the contested intents that it has, and that did not commit
+	Has           *Floor                 `protobuf:"bytes,7102,opt,name=has,proto3" json:"has,omitempty"`         // its lanes and its newest statements, which take the place of what it lacks of its floor
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -817,6 +818,13 @@ func (x *Lacking) GetKeys() []string {
 func (x *Lacking) GetSurplus() []*Reach {
 	if x != nil {
 		return x.Surplus
+	}
+	return nil
+}
+
+func (x *Lacking) GetHas() *Floor {
+	if x != nil {
+		return x.Has
 	}
 	return nil
 }
@@ -1918,14 +1926,15 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"promotions\x125\n" +
 	"\tcontested\x18\xbe7 \x03(\v2\x16.sluice.wire.ConfirmedR\tcontested\x126\n" +
 	"\n" +
-	"holding_up\x18\xbf7 \x03(\v2\x16.sluice.wire.EndedLaneR\tholdingUp\"\xbf\x01\n" +
+	"holding_up\x18\xbf7 \x03(\v2\x16.sluice.wire.EndedLaneR\tholdingUp\"\xe6\x01\n" +
 	"\aLacking\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12*\n" +
 	"\x06behind\x18\x03 \x03(\v2\x12.sluice.wire.ReachR\x06behind\x12\x16\n" +
 	"\x06server\x18\x04 \x01(\tR\x06server\x12\x13\n" +
 	"\x04keys\x18\xbc7 \x03(\tR\x04keys\x12-\n" +
-	"\asurplus\x18\xbd7 \x03(\v2\x12.sluice.wire.ReachR\asurplus\"8\n" +
+	"\asurplus\x18\xbd7 \x03(\v2\x12.sluice.wire.ReachR\asurplus\x12%\n" +
+	"\x03has\x18\xbe7 \x01(\v2\x12.sluice.wire.FloorR\x03has\"8\n" +
 	"\bNamedRow\x12,\n" +
 	"\x06losses\x18\x01 \x03(\v2\x14.sluice.wire.LackingR\x06losses\"\xfa\x02\n" +
 	"\aLossRow\x12\x1a\n" +
@@ -2089,26 +2098,27 @@ var file_internal_transport_wire_lost_proto_depIdxs = []int32{
 	13, // 14: sluice.wire.AuditReply.holding_up:type_name -> sluice.wire.EndedLane
 	3,  // 15: sluice.wire.Lacking.behind:type_name -> sluice.wire.Reach
 	3,  // 16: sluice.wire.Lacking.surplus:type_name -> sluice.wire.Reach
-	8,  // 17: sluice.wire.NamedRow.losses:type_name -> sluice.wire.Lacking
-	3,  // 18: sluice.wire.LossRow.behind:type_name -> sluice.wire.Reach
-	0,  // 19: sluice.wire.Replay.step:type_name -> sluice.wire.Replay.Step
-	1,  // 20: sluice.wire.Replay.found:type_name -> sluice.wire.Confirmed
-	1,  // 21: sluice.wire.Replay.receipts:type_name -> sluice.wire.Confirmed
-	13, // 22: sluice.wire.ReplayReply.lanes:type_name -> sluice.wire.EndedLane
-	1,  // 23: sluice.wire.ReplayReply.intent:type_name -> sluice.wire.Confirmed
-	19, // 24: sluice.wire.ReplayReply.gaps:type_name -> sluice.wire.Gap
-	20, // 25: sluice.wire.EndedLane.intents:type_name -> sluice.wire.EndedLane.Intent
-	14, // 26: sluice.wire.Reached.timeline:type_name -> sluice.wire.Timeline
-	14, // 27: sluice.wire.TimelineRow.newest:type_name -> sluice.wire.Timeline
-	3,  // 28: sluice.wire.Floor.reaches:type_name -> sluice.wire.Reach
-	1,  // 29: sluice.wire.Floor.statements:type_name -> sluice.wire.Confirmed
-	17, // 30: sluice.wire.HistoryRow.floor:type_name -> sluice.wire.Floor
-	1,  // 31: sluice.wire.HistoryRow.contested:type_name -> sluice.wire.Confirmed
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	17, // 17: sluice.wire.Lacking.has:type_name -> sluice.wire.Floor
+	8,  // 18: sluice.wire.NamedRow.losses:type_name -> sluice.wire.Lacking
+	3,  // 19: sluice.wire.LossRow.behind:type_name -> sluice.wire.Reach
+	0,  // 20: sluice.wire.Replay.step:type_name -> sluice.wire.Replay.Step
+	1,  // 21: sluice.wire.Replay.found:type_name -> sluice.wire.Confirmed
+	1,  // 22: sluice.wire.Replay.receipts:type_name -> sluice.wire.Confirmed
+	13, // 23: sluice.wire.ReplayReply.lanes:type_name -> sluice.wire.EndedLane
+	1,  // 24: sluice.wire.ReplayReply.intent:type_name -> sluice.wire.Confirmed
+	19, // 25: sluice.wire.ReplayReply.gaps:type_name -> sluice.wire.Gap
+	20, // 26: sluice.wire.EndedLane.intents:type_name -> sluice.wire.EndedLane.Intent
+	14, // 27: sluice.wire.Reached.timeline:type_name -> sluice.wire.Timeline
+	14, // 28: sluice.wire.TimelineRow.newest:type_name -> sluice.wire.Timeline
+	3,  // 29: sluice.wire.Floor.reaches:type_name -> sluice.wire.Reach
+	1,  // 30: sluice.wire.Floor.statements:type_name -> sluice.wire.Confirmed
+	17, // 31: sluice.wire.HistoryRow.floor:type_name -> sluice.wire.Floor
+	1,  // 32: sluice.wire.HistoryRow.contested:type_name -> sluice.wire.Confirmed
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_lost_proto_init() }
