@@ -17,7 +17,7 @@ func recoverCommand() *cobra.Command {
 	var config replica.Config
 	var replicas string
 	var homeReplicas []string
-	var acceptLoss bool
+	var acceptLoss, dropUnconfirmed bool
 	cmd := nodeCommand("recover", "Make one replica of a new cluster from the last disk of one that has lost its majority, or fails on an entry", 0,
 		func(cmd *cobra.Command, secure *tls.Config, _ []string) error {
 			roster, err := newRoster(replicas)
@@ -29,10 +29,13 @@ func recoverCommand() *cobra.Command {
 				return err
 			}
 			var found node.Salvage
-			if config.Home == 0 {
-				found, err = node.Recover(cmd.Context(), config, acceptLoss)
-			} else {
+			switch {
+			case config.Home != 0:
 				found, err = node.RecoverHome(cmd.Context(), config, node.Orderer{Replicas: roster.addresses}, acceptLoss)
+			case dropUnconfirmed:
+				found, err = node.RecoverConfirmed(cmd.Context(), config, acceptLoss)
+			default:
+				found, err = node.Recover(cmd.Context(), config, acceptLoss)
 			}
 			if err != nil {
 				return err
@@ -46,8 +49,12 @@ func recoverCommand() *cobra.Command {
 	// --accept-loss brings back a group that has lost its majority. It is off because acknowledged commits may be forgotten. Give it
 	// only once the other replicas' disks are gone for good. The gain was not measured. See journal/cluster-identity.md.
 	cmd.Flags().BoolVar(&acceptLoss, "accept-loss", false, "go on, though commits that only the lost replicas had are forgotten")
+	// --drop-unconfirmed takes back commits that the lost replicas never had. It is off because they usually did have them, and
+	// confirmed them. Give it if the survivor was cut off before the loss. See journal/after-a-lost-history.md.
+	cmd.Flags().BoolVar(&dropUnconfirmed, "drop-unconfirmed", false, "leave out the last commits, which may never have reached a majority")
 	cmd.Flags().StringVar(&config.Cluster, "cluster", "", "the cluster's `name`, with which to ask its other groups, if it has homes")
 	homeFlags(cmd, &config.Home, &homeReplicas)
+	cmd.MarkFlagsMutuallyExclusive("home", "drop-unconfirmed")
 	requireFlags(cmd, "id", "data", "replicas")
 	return cmd
 }
@@ -98,4 +105,12 @@ func describeSalvage(out io.Writer, home uint32, found node.Salvage) {
   - %d workflows were open. They are aborted, and their undos are parked, since they may have committed later.
   - %d effects were owed. They are parked, and none is sent until "sluice resolve" or "sluice resend" says so.
 `, found.End.Index, found.End.Term, when, found.Status.Committed, found.Status.Epoch, found.Status.Open, owed)
+	if len(found.Unconfirmed) > 0 {
+		fmt.Fprintf(out, `  - %d commits may never have reached a majority. They are kept, and each is parked with what it owes and has submitted.
+    If the lost replicas went on without this one, they may have aborted these: leave them out with --drop-unconfirmed.
+`, len(found.Unconfirmed))
+	}
+	for _, commit := range found.Unconfirmed {
+		fmt.Fprintf(out, "      %q\n", commit.Workflow)
+	}
 }

@@ -27,6 +27,8 @@ type Salvage struct {
 	Unasked []uint32
 	// Poisoned is the entry after End, if the state machine fails on that. It and the rest of the log are left out.
 	Poisoned *core.PoisonedError
+	// Unconfirmed is the commits that it keeps, though they may never have reached a majority.
+	Unconfirmed []txn.UnconfirmedCommit
 }
 
 // recovery is one use of a survivor's data.
@@ -34,12 +36,22 @@ type recovery struct {
 	Salvage
 	config   replica.Config
 	survivor *replica.Survivor
+
+	dropUnconfirmed bool
 }
 
 // Recover reads the data of a stopped replica whose orderer has lost its majority. With acceptLoss it
 // also makes that the data of one replica of a new cluster. See docs/runbooks.md for what that means.
 func Recover(ctx context.Context, config replica.Config, acceptLoss bool) (Salvage, error) {
-	r := &recovery{config: config}
+	return (&recovery{config: config}).recoverOrderer(ctx, acceptLoss)
+}
+
+// RecoverConfirmed is Recover for the part of the log that is known to have reached a majority.
+func RecoverConfirmed(ctx context.Context, config replica.Config, acceptLoss bool) (Salvage, error) {
+	return (&recovery{config: config, dropUnconfirmed: true}).recoverOrderer(ctx, acceptLoss)
+}
+
+func (r *recovery) recoverOrderer(ctx context.Context, acceptLoss bool) (Salvage, error) {
 	err := r.run(ctx, acceptLoss, r.amendOrderer, func(machine replica.Machine) (err error) {
 		for _, home := range machine.Query(statusQuery()).Placement.GetHomes() {
 			if home.Answered {
@@ -71,6 +83,7 @@ func (r *recovery) run(
 		return err
 	}
 	defer func() { err = errors.Join(err, r.survivor.Close()) }()
+	r.survivor.DropUnconfirmed = r.dropUnconfirmed
 	trial, err := amend(r.survivor.Checkpoint())
 	if r.Poisoned = r.survivor.Poisoned; r.Poisoned != nil {
 		trial, err = amend(r.survivor.Checkpoint())
@@ -86,9 +99,10 @@ func (r *recovery) run(
 
 func (r *recovery) amendOrderer(rows replica.Store) (replica.Machine, error) {
 	machine := txn.Load(rows)
-	certain := machine.Query(statusQuery()).Status.Epoch
-	lostSinceMs, err := r.replay(machine)
+	var certain uint64
+	lostSinceMs, err := r.replay(machine, machine.LastWallMs(), func() { certain = machine.EndConfirmed() })
 	if err == nil {
+		r.Unconfirmed = machine.Unconfirmed()
 		machine.Recover(certain, lostSinceMs, time.Now().UnixMilli())
 	}
 	return machine, err
@@ -96,17 +110,21 @@ func (r *recovery) amendOrderer(rows replica.Store) (replica.Machine, error) {
 
 func (r *recovery) amendHome(rows replica.Store) (replica.Machine, error) {
 	machine := home.Load(rows)
-	lostSinceMs, err := r.replay(machine)
+	lostSinceMs, err := r.replay(machine, 0, func() {}) // a home decides no commit
 	if err == nil {
 		machine.Recover(lostSinceMs, time.Now().UnixMilli())
 	}
 	return machine, err
 }
 
-func (r *recovery) replay(machine replica.Machine) (lostSinceMs int64, err error) {
-	r.End, r.Written, err = r.survivor.Replay(machine)
+// replay is told the time of the checkpoint's last entry, or 0 if that is not known.
+func (r *recovery) replay(machine replica.Machine, checkpointMs int64, endConfirmed func()) (lostSinceMs int64, err error) {
+	r.End, r.Written, err = r.survivor.Replay(machine, endConfirmed)
 	if err != nil {
 		return 0, err
+	}
+	if r.Written.IsZero() && checkpointMs != 0 {
+		r.Written = time.UnixMilli(checkpointMs)
 	}
 	r.Status = machine.Query(statusQuery()).Status
 	return max(r.Written.Add(-clockSlack).UnixMilli(), wire.BeforeAnyKey), nil

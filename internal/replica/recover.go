@@ -21,6 +21,8 @@ type Survivor struct {
 
 	// Poisoned is the entry on which Replay failed, if any. It and all that follow it are left out from then on.
 	Poisoned *core.PoisonedError
+	// DropUnconfirmed has Replay leave out the entries that may never have reached a majority.
+	DropUnconfirmed bool
 }
 
 // OpenSurvivor locks the data of replica cfg.ID. It fails while another replica of its
@@ -86,9 +88,10 @@ func (s *Survivor) Checkpoint() Store { return s.disk.store }
 
 // Replay applies the entries that follow the checkpoint to a machine that was loaded from it. It returns
 // where the log ends, and the time of the last entry, which is zero if there is none after the checkpoint.
+// It calls endConfirmed once, when it has applied all that is known to have reached a majority.
 //
 // If the machine fails on an entry, the error is s.Poisoned, and the machine is spoilt. The next call stops before that entry.
-func (s *Survivor) Replay(machine Machine) (end core.Position, written time.Time, err error) {
+func (s *Survivor) Replay(machine Machine, endConfirmed func()) (end core.Position, written time.Time, err error) {
 	log, at := s.disk.recovered, s.disk.checkpoint
 	last := log.Base.Index + uint64(len(log.Entries))
 	if s.Poisoned != nil {
@@ -98,24 +101,56 @@ func (s *Survivor) Replay(machine Machine) (end core.Position, written time.Time
 	case at.Index < log.Base.Index:
 		return at, written, fmt.Errorf("%w: the log does not go with the checkpoint at %v", core.ErrDamaged, at)
 	case at.Index >= last || at.Index > log.Base.Index && log.Entries[at.Index-log.Base.Index-1].Term != at.Term:
+		endConfirmed()
 		return at, written, nil // a snapshot has replaced this log
+	}
+	confirmed, err := s.commitIndex()
+	if err != nil {
+		return at, written, err
 	}
 	timed := &timedMachine{Machine: machine}
 	applier := core.NewApplier(timed, at, s.cfg.Limits)
-	err = core.Catch(func() error {
-		for at.Index < last {
+	applyThrough := func(index uint64) error {
+		for at.Index < index {
 			entries, err := s.disk.log.Read(at.Index + 1)
 			if err != nil {
 				return err
 			}
-			at = applier.Apply(&core.Task{Entries: entries[:min(uint64(len(entries)), last-at.Index)]}, nil)
+			at = applier.Apply(&core.Task{Entries: entries[:min(uint64(len(entries)), index-at.Index)]}, nil)
 		}
 		return nil
+	}
+	err = core.Catch(func() error {
+		err := applyThrough(min(confirmed, last))
+		endConfirmed()
+		if err != nil || s.DropUnconfirmed {
+			return err
+		}
+		return applyThrough(last)
 	})
 	if poisoned, ok := errors.AsType[*core.PoisonedError](err); ok {
 		s.Poisoned = poisoned
 	}
 	return at, timed.last, err
+}
+
+// commitIndex returns the highest that a leader has noted in this log. Whoever has an entry has the same log up to
+// there as its leader had, so that holds even if the entry itself was never committed.
+func (s *Survivor) commitIndex() (committed uint64, err error) {
+	var decoder wire.Decoder
+	last := s.disk.recovered.Base.Index + uint64(len(s.disk.recovered.Entries))
+	for next := s.disk.checkpoint.Index + 1; next <= last; {
+		entries, err := s.disk.log.Read(next)
+		if err != nil {
+			return 0, err
+		}
+		for _, e := range entries {
+			entry, _ := decoder.EntryInParts(e.Data, 1)
+			committed = max(committed, entry.Committed)
+		}
+		next += uint64(len(entries))
+	}
+	return committed, nil
 }
 
 // Recover replaces the data with that of a new cluster, as Restore makes it, and keeps the old as unrecovered/.

@@ -126,6 +126,8 @@ func (s *server) awaitWorkers() bool {
 
 func newServer(cfg Config, d disk) (*server, error) {
 	node, err := core.NewNode(core.Config{
+		NotesCommits: true,
+
 		ID:         cfg.ID,
 		Voters:     append(slices.Collect(maps.Keys(cfg.Peers)), cfg.ID),
 		Found:      cfg.Found && !wasDamaged(cfg),

@@ -100,6 +100,7 @@ func (m *Machine) commit(t *attempts.Attempt, gateway uint64, seal *wire.Seal, d
 		State: api.Outcome_COMMITTED, Attempt: t.Id.Attempt, Epoch: m.log.Next(), ResultJson: string(seal.Result),
 		ApprovedBy: m.approvals.ApprovedBy(t, seal),
 	}
+	m.noteIfUnconfirmed(t, seal)
 	run := sealedRun{t, gateway, seal}
 	for _, a := range seal.Records {
 		if owesWrites(a) {

@@ -92,6 +92,7 @@ func (m *Machine) install(row *wire.Configuration, text string, settings *wire.S
 	row.History = cluster.KeepLast(row.History, revision, keptRevisions)
 	settings.Level = m.log.Level()
 	wire.RequireLevel(settings.Level)
+	m.extendOutcomes(settings)
 	m.log.Settings = settings
 	m.embedded.TakeSettings()
 	m.submissions.TakeSettings()
@@ -148,6 +149,21 @@ func noteEarlierSchemas(row *wire.Configuration, changed []*wire.EarlierSchema) 
 func (m *Machine) noteRaisedOutcomeMemory(row *wire.Configuration, next *wire.Settings) {
 	if now := m.log.Settings.OutcomeMemoryUs; next.OutcomeMemoryUs > now {
 		row.EarlierOutcomeMemories = append(row.EarlierOutcomeMemories, &wire.EarlierOutcomeMemory{RaisedWallMs: m.log.WallMs, Us: now})
+	}
+}
+
+// extendOutcomes has a raise of outcome_memory in the next settings hold for the outcomes that are remembered now.
+func (m *Machine) extendOutcomes(next *wire.Settings) {
+	old := m.log.Settings
+	next.OutcomeExtensions = nil
+	// A later extension builds on the earlier ones, so they are dropped together.
+	if slices.ContainsFunc(old.GetOutcomeExtensions(), func(x *wire.OutcomeExtension) bool { return x.AtUs+x.NewUs > m.log.ClockUs }) {
+		next.OutcomeExtensions = slices.Clone(old.OutcomeExtensions)
+	}
+	if oldUs := old.GetOutcomeMemoryUs(); oldUs != 0 && next.OutcomeMemoryUs > oldUs && !m.fixesExpiryAtDecision() {
+		raise := &wire.OutcomeExtension{Position: m.log.Position, AtUs: m.log.ClockUs, OldUs: oldUs, NewUs: next.OutcomeMemoryUs}
+		next.OutcomeExtensions = append(next.OutcomeExtensions, raise)
+		m.dispatch.ExtendMaps(raise)
 	}
 }
 

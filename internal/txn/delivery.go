@@ -148,7 +148,7 @@ func (m *Machine) resolve(r *api.ResolveRequest, timeoutsMs, lifetimesMs map[str
 	e := cmp.Or(m.outbox.Parked(r.Effect), m.outbox.Overdue(r.Effect))
 	switch {
 	case e == nil:
-		return cluster.Failure(api.Error_NOT_FOUND, "effect %d is not parked", r.Effect)
+		return m.resolveUnlisted(r.Effect)
 	case m.dispatch.Unsettled(e.Links.Home) != nil:
 		return &wire.Reply{Error: m.dispatch.Unsettled(e.Links.Home)}
 	case m.dispatch.IsBeingResent(e):

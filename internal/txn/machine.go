@@ -57,6 +57,7 @@ type Machine struct {
 
 	recentWrites recentWrites
 	outdated     outdatedLeases
+	unconfirmed  []UnconfirmedCommit // nil except in a recovery
 
 	reply   func(gateway uint64, r *wire.Reply)
 	scratch scratch

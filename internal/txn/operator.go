@@ -31,6 +31,23 @@ func (m *Machine) recordResolution(e *wire.Effect, r *api.ResolveRequest) {
 	}, keptResolutions)
 }
 
+// resolveUnlisted refuses a word on an effect that is not listed. If that waits for its turn after a restore,
+// the operator knows something of it, so a RESEND no longer speaks for it. Otherwise:
+//
+//	a payout waits behind a booking at the backup, and is later retried     after a restore only the booking is listed
+//	the operator cannot resolve the payout, and resends the service         the payout is made again
+func (m *Machine) resolveUnlisted(effect uint64) *wire.Reply {
+	if effect == 0 || !m.dispatch.PredatesLoss(effect) || m.resendsWhatWasNamed() {
+		return cluster.Failure(api.Error_NOT_FOUND, "effect %d is not parked", effect)
+	}
+	if err := m.dispatch.AnyUnsettled(); err != nil {
+		return &wire.Reply{Error: err}
+	}
+	m.dispatch.Exempt(effect)
+	return cluster.Failure(api.Error_NOT_FOUND, "effect %d is not parked. If it has waited behind another since the restore, "+
+		"`sluice resend` now leaves it out: resolve it once it is listed", effect)
+}
+
 // resend takes an operator's word that the lost history resolved nothing that a service is still owed.
 func (m *Machine) resend(r *api.ResolveRequest) *wire.Reply {
 	if r.Effect != 0 {
@@ -51,6 +68,9 @@ func (m *Machine) listResolutions(limit uint32) *api.ListResolutionsResponse {
 	slices.Reverse(latest)
 	return &api.ListResolutionsResponse{Resolutions: latest}
 }
+
+// LastWallMs returns the time of day of the last entry that has been applied.
+func (m *Machine) LastWallMs() int64 { return m.log.LastWallMs }
 
 // Restore makes the state of a backup safe to run, though the services have seen
 // a future that it has lost. Nothing of that future happened before takenMs.
@@ -87,7 +107,9 @@ func (m *Machine) Recover(certain uint64, takenMs, nowMs int64) {
 	// seems older than any key's lifetime is parked in doubt rather than sent.
 	loss := &wire.Loss{History: restored, SinceWallMs: takenMs, Certain: certain, Later: true}
 	m.outbox.Doubt(restored, loss)
+	m.outbox.ExemptUnproved()
 	m.doubtDeferred()
+	m.parkUnconfirmed()
 	m.resources.DistrustAll()
 	m.resources.RaiseHorizon(restored) // a worker may still have a receipt for a load from the lost history (I8)
 	m.resources.CacheUnused()

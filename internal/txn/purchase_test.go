@@ -324,6 +324,9 @@ func TestARestoredPurchaseOutwaitsTheHoldsOfLostHistories(t *testing.T) {
 	for range 3 {
 		v.passWithOneHold(100*time.Second, turnedAway, answered)
 		v.restore(backup)
+		if v.passWithOneHold(6*time.Second, turnedAway, answered); !v.retryIfInDoubt() {
+			t.Fatalf("the purchase is not in doubt after\n%s", &w.out)
+		}
 	}
 	if v.passWithOneHold(100*time.Second, answered, answered); v.bookings != 1 {
 		t.Fatalf("%d bookings are made after\n%s", v.bookings, &w.out)

@@ -33,6 +33,10 @@ func TestAfterARestoreAPurchaseIsNotSentWithAHoldThatTheLostHistoryHasUndone(t *
 				backup := maps.Clone(w.twinStore)
 				v.pass(lost, only(isMail, turnedAway))
 				v.restore(backup)
+				v.pass(2*time.Second, allAnswered)
+				if retried := v.retryIfInDoubt(); retried != (lost > time.Minute) {
+					t.Fatalf("the purchase is in doubt: %t, after\n%s", retried, &w.out)
+				}
 				v.pass(2*time.Minute, allAnswered)
 				if v.bookings != 1 {
 					t.Fatalf("%d bookings are made after\n%s", v.bookings, &w.out)

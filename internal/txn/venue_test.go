@@ -228,6 +228,16 @@ func (v *venue) restore(backup table.Memory) {
 	v.w.playSeam("resend seat", "resend mail")
 }
 
+// retryIfInDoubt is an operator who has found no booking for a purchase that a resend has left, since its hold had expired.
+func (v *venue) retryIfInDoubt() (retried bool) {
+	for _, e := range v.w.machine.outbox.ListParked(0, 1) {
+		if retried = isPurchase(e) && e.Parked.Kind == wire.Result_IN_DOUBT; retried {
+			v.w.resolve(e.Id, api.ResolveRequest_RETRY)
+		}
+	}
+	return retried
+}
+
 func (v *venue) restoreAndWithhold(backup table.Memory) {
 	w := v.w
 	for _, e := range w.effects {

@@ -75,9 +75,22 @@ func describeParked(cluster string, tools *catalog.Catalog, e *wire.Effect) *api
 	return &api.Parked{
 		Effect: e.Id, Workflow: e.Workflow, Service: e.Service, Tool: payload.Tool, ArgumentsJson: string(payload.Arguments),
 		Compensation: e.Undo, InDoubt: e.Parked.Kind == wire.Result_IN_DOUBT,
-		Reason: validText(e.Parked.Reason), Round: e.Round(), Key: relay.SentKey(cluster, tools, e), CallResultJson: validText(string(callResult)),
+		Reason: validText(e.Parked.Reason), Round: e.Round(), Key: listedKey(cluster, tools, e), CallResultJson: validText(string(callResult)),
 		Followers: slices.Concat(e.Links.GetFollowers(), e.Links.GetFollowersInHome()), HasFollowersInRun: e.HasFollowersInRun(),
 	}
+}
+
+// listedKey returns the key by which a service may know a parked effect. What only stands for a commit has none of its own,
+// and an operator who asked about that would wrongly conclude that nothing had been made.
+func listedKey(cluster string, tools *catalog.Catalog, e *wire.Effect) string {
+	switch isIntent := e.Links.GetIntent() != 0; {
+	case e.Links.GetNoop(), isIntent && len(e.Payload) == 0 && len(e.Steps) == 0:
+		return ""
+	case isIntent && e.KeyId != 0:
+		e = wire.Copy(e)
+		e.Id, e.Generation, e.Leadership, e.KeyId = e.KeyId, e.KeyGeneration, e.KeyLeadership, 0
+	}
+	return relay.SentKey(cluster, tools, e)
 }
 
 // describeDeferred shows writes that were never given a version, or the load that such writes wait for.

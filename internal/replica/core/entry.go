@@ -17,7 +17,7 @@ type Batch struct {
 // Field numbers of wire.Entry and wire.Batch.
 const (
 	fieldElapsed, fieldWall, fieldBatches = 1, 2, 3
-	fieldLeadership                       = 100
+	fieldLeadership, fieldCommitted       = 100, 7600
 	fieldGateway, fieldCommands           = 1, 2
 )
 
@@ -33,7 +33,7 @@ func EncodeCommand(c *wire.Command) ([]byte, error) {
 	return b, err
 }
 
-func encodeEntry(elapsed time.Duration, wallMs int64, leadership uint64, batches []Batch) []byte {
+func encodeEntry(elapsed time.Duration, wallMs int64, leadership, committed uint64, batches []Batch) []byte {
 	const room = 24 // for the tags and numbers of an entry or a batch
 	size := 2 * room
 	for _, batch := range batches {
@@ -44,6 +44,10 @@ func encodeEntry(elapsed time.Duration, wallMs int64, leadership uint64, batches
 	b = protowire.AppendVarint(b, uint64(elapsed.Microseconds()))
 	b = protowire.AppendTag(b, fieldWall, protowire.VarintType)
 	b = protowire.AppendVarint(b, uint64(wallMs))
+	if committed != 0 {
+		b = protowire.AppendTag(b, fieldCommitted, protowire.VarintType)
+		b = protowire.AppendVarint(b, committed)
+	}
 	if leadership != 0 {
 		b = protowire.AppendTag(b, fieldLeadership, protowire.Fixed64Type)
 		b = protowire.AppendFixed64(b, leadership)

@@ -36,6 +36,9 @@ type Config struct {
 	Log        Recovered
 	Reader     LogReader
 	Checkpoint Position
+
+	// NotesCommits has a leader write its commit index in each entry, for whoever may recover from one disk.
+	NotesCommits bool
 }
 
 // Node is one replica's part in Raft. It is not safe for concurrent use.
@@ -442,13 +445,16 @@ func (n *Node) Propose(now Time, batches []Batch) error {
 		return ErrNotLeading
 	}
 	var elapsed time.Duration
-	var leadership uint64
+	var leadership, committed uint64
 	if n.proposed.term == n.log.promise.Term {
 		elapsed = min(now.Mono.Truncate(time.Microsecond)-n.proposed.at, maxElapsed)
 	} else {
 		leadership = n.boot + n.log.promise.Term // a copy of this disk can win the same term, but has another boot
 	}
-	if err := n.raft.Propose(encodeEntry(elapsed, n.readTimeOfDay(now), leadership, batches)); err != nil {
+	if n.cfg.NotesCommits {
+		committed = n.commit
+	}
+	if err := n.raft.Propose(encodeEntry(elapsed, n.readTimeOfDay(now), leadership, committed, batches)); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotLeading, err)
 	}
 	n.proposed.term, n.proposed.at = n.log.promise.Term, now.Mono.Truncate(time.Microsecond)

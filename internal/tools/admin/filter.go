@@ -18,6 +18,8 @@ import (
 // resolvedAtOnce is how many of a filter's effects are on their way to the log together.
 const resolvedAtOnce = 64
 
+const pageDigest = "%d-%d-%s"
+
 // Filter chooses among parked effects. Each field that is set must hold.
 type Filter struct {
 	Service, Tool string
@@ -54,7 +56,25 @@ func digestOf(effects []*api.Parked) string {
 	return fmt.Sprintf("%.6x", hash.Sum(nil))
 }
 
-// ParkedMatching is Parked with a filter. It also gives the digest of all that match.
+// digestOfPage is for some of the effects that match. It also says where they start and end.
+func digestOfPage(shown []*api.Parked) string {
+	return fmt.Sprintf(pageDigest, shown[0].Effect, shown[len(shown)-1].Effect, digestOf(shown))
+}
+
+// coveredBy returns the effects that a digest stands for, or nil if they are no longer as they were listed.
+func coveredBy(listed string, all []*api.Parked) []*api.Parked {
+	var first, last uint64
+	var digest string
+	if _, err := fmt.Sscanf(listed, pageDigest, &first, &last, &digest); err == nil {
+		all, listed = slices.DeleteFunc(all, func(e *api.Parked) bool { return e.Effect < first || e.Effect > last }), digest
+	}
+	if listed != digestOf(all) {
+		return nil
+	}
+	return all
+}
+
+// ParkedMatching is Parked with a filter. It also gives the digest of those that it shows.
 func (o *Operator) ParkedMatching(ctx context.Context, f Filter, after uint64, limit uint32) error {
 	all, err := o.matching(ctx, f)
 	if err != nil {
@@ -66,11 +86,18 @@ func (o *Operator) ParkedMatching(ctx context.Context, f Filter, after uint64, l
 		if len(shown) > 0 {
 			p.parked(shown, limit)
 		}
-		p.line("In all, %d parked effects match, and their digest is %s", len(all), digestOf(all))
+		switch len(shown) {
+		case len(all):
+			p.line("In all, %d parked effects match, and their digest is %s", len(all), digestOf(all))
+		case 0:
+			p.line("In all, %d parked effects match, and none of them is shown.", len(all))
+		default:
+			p.line("In all, %d parked effects match. The digest of the %d that are shown is %s", len(all), len(shown), digestOfPage(shown))
+		}
 	})
 }
 
-// ResolveMatching is Resolve for all that match a filter. If any is in doubt, they must be those whose digest the operator has listed. Otherwise:
+// ResolveMatching is Resolve for all that match a filter. If any is in doubt, it needs a digest, and settles only those that were shown with it. Otherwise:
 //
 //	an operator finds that none of 200 mails went out     another is parked in doubt, and did go out
 //	the operator retries all that match                   that mail goes out twice
@@ -88,7 +115,10 @@ func (o *Operator) ResolveMatching(ctx context.Context, f Filter, action, listed
 	case listed == "" && slices.ContainsFunc(all, (*api.Parked).GetInDoubt):
 		return errors.New("some of these may have taken effect. List them with `sluice parked` and the same filter, ask their service, " +
 			"and give the list's digest as --listed. Or leave them out with --state refused")
-	case listed != "" && listed != digestOf(all):
+	case listed != "":
+		all = coveredBy(listed, all)
+	}
+	if len(all) == 0 {
 		return errors.New("the effects that match are no longer those that were listed: list them again, and look at the new ones")
 	}
 	settled, first := o.resolveAll(ctx, all, chosen.action, by)

@@ -29,15 +29,16 @@ type Item_Kind int32
 const (
 	Item_UNSPECIFIED Item_Kind = 0
 	// From the orderer to a home.
-	Item_OWE      Item_Kind = 1  // deliver `effect`, after `ancestor`, `after` and `awaited`
-	Item_RELEASE  Item_Kind = 2  // `effect`, which was awaited, has left another home's outbox with `result`
-	Item_OUTCOME  Item_Kind = 3  // remember `outcome` for `workflow`
-	Item_RESOLVE  Item_Kind = 4  // do as `resolve` says. A retry is made under `configuration_version`
-	Item_SETTINGS Item_Kind = 5  // with this home's share of each limit
-	Item_TICK     Item_Kind = 6  // `clock_us` and `owed_spans`, by which outcomes expire
-	Item_RESTORED Item_Kind = 10 // a history has been lost, which may have sent anything that came before this item: see `loss`
-	Item_RESEND   Item_Kind = 11 // an operator lets go what was in doubt for that reason, for the service in `resolve`
-	Item_TRACE    Item_Kind = 35 // return TRACED for `effect` and for all that wait behind it, as far as their ids are below `before`
+	Item_OWE      Item_Kind = 1    // deliver `effect`, after `ancestor`, `after` and `awaited`
+	Item_RELEASE  Item_Kind = 2    // `effect`, which was awaited, has left another home's outbox with `result`
+	Item_OUTCOME  Item_Kind = 3    // remember `outcome` for `workflow`
+	Item_RESOLVE  Item_Kind = 4    // do as `resolve` says. A retry is made under `configuration_version`
+	Item_SETTINGS Item_Kind = 5    // with this home's share of each limit
+	Item_TICK     Item_Kind = 6    // `clock_us` and `owed_spans`, by which outcomes expire
+	Item_RESTORED Item_Kind = 10   // a history has been lost, which may have sent anything that came before this item: see `loss`
+	Item_RESEND   Item_Kind = 11   // an operator lets go what was in doubt for that reason, for the service in `resolve`
+	Item_EXEMPT   Item_Kind = 7600 // no RESEND is to let `effect` go, if this home withholds it
+	Item_TRACE    Item_Kind = 35   // return TRACED for `effect` and for all that wait behind it, as far as their ids are below `before`
 	// From a home to the orderer.
 	Item_FINISHED  Item_Kind = 7  // `effect` has left the outbox with `result`
 	Item_PARKED    Item_Kind = 8  // `effect` needs an operator
@@ -51,23 +52,24 @@ const (
 // Enum value maps for Item_Kind.
 var (
 	Item_Kind_name = map[int32]string{
-		0:  "UNSPECIFIED",
-		1:  "OWE",
-		2:  "RELEASE",
-		3:  "OUTCOME",
-		4:  "RESOLVE",
-		5:  "SETTINGS",
-		6:  "TICK",
-		10: "RESTORED",
-		11: "RESEND",
-		35: "TRACE",
-		7:  "FINISHED",
-		8:  "PARKED",
-		9:  "LOAD",
-		12: "RECOVERED",
-		34: "DOUBTED",
-		64: "SPARE",
-		36: "TRACED",
+		0:    "UNSPECIFIED",
+		1:    "OWE",
+		2:    "RELEASE",
+		3:    "OUTCOME",
+		4:    "RESOLVE",
+		5:    "SETTINGS",
+		6:    "TICK",
+		10:   "RESTORED",
+		11:   "RESEND",
+		7600: "EXEMPT",
+		35:   "TRACE",
+		7:    "FINISHED",
+		8:    "PARKED",
+		9:    "LOAD",
+		12:   "RECOVERED",
+		34:   "DOUBTED",
+		64:   "SPARE",
+		36:   "TRACED",
 	}
 	Item_Kind_value = map[string]int32{
 		"UNSPECIFIED": 0,
@@ -79,6 +81,7 @@ var (
 		"TICK":        6,
 		"RESTORED":    10,
 		"RESEND":      11,
+		"EXEMPT":      7600,
 		"TRACE":       35,
 		"FINISHED":    7,
 		"PARKED":      8,
@@ -736,9 +739,10 @@ func (x *HomeRow) GetAskedForRestored() bool {
 // MapRow is a period in which outcomes and effects were spread over a certain number of homes.
 type MapRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Homes         uint32                 `protobuf:"varint,1,opt,name=homes,proto3" json:"homes,omitempty"`                          // 0 for the built-in home
-	EndedAt       uint64                 `protobuf:"varint,2,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`       // the position after its last effect, or 0 while it is in force
-	ExpiresUs     int64                  `protobuf:"varint,3,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"` // of the last to expire of its outcomes
+	Homes         uint32                 `protobuf:"varint,1,opt,name=homes,proto3" json:"homes,omitempty"`                                      // 0 for the built-in home
+	EndedAt       uint64                 `protobuf:"varint,2,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`                   // the position after its last effect, or 0 while it is in force
+	ExpiresUs     int64                  `protobuf:"varint,3,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`             // of the last to expire of its outcomes
+	KeepsProxies  bool                   `protobuf:"varint,7600,opt,name=keeps_proxies,json=keepsProxies,proto3" json:"keeps_proxies,omitempty"` // of the built-in home's map: its deferred writes leave proxies when they go to added homes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,6 +796,13 @@ func (x *MapRow) GetExpiresUs() int64 {
 		return x.ExpiresUs
 	}
 	return 0
+}
+
+func (x *MapRow) GetKeepsProxies() bool {
+	if x != nil {
+		return x.KeepsProxies
+	}
+	return false
 }
 
 // Tally counts the effects that homes owe through one route, and that were made under one version of the configuration.
@@ -1223,7 +1234,7 @@ var File_internal_transport_wire_feed_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/transport/wire/feed.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a#internal/transport/wire/state.proto\"\x87\a\n" +
+	"\"internal/transport/wire/feed.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a#internal/transport/wire/state.proto\"\x94\a\n" +
 	"\x04Item\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.sluice.wire.Item.KindR\x04kind\x12+\n" +
 	"\x06effect\x18\x02 \x01(\v2\x13.sluice.wire.EffectR\x06effect\x12\x1a\n" +
@@ -1244,7 +1255,7 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\x04loss\x18\x0f \x01(\v2\x11.sluice.wire.LossR\x04loss\x12+\n" +
 	"\x06loaded\x18\x10 \x01(\v2\x13.sluice.wire.ResultR\x06loaded\x12\x1a\n" +
 	"\blast_fed\x18\xf0\x06 \x01(\x04R\alastFed\x12\x17\n" +
-	"\x06before\x18\xf1\x06 \x01(\x04R\x06before\"\xdb\x01\n" +
+	"\x06before\x18\xf1\x06 \x01(\x04R\x06before\"\xe8\x01\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\a\n" +
 	"\x03OWE\x10\x01\x12\v\n" +
@@ -1256,7 +1267,8 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\bRESTORED\x10\n" +
 	"\x12\n" +
 	"\n" +
-	"\x06RESEND\x10\v\x12\t\n" +
+	"\x06RESEND\x10\v\x12\v\n" +
+	"\x06EXEMPT\x10\xb0;\x12\t\n" +
 	"\x05TRACE\x10#\x12\f\n" +
 	"\bFINISHED\x10\a\x12\n" +
 	"\n" +
@@ -1314,12 +1326,13 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"superseded\x12'\n" +
 	"\x0ffed_before_loss\x18\xf0\x06 \x01(\x04R\rfedBeforeLoss\x12(\n" +
 	"\x0funanswered_loss\x18\xc8\x1a \x01(\x06R\x0eunansweredLoss\x12-\n" +
-	"\x12asked_for_restored\x18\xc9\x1a \x01(\bR\x10askedForRestored\"X\n" +
+	"\x12asked_for_restored\x18\xc9\x1a \x01(\bR\x10askedForRestored\"~\n" +
 	"\x06MapRow\x12\x14\n" +
 	"\x05homes\x18\x01 \x01(\rR\x05homes\x12\x19\n" +
 	"\bended_at\x18\x02 \x01(\x04R\aendedAt\x12\x1d\n" +
 	"\n" +
-	"expires_us\x18\x03 \x01(\x03R\texpiresUs\"\xa8\x01\n" +
+	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12$\n" +
+	"\rkeeps_proxies\x18\xb0; \x01(\bR\fkeepsProxies\"\xa8\x01\n" +
 	"\x05Tally\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x12\n" +

@@ -745,6 +745,20 @@ func (m *MapRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsProxies {
+		i--
+		if m.KeepsProxies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xdb
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ExpiresUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiresUs))
 		i--
@@ -1436,6 +1450,9 @@ func (m *MapRow) SizeVT() (n int) {
 	}
 	if m.ExpiresUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiresUs))
+	}
+	if m.KeepsProxies {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3463,6 +3480,26 @@ func (m *MapRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsProxies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsProxies = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -332,7 +332,7 @@ func (x Payload_Strings) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Payload_Strings.Descriptor instead.
 func (Payload_Strings) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86, 0}
 }
 
 type Links_Followers int32
@@ -381,7 +381,7 @@ func (x Links_Followers) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Links_Followers.Descriptor instead.
 func (Links_Followers) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88, 0}
 }
 
 type AskPermit_Need int32
@@ -433,7 +433,7 @@ func (x AskPermit_Need) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AskPermit_Need.Descriptor instead.
 func (AskPermit_Need) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94, 0}
 }
 
 type Result_Kind int32
@@ -485,7 +485,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -500,6 +500,7 @@ type Entry struct {
 	// Random, and only in a leader's first entry of its term. Two copies of one log that go their own
 	// ways count the same positions, and this is what tells their effects apart.
 	Leadership    uint64 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`
+	Committed     uint64 `protobuf:"varint,7600,opt,name=committed,proto3" json:"committed,omitempty"` // the leader's commit index when it wrote this. Only a recovery reads it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +559,13 @@ func (x *Entry) GetBatches() []*Batch {
 func (x *Entry) GetLeadership() uint64 {
 	if x != nil {
 		return x.Leadership
+	}
+	return 0
+}
+
+func (x *Entry) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
 	}
 	return 0
 }
@@ -8286,26 +8294,27 @@ func (x *Identity) GetThrowaway() bool {
 }
 
 type Settings struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	LeaseUs         int64                  `protobuf:"varint,1,opt,name=lease_us,json=leaseUs,proto3" json:"lease_us,omitempty"`
-	RelayLeaseUs    int64                  `protobuf:"varint,2,opt,name=relay_lease_us,json=relayLeaseUs,proto3" json:"relay_lease_us,omitempty"`
-	IdleUs          int64                  `protobuf:"varint,3,opt,name=idle_us,json=idleUs,proto3" json:"idle_us,omitempty"`                           // how long an attempt may be silent while it blocks others
-	BudgetUs        int64                  `protobuf:"varint,4,opt,name=budget_us,json=budgetUs,proto3" json:"budget_us,omitempty"`                     // the least that a repair's claims last
-	QueueUs         int64                  `protobuf:"varint,5,opt,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`                        // how long a record's queue of repairs may be expected to take
-	RecordMemoryUs  int64                  `protobuf:"varint,6,opt,name=record_memory_us,json=recordMemoryUs,proto3" json:"record_memory_us,omitempty"` // how long a resource is remembered after its last delivery
-	OutcomeMemoryUs int64                  `protobuf:"varint,7,opt,name=outcome_memory_us,json=outcomeMemoryUs,proto3" json:"outcome_memory_us,omitempty"`
-	MaxOpen         uint32                 `protobuf:"varint,8,opt,name=max_open,json=maxOpen,proto3" json:"max_open,omitempty"`
-	Services        []*ServiceLimits       `protobuf:"bytes,9,rep,name=services,proto3" json:"services,omitempty"`
-	Routes          []*Route               `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
-	MaxApprovals    uint32                 `protobuf:"varint,11,opt,name=max_approvals,json=maxApprovals,proto3" json:"max_approvals,omitempty"`
-	MaxKeptMib      uint32                 `protobuf:"varint,3100,opt,name=max_kept_mib,json=maxKeptMib,proto3" json:"max_kept_mib,omitempty"` // see txn/cluster/kept.go. It is 0 for the default
-	SoleWriter      []string               `protobuf:"bytes,130,rep,name=sole_writer,json=soleWriter,proto3" json:"sole_writer,omitempty"`     // the collections of accounts on which no other program makes entries
-	Embedded        []*EmbeddedCollection  `protobuf:"bytes,600,rep,name=embedded,proto3" json:"embedded,omitempty"`
-	Workflows       []*WorkflowLimits      `protobuf:"bytes,1400,rep,name=workflows,proto3" json:"workflows,omitempty"` // by name, like
-	Schedules       []*api.Schedule        `protobuf:"bytes,1401,rep,name=schedules,proto3" json:"schedules,omitempty"` // with only what the configuration says
-	Level           uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`         // which rules are in force: see level.go. No configuration changes it
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	LeaseUs           int64                  `protobuf:"varint,1,opt,name=lease_us,json=leaseUs,proto3" json:"lease_us,omitempty"`
+	RelayLeaseUs      int64                  `protobuf:"varint,2,opt,name=relay_lease_us,json=relayLeaseUs,proto3" json:"relay_lease_us,omitempty"`
+	IdleUs            int64                  `protobuf:"varint,3,opt,name=idle_us,json=idleUs,proto3" json:"idle_us,omitempty"`                           // how long an attempt may be silent while it blocks others
+	BudgetUs          int64                  `protobuf:"varint,4,opt,name=budget_us,json=budgetUs,proto3" json:"budget_us,omitempty"`                     // the least that a repair's claims last
+	QueueUs           int64                  `protobuf:"varint,5,opt,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`                        // how long a record's queue of repairs may be expected to take
+	RecordMemoryUs    int64                  `protobuf:"varint,6,opt,name=record_memory_us,json=recordMemoryUs,proto3" json:"record_memory_us,omitempty"` // how long a resource is remembered after its last delivery
+	OutcomeMemoryUs   int64                  `protobuf:"varint,7,opt,name=outcome_memory_us,json=outcomeMemoryUs,proto3" json:"outcome_memory_us,omitempty"`
+	MaxOpen           uint32                 `protobuf:"varint,8,opt,name=max_open,json=maxOpen,proto3" json:"max_open,omitempty"`
+	Services          []*ServiceLimits       `protobuf:"bytes,9,rep,name=services,proto3" json:"services,omitempty"`
+	Routes            []*Route               `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
+	MaxApprovals      uint32                 `protobuf:"varint,11,opt,name=max_approvals,json=maxApprovals,proto3" json:"max_approvals,omitempty"`
+	MaxKeptMib        uint32                 `protobuf:"varint,3100,opt,name=max_kept_mib,json=maxKeptMib,proto3" json:"max_kept_mib,omitempty"` // see txn/cluster/kept.go. It is 0 for the default
+	SoleWriter        []string               `protobuf:"bytes,130,rep,name=sole_writer,json=soleWriter,proto3" json:"sole_writer,omitempty"`     // the collections of accounts on which no other program makes entries
+	Embedded          []*EmbeddedCollection  `protobuf:"bytes,600,rep,name=embedded,proto3" json:"embedded,omitempty"`
+	Workflows         []*WorkflowLimits      `protobuf:"bytes,1400,rep,name=workflows,proto3" json:"workflows,omitempty"`                                          // by name, like
+	Schedules         []*api.Schedule        `protobuf:"bytes,1401,rep,name=schedules,proto3" json:"schedules,omitempty"`                                          // with only what the configuration says
+	OutcomeExtensions []*OutcomeExtension    `protobuf:"bytes,7600,rep,name=outcome_extensions,json=outcomeExtensions,proto3" json:"outcome_extensions,omitempty"` // oldest first. Like the level, they are the log's own
+	Level             uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                                                  // which rules are in force: see level.go. No configuration changes it
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -8450,9 +8459,85 @@ func (x *Settings) GetSchedules() []*api.Schedule {
 	return nil
 }
 
+func (x *Settings) GetOutcomeExtensions() []*OutcomeExtension {
+	if x != nil {
+		return x.OutcomeExtensions
+	}
+	return nil
+}
+
 func (x *Settings) GetLevel() uint32 {
 	if x != nil {
 		return x.Level
+	}
+	return 0
+}
+
+// A raise of outcome_memory, which also holds for the outcomes that had not expired by then.
+type OutcomeExtension struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	AtUs          int64                  `protobuf:"varint,2,opt,name=at_us,json=atUs,proto3" json:"at_us,omitempty"`
+	OldUs         int64                  `protobuf:"varint,3,opt,name=old_us,json=oldUs,proto3" json:"old_us,omitempty"`
+	NewUs         int64                  `protobuf:"varint,4,opt,name=new_us,json=newUs,proto3" json:"new_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutcomeExtension) Reset() {
+	*x = OutcomeExtension{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutcomeExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutcomeExtension) ProtoMessage() {}
+
+func (x *OutcomeExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutcomeExtension.ProtoReflect.Descriptor instead.
+func (*OutcomeExtension) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+}
+
+func (x *OutcomeExtension) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *OutcomeExtension) GetAtUs() int64 {
+	if x != nil {
+		return x.AtUs
+	}
+	return 0
+}
+
+func (x *OutcomeExtension) GetOldUs() int64 {
+	if x != nil {
+		return x.OldUs
+	}
+	return 0
+}
+
+func (x *OutcomeExtension) GetNewUs() int64 {
+	if x != nil {
+		return x.NewUs
 	}
 	return 0
 }
@@ -8468,7 +8553,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8480,7 +8565,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8493,7 +8578,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -8526,7 +8611,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8538,7 +8623,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8551,7 +8636,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Route) GetName() string {
@@ -8618,7 +8703,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8630,7 +8715,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8643,7 +8728,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -8716,7 +8801,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8728,7 +8813,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8741,7 +8826,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -8832,7 +8917,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8844,7 +8929,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8857,7 +8942,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -8884,7 +8969,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8896,7 +8981,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8909,7 +8994,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Offer) GetService() string {
@@ -8943,7 +9028,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8955,7 +9040,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8968,7 +9053,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -9031,7 +9116,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9043,7 +9128,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9056,7 +9141,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -9084,7 +9169,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9096,7 +9181,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9109,7 +9194,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Grant) GetWorker() string {
@@ -9140,7 +9225,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9152,7 +9237,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9165,7 +9250,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Payload) GetTool() string {
@@ -9249,7 +9334,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9261,7 +9346,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9274,7 +9359,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -9527,7 +9612,7 @@ type Links struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Lost              *Confirmed             `protobuf:"bytes,1170,opt,name=lost,proto3" json:"lost,omitempty"`                                                     // the effect is never sent, and stands for this, which its database has lost
 	Inherited         bool                   `protobuf:"varint,310,opt,name=inherited,proto3" json:"inherited,omitempty"`                                           // it was owed at a restore, and no operator has let it go since
-	InheritedEarlier  bool                   `protobuf:"varint,870,opt,name=inherited_earlier,json=inheritedEarlier,proto3" json:"inherited_earlier,omitempty"`     // it was still withheld at a later loss, so no RESEND lets it go
+	NeverResent       bool                   `protobuf:"varint,870,opt,name=never_resent,json=neverResent,proto3" json:"never_resent,omitempty"`                    // it is inherited, and no RESEND lets it go: see outbox/inherited.go
 	HoldWaived        bool                   `protobuf:"varint,844,opt,name=hold_waived,json=holdWaived,proto3" json:"hold_waived,omitempty"`                       // an operator has said that it may go without a good hold
 	HoldLingers       bool                   `protobuf:"varint,861,opt,name=hold_lingers,json=holdLingers,proto3" json:"hold_lingers,omitempty"`                    // the undo of its last hold failed, so that may be in the way of the next
 	HoldUnsent        bool                   `protobuf:"varint,931,opt,name=hold_unsent,json=holdUnsent,proto3" json:"hold_unsent,omitempty"`                       // its hold is a renewal's, and no request that may take effect has named it
@@ -9601,7 +9686,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9613,7 +9698,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9626,7 +9711,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Links) GetLost() *Confirmed {
@@ -9643,9 +9728,9 @@ func (x *Links) GetInherited() bool {
 	return false
 }
 
-func (x *Links) GetInheritedEarlier() bool {
+func (x *Links) GetNeverResent() bool {
 	if x != nil {
-		return x.InheritedEarlier
+		return x.NeverResent
 	}
 	return false
 }
@@ -10124,7 +10209,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10136,7 +10221,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10149,7 +10234,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Write) GetResource() string {
@@ -10185,7 +10270,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10197,7 +10282,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10210,7 +10295,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -10257,7 +10342,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10269,7 +10354,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10282,7 +10367,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -10339,7 +10424,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10351,7 +10436,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10364,7 +10449,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -10404,7 +10489,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10416,7 +10501,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10429,7 +10514,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -10491,7 +10576,7 @@ type AskPermit struct {
 
 func (x *AskPermit) Reset() {
 	*x = AskPermit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10503,7 +10588,7 @@ func (x *AskPermit) String() string {
 func (*AskPermit) ProtoMessage() {}
 
 func (x *AskPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10516,7 +10601,7 @@ func (x *AskPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskPermit.ProtoReflect.Descriptor instead.
 func (*AskPermit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *AskPermit) GetService() string {
@@ -10586,7 +10671,7 @@ type Throttled struct {
 
 func (x *Throttled) Reset() {
 	*x = Throttled{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10598,7 +10683,7 @@ func (x *Throttled) String() string {
 func (*Throttled) ProtoMessage() {}
 
 func (x *Throttled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10611,7 +10696,7 @@ func (x *Throttled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throttled.ProtoReflect.Descriptor instead.
 func (*Throttled) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Throttled) GetSlowedUs() int64 {
@@ -10642,7 +10727,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10654,7 +10739,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10667,7 +10752,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Permit) GetGranted() bool {
@@ -10722,7 +10807,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10734,7 +10819,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10747,7 +10832,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -10822,7 +10907,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10834,7 +10919,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10847,7 +10932,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -10919,7 +11004,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10931,7 +11016,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10944,7 +11029,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{98}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -11042,7 +11127,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11054,7 +11139,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11067,7 +11152,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -11189,7 +11274,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11201,7 +11286,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11214,7 +11299,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -11264,7 +11349,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11276,7 +11361,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11289,7 +11374,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{101}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -11324,7 +11409,7 @@ type ServiceError struct {
 
 func (x *ServiceError) Reset() {
 	*x = ServiceError{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11336,7 +11421,7 @@ func (x *ServiceError) String() string {
 func (*ServiceError) ProtoMessage() {}
 
 func (x *ServiceError) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11349,7 +11434,7 @@ func (x *ServiceError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceError.ProtoReflect.Descriptor instead.
 func (*ServiceError) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{102}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *ServiceError) GetService() string {
@@ -11378,7 +11463,7 @@ type OwedTo struct {
 
 func (x *OwedTo) Reset() {
 	*x = OwedTo{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11390,7 +11475,7 @@ func (x *OwedTo) String() string {
 func (*OwedTo) ProtoMessage() {}
 
 func (x *OwedTo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11403,7 +11488,7 @@ func (x *OwedTo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedTo.ProtoReflect.Descriptor instead.
 func (*OwedTo) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{103}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *OwedTo) GetWorkflow() string {
@@ -11438,7 +11523,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11450,7 +11535,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11463,7 +11548,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{104}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *Wake) GetAsleep() []uint64 {
@@ -11493,7 +11578,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[107]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11505,7 +11590,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[107]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11560,7 +11645,7 @@ var File_internal_transport_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"!internal/transport/wire/log.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\"internal/transport/wire/lost.proto\x1a&internal/transport/wire/schedule.proto\x1a%internal/transport/wire/promise.proto\"\x8d\x01\n" +
+	"!internal/transport/wire/log.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\"internal/transport/wire/lost.proto\x1a&internal/transport/wire/schedule.proto\x1a%internal/transport/wire/promise.proto\"\xac\x01\n" +
 	"\x05Entry\x12\x1d\n" +
 	"\n" +
 	"elapsed_us\x18\x01 \x01(\x03R\telapsedUs\x12\x17\n" +
@@ -11568,7 +11653,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\abatches\x18\x03 \x03(\v2\x12.sluice.wire.BatchR\abatches\x12\x1e\n" +
 	"\n" +
 	"leadership\x18d \x01(\x06R\n" +
-	"leadership\"S\n" +
+	"leadership\x12\x1d\n" +
+	"\tcommitted\x18\xb0; \x01(\x04R\tcommitted\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
 	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xa6\x16\n" +
@@ -12317,7 +12403,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x12\x1d\n" +
 	"\tthrowaway\x18\xf8\n" +
-	" \x01(\bR\tthrowaway\"\xa0\x05\n" +
+	" \x01(\bR\tthrowaway\"\xef\x05\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_us\x18\x01 \x01(\x03R\aleaseUs\x12$\n" +
 	"\x0erelay_lease_us\x18\x02 \x01(\x03R\frelayLeaseUs\x12\x17\n" +
@@ -12339,8 +12425,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tworkflows\x18\xf8\n" +
 	" \x03(\v2\x1b.sluice.wire.WorkflowLimitsR\tworkflows\x122\n" +
 	"\tschedules\x18\xf9\n" +
-	" \x03(\v2\x13.sluice.v1.ScheduleR\tschedules\x12\x15\n" +
-	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"O\n" +
+	" \x03(\v2\x13.sluice.v1.ScheduleR\tschedules\x12M\n" +
+	"\x12outcome_extensions\x18\xb0; \x03(\v2\x1d.sluice.wire.OutcomeExtensionR\x11outcomeExtensions\x12\x15\n" +
+	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"q\n" +
+	"\x10OutcomeExtension\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x13\n" +
+	"\x05at_us\x18\x02 \x01(\x03R\x04atUs\x12\x15\n" +
+	"\x06old_us\x18\x03 \x01(\x03R\x05oldUs\x12\x15\n" +
+	"\x06new_us\x18\x04 \x01(\x03R\x05newUs\"O\n" +
 	"\x12EmbeddedCollection\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eindexed_fields\x18\x02 \x03(\tR\rindexedFields\"\xe1\x01\n" +
@@ -12454,11 +12546,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\x8b\x13\n" +
+	"\x12_version_at_commit\"\x81\x13\n" +
 	"\x05Links\x12+\n" +
 	"\x04lost\x18\x92\t \x01(\v2\x16.sluice.wire.ConfirmedR\x04lost\x12\x1d\n" +
-	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12,\n" +
-	"\x11inherited_earlier\x18\xe6\x06 \x01(\bR\x10inheritedEarlier\x12 \n" +
+	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12\"\n" +
+	"\fnever_resent\x18\xe6\x06 \x01(\bR\vneverResent\x12 \n" +
 	"\vhold_waived\x18\xcc\x06 \x01(\bR\n" +
 	"holdWaived\x12\"\n" +
 	"\fhold_lingers\x18\xdd\x06 \x01(\bR\vholdLingers\x12 \n" +
@@ -12697,7 +12789,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 108)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 109)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(KeyForm)(0),                        // 0: sluice.wire.KeyForm
 	(Base_State)(0),                     // 1: sluice.wire.Base.State
@@ -12784,98 +12876,99 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Leave)(nil),                       // 82: sluice.wire.Leave
 	(*Identity)(nil),                    // 83: sluice.wire.Identity
 	(*Settings)(nil),                    // 84: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 85: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 86: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 87: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 88: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 89: sluice.wire.Offers
-	(*Offer)(nil),                       // 90: sluice.wire.Offer
-	(*Forward)(nil),                     // 91: sluice.wire.Forward
-	(*Ticket)(nil),                      // 92: sluice.wire.Ticket
-	(*Grant)(nil),                       // 93: sluice.wire.Grant
-	(*Payload)(nil),                     // 94: sluice.wire.Payload
-	(*Effect)(nil),                      // 95: sluice.wire.Effect
-	(*Links)(nil),                       // 96: sluice.wire.Links
-	(*Write)(nil),                       // 97: sluice.wire.Write
-	(*Reference)(nil),                   // 98: sluice.wire.Reference
-	(*Job)(nil),                         // 99: sluice.wire.Job
-	(*Assigned)(nil),                    // 100: sluice.wire.Assigned
-	(*Send)(nil),                        // 101: sluice.wire.Send
-	(*AskPermit)(nil),                   // 102: sluice.wire.AskPermit
-	(*Throttled)(nil),                   // 103: sluice.wire.Throttled
-	(*Permit)(nil),                      // 104: sluice.wire.Permit
-	(*Report)(nil),                      // 105: sluice.wire.Report
-	(*Postponement)(nil),                // 106: sluice.wire.Postponement
-	(*Failing)(nil),                     // 107: sluice.wire.Failing
-	(*Result)(nil),                      // 108: sluice.wire.Result
-	(*Receipt)(nil),                     // 109: sluice.wire.Receipt
-	(*Digest)(nil),                      // 110: sluice.wire.Digest
-	(*ServiceError)(nil),                // 111: sluice.wire.ServiceError
-	(*OwedTo)(nil),                      // 112: sluice.wire.OwedTo
-	(*Wake)(nil),                        // 113: sluice.wire.Wake
-	nil,                                 // 114: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 115: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 116: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 117: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 118: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 119: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 120: sluice.v1.Release
-	(*Tick)(nil),                        // 121: sluice.wire.Tick
-	(*api.ResolveRequest)(nil),          // 122: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 123: sluice.v1.ApprovalDecision
-	(*Confirmed)(nil),                   // 124: sluice.wire.Confirmed
-	(*Lacking)(nil),                     // 125: sluice.wire.Lacking
-	(*Reached)(nil),                     // 126: sluice.wire.Reached
-	(*Replay)(nil),                      // 127: sluice.wire.Replay
-	(*api.GetOutcomeRequest)(nil),       // 128: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 129: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 130: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 131: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 132: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 133: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 134: sluice.v1.ListSubmissionsRequest
-	(*api.ListSchedulesRequest)(nil),    // 135: sluice.v1.ListSchedulesRequest
-	(*api.ListResolutionsRequest)(nil),  // 136: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 137: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 138: sluice.v1.ListApprovalsRequest
-	(*Audit)(nil),                       // 139: sluice.wire.Audit
-	(*api.Error)(nil),                   // 140: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 141: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 142: sluice.v1.Status
-	(*api.HotResource)(nil),             // 143: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 144: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 145: sluice.v1.ListWorkflowsResponse
-	(*AuditReply)(nil),                  // 146: sluice.wire.AuditReply
-	(*Timeline)(nil),                    // 147: sluice.wire.Timeline
-	(*Reach)(nil),                       // 148: sluice.wire.Reach
-	(*ReplayReply)(nil),                 // 149: sluice.wire.ReplayReply
-	(*api.Submission)(nil),              // 150: sluice.v1.Submission
-	(*api.ListSchedulesResponse)(nil),   // 151: sluice.v1.ListSchedulesResponse
-	(*DueSchedules)(nil),                // 152: sluice.wire.DueSchedules
-	(*Skip)(nil),                        // 153: sluice.wire.Skip
-	(*api.Assignment)(nil),              // 154: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 155: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 156: sluice.v1.ListApprovalsResponse
-	(*api.Owed)(nil),                    // 157: sluice.v1.Owed
-	(*api.Preview)(nil),                 // 158: sluice.v1.Preview
-	(Reservation)(0),                    // 159: sluice.wire.Reservation
-	(*api.SubmitRequest)(nil),           // 160: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 161: sluice.v1.Take
-	(*Pass)(nil),                        // 162: sluice.wire.Pass
-	(*api.ConfigureRequest)(nil),        // 163: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 164: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 165: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 166: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 167: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 168: sluice.v1.Return
+	(*OutcomeExtension)(nil),            // 85: sluice.wire.OutcomeExtension
+	(*EmbeddedCollection)(nil),          // 86: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 87: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 88: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 89: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 90: sluice.wire.Offers
+	(*Offer)(nil),                       // 91: sluice.wire.Offer
+	(*Forward)(nil),                     // 92: sluice.wire.Forward
+	(*Ticket)(nil),                      // 93: sluice.wire.Ticket
+	(*Grant)(nil),                       // 94: sluice.wire.Grant
+	(*Payload)(nil),                     // 95: sluice.wire.Payload
+	(*Effect)(nil),                      // 96: sluice.wire.Effect
+	(*Links)(nil),                       // 97: sluice.wire.Links
+	(*Write)(nil),                       // 98: sluice.wire.Write
+	(*Reference)(nil),                   // 99: sluice.wire.Reference
+	(*Job)(nil),                         // 100: sluice.wire.Job
+	(*Assigned)(nil),                    // 101: sluice.wire.Assigned
+	(*Send)(nil),                        // 102: sluice.wire.Send
+	(*AskPermit)(nil),                   // 103: sluice.wire.AskPermit
+	(*Throttled)(nil),                   // 104: sluice.wire.Throttled
+	(*Permit)(nil),                      // 105: sluice.wire.Permit
+	(*Report)(nil),                      // 106: sluice.wire.Report
+	(*Postponement)(nil),                // 107: sluice.wire.Postponement
+	(*Failing)(nil),                     // 108: sluice.wire.Failing
+	(*Result)(nil),                      // 109: sluice.wire.Result
+	(*Receipt)(nil),                     // 110: sluice.wire.Receipt
+	(*Digest)(nil),                      // 111: sluice.wire.Digest
+	(*ServiceError)(nil),                // 112: sluice.wire.ServiceError
+	(*OwedTo)(nil),                      // 113: sluice.wire.OwedTo
+	(*Wake)(nil),                        // 114: sluice.wire.Wake
+	nil,                                 // 115: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 116: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 117: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 118: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 119: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 120: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 121: sluice.v1.Release
+	(*Tick)(nil),                        // 122: sluice.wire.Tick
+	(*api.ResolveRequest)(nil),          // 123: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 124: sluice.v1.ApprovalDecision
+	(*Confirmed)(nil),                   // 125: sluice.wire.Confirmed
+	(*Lacking)(nil),                     // 126: sluice.wire.Lacking
+	(*Reached)(nil),                     // 127: sluice.wire.Reached
+	(*Replay)(nil),                      // 128: sluice.wire.Replay
+	(*api.GetOutcomeRequest)(nil),       // 129: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 130: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 131: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 132: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 133: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 134: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 135: sluice.v1.ListSubmissionsRequest
+	(*api.ListSchedulesRequest)(nil),    // 136: sluice.v1.ListSchedulesRequest
+	(*api.ListResolutionsRequest)(nil),  // 137: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 138: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 139: sluice.v1.ListApprovalsRequest
+	(*Audit)(nil),                       // 140: sluice.wire.Audit
+	(*api.Error)(nil),                   // 141: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 142: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 143: sluice.v1.Status
+	(*api.HotResource)(nil),             // 144: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 145: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 146: sluice.v1.ListWorkflowsResponse
+	(*AuditReply)(nil),                  // 147: sluice.wire.AuditReply
+	(*Timeline)(nil),                    // 148: sluice.wire.Timeline
+	(*Reach)(nil),                       // 149: sluice.wire.Reach
+	(*ReplayReply)(nil),                 // 150: sluice.wire.ReplayReply
+	(*api.Submission)(nil),              // 151: sluice.v1.Submission
+	(*api.ListSchedulesResponse)(nil),   // 152: sluice.v1.ListSchedulesResponse
+	(*DueSchedules)(nil),                // 153: sluice.wire.DueSchedules
+	(*Skip)(nil),                        // 154: sluice.wire.Skip
+	(*api.Assignment)(nil),              // 155: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 156: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 157: sluice.v1.ListApprovalsResponse
+	(*api.Owed)(nil),                    // 158: sluice.v1.Owed
+	(*api.Preview)(nil),                 // 159: sluice.v1.Preview
+	(Reservation)(0),                    // 160: sluice.wire.Reservation
+	(*api.SubmitRequest)(nil),           // 161: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 162: sluice.v1.Take
+	(*Pass)(nil),                        // 163: sluice.wire.Pass
+	(*api.ConfigureRequest)(nil),        // 164: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 165: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 166: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 167: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 168: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 169: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	10,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	11,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	24,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	15,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	114, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	115, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	115, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	116, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
 	35,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
 	25,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
 	28,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
@@ -12886,36 +12979,36 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	50,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
 	51,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
 	53,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	117, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	118, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	118, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	119, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
 	54,  // 18: sluice.wire.Command.signal:type_name -> sluice.wire.Signal
 	58,  // 19: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	119, // 20: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	120, // 20: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
 	30,  // 21: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
-	120, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	121, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
 	56,  // 23: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
 	55,  // 24: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	121, // 25: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
-	113, // 26: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
+	122, // 25: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
+	114, // 26: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
 	69,  // 27: sluice.wire.Command.join:type_name -> sluice.wire.Join
 	70,  // 28: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
 	78,  // 29: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	91,  // 30: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	88,  // 31: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	93,  // 32: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	101, // 33: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	102, // 34: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
-	105, // 35: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	122, // 36: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	92,  // 30: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	89,  // 31: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	94,  // 32: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	102, // 33: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	103, // 34: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
+	106, // 35: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	123, // 36: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
 	12,  // 37: sluice.wire.Command.query:type_name -> sluice.wire.Query
 	82,  // 38: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
 	49,  // 39: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	123, // 40: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	124, // 40: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
 	64,  // 41: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	124, // 42: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
-	125, // 43: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
-	126, // 44: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
-	127, // 45: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
+	125, // 42: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
+	126, // 43: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
+	127, // 44: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
+	128, // 45: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
 	23,  // 46: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
 	16,  // 47: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
 	75,  // 48: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
@@ -12927,58 +13020,58 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	27,  // 54: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
 	44,  // 55: sluice.wire.Query.search:type_name -> sluice.wire.Search
 	32,  // 56: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	100, // 57: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	112, // 58: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
-	128, // 59: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	129, // 60: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	130, // 61: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	131, // 62: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	132, // 63: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	133, // 64: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	134, // 65: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	135, // 66: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
-	136, // 67: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	137, // 68: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	138, // 69: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	139, // 70: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	101, // 57: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	113, // 58: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
+	129, // 59: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	130, // 60: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	131, // 61: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	132, // 62: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	133, // 63: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	134, // 64: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	135, // 65: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	136, // 66: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
+	137, // 67: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	138, // 68: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	139, // 69: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	140, // 70: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
 	40,  // 71: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
 	14,  // 72: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	140, // 73: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	141, // 74: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	141, // 73: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	142, // 74: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
 	26,  // 75: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
 	36,  // 76: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	99,  // 77: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	100, // 77: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
 	47,  // 78: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	94,  // 79: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	95,  // 79: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
 	57,  // 80: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
 	41,  // 81: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
 	83,  // 82: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
 	74,  // 83: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	142, // 84: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	143, // 85: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	144, // 86: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	145, // 87: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	95,  // 88: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	146, // 89: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
-	147, // 90: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
-	148, // 91: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
-	149, // 92: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	143, // 84: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	144, // 85: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	145, // 86: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	146, // 87: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	96,  // 88: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	147, // 89: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	148, // 90: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
+	149, // 91: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
+	150, // 92: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
 	63,  // 93: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	150, // 94: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	150, // 95: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	151, // 96: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
-	152, // 97: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
-	153, // 98: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
-	154, // 99: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	155, // 100: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	156, // 101: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	151, // 94: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	151, // 95: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	152, // 96: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
+	153, // 97: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
+	154, // 98: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
+	155, // 99: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	156, // 100: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	157, // 101: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
 	15,  // 102: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
 	19,  // 103: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
 	23,  // 104: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
 	20,  // 105: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	110, // 106: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	104, // 107: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	157, // 108: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	111, // 106: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	105, // 107: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	158, // 108: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
 	33,  // 109: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
 	18,  // 110: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
 	16,  // 111: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
@@ -12991,7 +13084,7 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	26,  // 118: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
 	29,  // 119: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
 	31,  // 120: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	119, // 121: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	120, // 121: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
 	43,  // 122: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
 	44,  // 123: sluice.wire.Watched.search:type_name -> sluice.wire.Search
 	24,  // 124: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
@@ -12999,115 +13092,116 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	61,  // 126: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
 	36,  // 127: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
 	39,  // 128: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	108, // 129: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	109, // 129: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
 	43,  // 130: sluice.wire.Seal.records:type_name -> sluice.wire.Access
 	32,  // 131: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
 	44,  // 132: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
 	46,  // 133: sluice.wire.Seal.held:type_name -> sluice.wire.Held
 	53,  // 134: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	140, // 135: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	141, // 135: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
 	42,  // 136: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
 	59,  // 137: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
 	57,  // 138: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
 	41,  // 139: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
 	39,  // 140: sluice.wire.Seal.told:type_name -> sluice.wire.Told
 	39,  // 141: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	116, // 142: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	158, // 143: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	117, // 142: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	159, // 143: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
 	26,  // 144: sluice.wire.Access.base:type_name -> sluice.wire.Base
 	45,  // 145: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	159, // 146: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	160, // 146: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
 	2,   // 147: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
 	67,  // 148: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
 	48,  // 149: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	140, // 150: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	94,  // 151: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	140, // 152: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	141, // 150: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	95,  // 151: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	141, // 152: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
 	57,  // 153: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	160, // 154: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	120, // 155: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	161, // 154: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	121, // 155: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
 	57,  // 156: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
 	32,  // 157: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	108, // 158: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	161, // 159: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	109, // 158: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	162, // 159: sluice.wire.Take.request:type_name -> sluice.v1.Take
 	3,   // 160: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
 	62,  // 161: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
 	61,  // 162: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	162, // 163: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	163, // 163: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
 	67,  // 164: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
 	61,  // 165: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
 	66,  // 166: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
 	0,   // 167: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
 	45,  // 168: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	159, // 169: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	108, // 170: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	160, // 169: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	109, // 170: sluice.wire.Step.result:type_name -> sluice.wire.Result
 	4,   // 171: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
 	68,  // 172: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
 	84,  // 173: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
 	83,  // 174: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	163, // 175: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	164, // 175: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
 	84,  // 176: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
 	71,  // 177: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
 	81,  // 178: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
 	79,  // 179: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
 	72,  // 180: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	86,  // 181: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	164, // 182: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	87,  // 181: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	165, // 182: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
 	80,  // 183: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
 	81,  // 184: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
 	79,  // 185: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
 	71,  // 186: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
 	73,  // 187: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	165, // 188: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	166, // 188: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
 	75,  // 189: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
 	77,  // 190: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
 	76,  // 191: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
-	165, // 192: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	166, // 192: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
 	84,  // 193: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
 	79,  // 194: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	87,  // 195: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	86,  // 196: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	85,  // 197: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	88,  // 195: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	87,  // 196: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	86,  // 197: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
 	52,  // 198: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	166, // 199: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	89,  // 200: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	110, // 201: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	111, // 202: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	90,  // 203: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	167, // 204: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	168, // 205: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	105, // 206: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	101, // 207: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 208: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 209: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	97,  // 210: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	98,  // 211: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	108, // 212: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	107, // 213: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	96,  // 214: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	45,  // 215: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	124, // 216: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	36,  // 217: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 218: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	95,  // 219: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	60,  // 220: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	91,  // 221: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 222: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	103, // 223: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	108, // 224: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	106, // 225: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	107, // 226: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	108, // 227: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 228: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	67,  // 229: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 230: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 231: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	108, // 232: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	233, // [233:233] is the sub-list for method output_type
-	233, // [233:233] is the sub-list for method input_type
-	233, // [233:233] is the sub-list for extension type_name
-	233, // [233:233] is the sub-list for extension extendee
-	0,   // [0:233] is the sub-list for field type_name
+	167, // 199: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	85,  // 200: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
+	90,  // 201: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	111, // 202: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	112, // 203: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	91,  // 204: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	168, // 205: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	169, // 206: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	106, // 207: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	102, // 208: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 209: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 210: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	98,  // 211: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	99,  // 212: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	109, // 213: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	108, // 214: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	97,  // 215: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	45,  // 216: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	125, // 217: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	36,  // 218: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 219: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	96,  // 220: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	60,  // 221: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	92,  // 222: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 223: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	104, // 224: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	109, // 225: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	107, // 226: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	108, // 227: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	109, // 228: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 229: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	67,  // 230: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 231: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 232: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	109, // 233: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	234, // [234:234] is the sub-list for method output_type
+	234, // [234:234] is the sub-list for method input_type
+	234, // [234:234] is the sub-list for extension type_name
+	234, // [234:234] is the sub-list for extension extendee
+	0,   // [0:234] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -13199,17 +13293,17 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[27].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[29].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[36].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[86].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[87].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[96].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[99].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[88].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[97].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[100].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   108,
+			NumMessages:   109,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1139,7 +1139,7 @@ func _(m *Links) {
 		protoimpl.MessageState{},
 		m.Lost,
 		m.Inherited,
-		m.InheritedEarlier,
+		m.NeverResent,
 		m.HoldWaived,
 		m.HoldLingers,
 		m.HoldUnsent,
@@ -1216,7 +1216,7 @@ func (m *Links) Append(b []byte) []byte {
 		len(m.unknownFields) > 0 ||
 		m.Lost != nil ||
 		m.Inherited ||
-		m.InheritedEarlier ||
+		m.NeverResent ||
 		m.HoldWaived ||
 		m.HoldLingers ||
 		m.HoldUnsent ||

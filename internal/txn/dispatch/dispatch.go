@@ -84,7 +84,7 @@ func Load(set *table.Set, owner Owner) *Dispatcher {
 		retryStates: outcome.LoadRetryStates(set, owner.ClockUs),
 	}
 	d.Outbox = outbox.Load(set, builtInOwner{owner, d})
-	d.outcomes = outcome.LoadStore(set, owner.ClockUs, d.owesAny)
+	d.outcomes = outcome.LoadStore(set, owner.ClockUs, d.owesAny, owner.Settings)
 	d.row = d.rows.Get(0)
 	if d.row == nil {
 		d.row = d.rows.Insert(0)

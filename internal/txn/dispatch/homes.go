@@ -93,10 +93,19 @@ func (d *Dispatcher) useReadyHomes() {
 	if ready == old.Homes {
 		return
 	}
-	old.EndedAt = d.owner.Position()
+	old.EndedAt, old.KeepsProxies = d.owner.Position(), old.Homes == 0 && !d.losesSightOfDeferredWrites()
 	d.row.Maps = append(d.row.Maps, &wire.MapRow{Homes: ready})
 	d.dropOldMaps()
 	d.ShareSettings()
+}
+
+// ExtendMaps keeps each map for as long as a raise of outcome_memory keeps its outcomes.
+func (d *Dispatcher) ExtendMaps(raise *wire.OutcomeExtension) {
+	for _, m := range d.row.Maps {
+		if m.ExpiresUs > raise.AtUs {
+			m.ExpiresUs = max(m.ExpiresUs, raise.AtUs+raise.NewUs)
+		}
+	}
 }
 
 // dropOldMaps forgets the maps whose outcomes have all expired, so that lookups stop asking their homes.

@@ -60,7 +60,7 @@ func (d *Dispatcher) share(s *wire.ServiceLimits) (concurrency, drainRate uint32
 func (d *Dispatcher) ShareSettings() {
 	d.Outbox.MarkAllDirty()
 	all := d.owner.Settings()
-	share := &wire.Settings{RelayLeaseUs: all.RelayLeaseUs, Level: all.Level}
+	share := &wire.Settings{RelayLeaseUs: all.RelayLeaseUs, Level: all.Level, OutcomeExtensions: all.OutcomeExtensions}
 	for _, s := range all.Services {
 		limits := &wire.ServiceLimits{Name: s.Name}
 		limits.Concurrency, limits.DrainRate = d.share(s)

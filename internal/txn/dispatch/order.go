@@ -43,6 +43,7 @@ func (d *Dispatcher) Add(e *wire.Effect, ancestor uint64, after ...Ref) {
 		return
 	}
 	d.count(e)
+	d.keepInSight(e.Id)
 	d.send(home, item)
 }
 

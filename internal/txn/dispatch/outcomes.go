@@ -59,12 +59,21 @@ func (d *Dispatcher) LeaveRetryState(workflow string, retryState *wire.RetryStat
 }
 
 // owesAny says whether the built-in home must keep a commit past its time. Its effects need not be in the built-in home:
-// a deferred write goes to the home that its record has when the load arrives (H5).
+// a deferred write goes to the home that its record has when the load arrives (H5). It then leaves a proxy, so that
+// the test stays exact. A coarser one would bring back an outcome whose id has been accepted again.
 func (d *Dispatcher) owesAny(after, last uint64) bool {
-	if d.inForce().Homes > 0 {
+	if d.inForce().Homes > 0 && !d.row.Maps[0].KeepsProxies {
 		return d.Outbox.OwedSpans().Overlap(after, last)
 	}
 	return d.Outbox.OwesAny(after, last)
+}
+
+// keepInSight takes an effect that goes to an added home, and leaves a proxy if the built-in home has its commit's outcome.
+func (d *Dispatcher) keepInSight(effect uint64) {
+	if first := d.row.Maps[0]; first.KeepsProxies && effect <= first.EndedAt {
+		d.Outbox.AddProxy(effect)
+		d.noteAwaited(effect, BuiltIn)
+	}
 }
 
 // retryMemoryUs is far longer than a caller waits before it tries an id again.

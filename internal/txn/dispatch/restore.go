@@ -147,6 +147,14 @@ func (d *Dispatcher) Resend(r *api.ResolveRequest) bool {
 	return true
 }
 
+// Exempt is Outbox.Exempt in every home, since the orderer does not know which has an effect that is not listed.
+func (d *Dispatcher) Exempt(effect uint64) {
+	d.Outbox.Exempt(effect)
+	for _, f := range d.feeds {
+		f.Send(&wire.Item{Kind: wire.Item_EXEMPT, Effect: &wire.Effect{Id: effect}})
+	}
+}
+
 // unlistResent takes some of the proxies that a RESEND has let go off the list. Later sweeps take the rest.
 func (d *Dispatcher) unlistResent(from uint64) {
 	d.row.UnlistFrom = d.Outbox.SweepParked(from, func(e *wire.Effect) {

@@ -56,7 +56,7 @@ func Load(store table.Store) *Machine {
 	m.outbox = outbox.Load(set, owner{m})
 	m.outcomes = outcome.LoadStore(set, func() int64 { return m.state.OrdererClockUs }, func(after, last uint64) bool {
 		return m.owedSpans().Overlap(after, last)
-	})
+	}, func() *wire.Settings { return m.state.Settings })
 	return m
 }
 
@@ -216,6 +216,11 @@ func (m *Machine) take(item *wire.Item) {
 		m.doubt(item.Loss)
 	case wire.Item_RESEND:
 		m.outbox.Resend(item.Resolve.Service)
+	case wire.Item_EXEMPT:
+		// If it has been parked meanwhile, the orderer would take it off the list at a RESEND.
+		if e := m.outbox.Exempt(item.Effect.Id); e.GetParked() != nil {
+			owner{m}.Parked(e)
+		}
 	case wire.Item_TRACE:
 		m.outbox.Trace(item.Effect.Id, item.Before)
 	case wire.Item_SETTINGS:

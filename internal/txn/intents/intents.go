@@ -349,8 +349,7 @@ func (in *Table) Discard() {
 	for _, t := range slices.SortedFunc(maps.Values(in.byTimestamp), attempts.ByBirth) {
 		intent := in.End(t)
 		in.Unpin(intent)
-		in.outbox.Cancel(intent.Effect)
-		in.parkInDoubt(in.newEffect(t, intent), t.Seal())
+		in.parkInDoubt(in.standIn(t, intent), t.Seal())
 	}
 	clear(in.returning)
 	for _, l := range in.allLanes() {

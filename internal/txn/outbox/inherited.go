@@ -1,6 +1,10 @@
 package outbox
 
-import "sluice/internal/transport/wire"
+import (
+	"cmp"
+
+	"sluice/internal/transport/wire"
+)
 
 // A restored history parks each effect that it inherited when that effect's turn comes, and sends nothing
 // for it. Not even a resend under the old key is safe:
@@ -15,25 +19,64 @@ import "sluice/internal/transport/wire"
 //
 //	a mail is retried and sent, and a restore parks it     the operator leaves it parked, and takes a new backup
 //	that backup is restored                                nothing was resolved after it, and yet the mail would go twice
+//
+// It also leaves what that word does not make safe (whyNeverResent), and what the operator has taken out of it (Exempt).
 
 // ResentPerSweep is how many parked effects one step of the log looks at, as for a Resend.
 // A million in one step would stop every replica for half a minute. Only tests change it.
 var ResentPerSweep = 1024
 
 func (o *Outbox) withholds(e *wire.Effect) bool {
-	return e.Links.Inherited && (e.Links.InheritedEarlier || o.peek(e.Service).Withholding)
+	return e.Links.Inherited && (e.Links.NeverResent || o.peek(e.Service).Withholding)
 }
 
 // Resendable reports whether a Resend of its service lets a parked effect go.
 func Resendable(parked *wire.Effect) bool {
-	return parked.Links.Inherited && !parked.Links.InheritedEarlier
+	return parked.Links.Inherited && !parked.Links.NeverResent
+}
+
+// whyNeverResent says why an inherited effect may be unwanted though no operator has resolved it, or returns "".
+// Sluice itself gives up a refused call that a stage hears, and so no log names that:
+//
+//	a booking is refused, and a stage refunds its charge     after a restore the carrier has room, and a resend books the load
+//
+// A relay sends no call that is older than its key. But a write has no key, and its version shows only that it was not made:
+//
+//	a commit is in the survivor's log alone, and the majority aborts it     a resend finds the old version, and makes the write
+func whyNeverResent(e *wire.Effect) string {
+	switch {
+	case e.Links.Heard && e.Links.Irreversible:
+		return "its service may have refused it, and a stage have acted on that"
+	case len(e.Writes) > 0 && e.FirstWallMs == wire.BeforeAnyKey:
+		return "its commit may never have reached a majority"
+	}
+	return ""
+}
+
+// Exempt keeps a withheld effect from every Resend, so that it is parked when its turn comes. It returns nil if nothing has changed.
+func (o *Outbox) Exempt(id uint64) *wire.Effect {
+	if e := o.get(id); e == nil || e.Links.Proxy || e.Links.NeverResent || !e.Links.Inherited {
+		return nil
+	}
+	e := o.edit(id)
+	e.Links.NeverResent = true
+	return e
+}
+
+// leaveWithheldBehind ends head's job before the first write that is withheld, which would otherwise travel with it.
+func (o *Outbox) leaveWithheldBehind(head *wire.Effect) {
+	for e, size := head, uint32(1); size < head.Links.JobSize; size++ {
+		if e = o.get(e.Links.Followers[0]); e.Links.Inherited && e.Links.NeverResent {
+			head.Links.JobSize = size
+		}
+	}
 }
 
 func (o *Outbox) parkInherited(e *wire.Effect) {
 	o.resume(e)
 	advice := "resolve it, or see `sluice resend --help`"
-	if e.Links.InheritedEarlier {
-		advice = "resolve it, since `sluice resend` speaks only for a later restore"
+	if e.Links.NeverResent {
+		advice = "resolve it, since " + cmp.Or(whyNeverResent(e), "`sluice resend` leaves what an earlier restore has withheld, or a `resolve` has named")
 	}
 	o.Park(e, &wire.Result{
 		Kind:   wire.Result_IN_DOUBT,

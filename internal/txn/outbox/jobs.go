@@ -165,6 +165,8 @@ func (o *Outbox) grant(e *wire.Effect, gateway uint64, direct bool) (grant uint6
 	o.correctFirstSend(e)
 	if e.Links.JobSize == 0 {
 		e.Links.JobSize = o.measure(e)
+	} else if !o.resendsUnproved() {
+		o.leaveWithheldBehind(e)
 	}
 	s := o.service(e.Service)
 	s.Grants++

@@ -17,7 +17,7 @@ const maxSought = 1000
 func (o *Outbox) ListOwed(q *wire.OwedTo) (owed []*api.Owed) {
 	found := map[uint64]bool{}
 	for id := q.Epoch + 1; q.Epoch != 0 && id <= q.Epoch+maxSought; id++ {
-		if e := o.get(id); e != nil && e.Workflow != q.Workflow {
+		if e := o.get(id); e != nil && !e.Links.Proxy && e.Workflow != q.Workflow {
 			break
 		}
 		found[id] = true

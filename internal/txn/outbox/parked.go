@@ -106,9 +106,13 @@ func (o *Outbox) Retry(id, configurationVersion uint64) {
 	}
 	e.ConfigurationVersion = configurationVersion
 	holdExpired := e.Parked.HoldExpired // the operator has been told so
+	if e.InheritedSend != 0 && !o.reusesLostKeys() {
+		// The lost history may have had the next generations too. Its service's grants have jumped at the restore, and never repeat.
+		e.Leadership = o.peek(e.Service).Grants
+	}
 	e.InheritedSend = 0
 	e.Generation++
-	e.Links.Inherited, e.Links.InheritedEarlier = false, false
+	e.Links.Inherited, e.Links.NeverResent = false, false
 	e.FirstWallMs = 0
 	e.Failing, e.HarmlessSends = nil, 0
 	e.Parked, e.Grants, e.Sends, e.DeadlineWallNs = nil, 0, 0, 0

@@ -14,6 +14,9 @@ func (o *Outbox) AddAwaiting(e *wire.Effect, ancestor uint64, after, awaited []u
 	o.Add(e, ancestor, after...)
 }
 
+// AddProxy makes one that nothing follows yet.
+func (o *Outbox) AddProxy(id uint64) { o.proxy(id) }
+
 func (o *Outbox) proxy(id uint64) *wire.Effect {
 	if e := o.edit(id); e != nil {
 		return e

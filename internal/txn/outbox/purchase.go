@@ -99,6 +99,15 @@ func (o *Outbox) believesExpiry(e *wire.Effect, result *wire.Result) bool {
 
 func (o *Outbox) takeExpired(e *wire.Effect, result *wire.Result) {
 	o.recall(e.Id)
+	inherited := result.Kind != wire.Result_REFUSED && e.InheritedSend != 0 && !o.resendsUnproved()
+	if inherited && o.tell(e, hold.ExpiredInherited, nil, nil) == hold.Withhold {
+		o.Park(e, &wire.Result{
+			Kind: wire.Result_IN_DOUBT, RunningUntilWallMs: result.RunningUntilWallMs,
+			Reason: "the cluster was restored, and the history that was lost may have made this purchase. " +
+				"Its hold has expired, so it cannot be resent: resolve it. A retry asks for another hold",
+		})
+		return
+	}
 	if result.Kind != wire.Result_REFUSED {
 		o.tell(e, hold.ExpiredUnanswered, nil, nil)
 		return

@@ -23,14 +23,16 @@ type Store struct {
 	nowUs func() int64
 	owed  Owed
 	list  listWriter
+
+	settings func() *wire.Settings
 }
 
 // Owed reports whether an effect may be owed whose id is above after, and at most last.
 type Owed func(after, last uint64) bool
 
 // LoadStore opens the store. nowUs is the orderer's clock.
-func LoadStore(set *table.Set, nowUs func() int64, owed Owed) *Store {
-	return &Store{rows: table.Cold[string, wire.OutcomeRow](set, Prefix, gaps), nowUs: nowUs, owed: owed, list: listWriter{set: set}}
+func LoadStore(set *table.Set, nowUs func() int64, owed Owed, settings func() *wire.Settings) *Store {
+	return &Store{rows: table.Cold[string, wire.OutcomeRow](set, Prefix, gaps), nowUs: nowUs, owed: owed, list: listWriter{set: set}, settings: settings}
 }
 
 // Keep remembers a decision, and lists it.
@@ -41,7 +43,7 @@ func (s *Store) Keep(workflow string, row *wire.OutcomeRow) {
 
 // Get implements Source.
 func (s *Store) Get(key string) *wire.OutcomeRow {
-	if row := s.rows.Get(key); row != nil && !expired(row, s.nowUs(), s.owed) {
+	if row := s.rows.Get(key); row != nil && !expired(row, s.nowUs(), s.owed, s.settings().GetOutcomeExtensions()) {
 		return row
 	}
 	return nil
@@ -64,16 +66,31 @@ func (s *Store) Trace(workflow string) *wire.TraceRow { return s.Get(traceKey(wo
 // traceKey is no workflow id, and is longer than the id's attemptKey.
 func traceKey(workflow string) string { return workflow + "\x00trace" }
 
-func expired(row *wire.OutcomeRow, nowUs int64, owed Owed) bool {
-	return row.ExpiresUs <= nowUs && !owed(row.Outcome.GetEpoch(), row.LastEffect)
+func expired(row *wire.OutcomeRow, nowUs int64, owed Owed, extensions []*wire.OutcomeExtension) bool {
+	epoch := row.Outcome.GetEpoch()
+	return Extended(row.ExpiresUs, epoch, extensions) <= nowUs && !owed(epoch, row.LastEffect)
+}
+
+// Extended returns when the outcome of an epoch expires, given the time in its row. No raise of outcome_memory brings an outcome
+// back, since some replicas may have deleted that. But each holds for those that it finds. Otherwise:
+//
+//	an id commits while outcomes are kept for an hour     an operator raises that to a day, for the sake of slow retries
+//	the id is retried after two hours                     it commits again
+func Extended(expiresUs int64, epoch uint64, extensions []*wire.OutcomeExtension) int64 {
+	for _, x := range extensions {
+		if epoch <= x.Position && expiresUs > x.AtUs {
+			expiresUs = max(expiresUs, min(expiresUs-x.OldUs, x.AtUs)+x.NewUs)
+		}
+	}
+	return expiresUs
 }
 
 // Sweep says which stored rows may be deleted at leisure. Any goroutine may call owed, and the function that it returns.
 func (s *Store) Sweep(owed Owed) (prefix []byte, isExpired func(value []byte) bool) {
-	nowUs := s.nowUs()
+	nowUs, extensions := s.nowUs(), s.settings().GetOutcomeExtensions()
 	return []byte{Prefix}, func(value []byte) bool {
 		row, err := table.Decode[wire.OutcomeRow](value)
-		return err == nil && expired(row, nowUs, owed)
+		return err == nil && expired(row, nowUs, owed, extensions)
 	}
 }
 

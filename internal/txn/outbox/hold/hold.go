@@ -48,6 +48,7 @@ type Fact int
 const (
 	Expired           Fact = iota // its relay had no time left to send it, and none of its requests has taken effect
 	ExpiredUnanswered             // likewise, but one of them may have
+	ExpiredInherited              // likewise, and that may have been in a history which was lost
 	Alarm                         // the time of a Sleep has come
 	Granted                       // its rescue has made a hold
 	Refused                       // its rescue has made none
@@ -114,6 +115,10 @@ func Next(s State, e Event) (State, Action) {
 
 	case e.Fact == Restored:
 		s.PatientUntilUs = 0
+		return s.become(Held, Withhold)
+
+	// A resend repeats old requests, and makes no new one. Otherwise a card that the lost history has captured is authorized again.
+	case s.Phase == Held && e.Fact == ExpiredInherited:
 		return s.become(Held, Withhold)
 
 	// Until the old hold must have run out, a service may refuse the next for its sake, or answer with the old one.

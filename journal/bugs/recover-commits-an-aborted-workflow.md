@@ -1,0 +1,13 @@
+# recover-commits-an-aborted-workflow: `recover` turned a refunded abort into a commit, and reported nothing
+
+**Fixed.** Found by a model that tested the operator's tools from outside.
+
+**How it showed.** A leader logged a commit and was cut off. The majority aborted the attempt, refunded its charge, and was lost. After the old leader's recovery the workflow was `COMMITTED`, with its credit, and nothing was parked.
+
+**Cause.** A recovery applied the whole log, and doubted only the calls that its end still owed. `resend` would even have made that end's writes.
+
+**Fix.** Each entry notes its leader's commit index. `recover` names every commit beyond the highest note, parks a notice and its submissions, and keeps its writes from `resend`. `--drop-unconfirmed` leaves those entries out. See [after a lost history](../after-a-lost-history.md).
+
+**Test.** `TestARecoveryParksEachUnconfirmedCommitWithAllThatItOwes`, `TestACommitThatOnlyTheSurvivorHadIsNamedAndParkedOrDropped`.
+
+**Cost.** A few bytes in each entry, and some notices after each recovery under load. By default the commit still stands until a person looks: its outcome and its embedded records can be read, and resolving the notice takes nothing back.
