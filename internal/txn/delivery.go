@@ -30,6 +30,7 @@ func (m *Machine) push(gateway uint64, job *wire.Job) {
 // Finished implements outbox.Owner, for the effects of every home.
 func (m owner) Finished(e *wire.Effect, result *wire.Result) {
 	m.wakeOrdered(e)
+	m.rememberReceipts(e, result)
 	switch {
 	case e.Links.Lost != nil:
 		m.lostResolved(e)
@@ -50,6 +51,8 @@ func (m *Machine) callFinished(e *wire.Effect, result *wire.Result) {
 	}
 	if t := m.attempts.BornAt(e.Links.Attempt); t != nil && t.PendingCall(e.Id) != nil {
 		m.answered(t.PendingCall(e.Id), result, at)
+	} else {
+		m.traces.Answered(e.Workflow, e.Id, result)
 	}
 }
 

@@ -31,16 +31,20 @@ type Call struct {
 	name          callName          // valid while named: see Attempt.name
 	named         bool
 
-	told    tag           // what the workflow was told, once it has been
-	done    chan struct{} // nil from then on
-	waits   []*api.ServiceWait
-	failure *api.Error // if its answer could not be had
+	told tag // what the workflow was told, once it has been
+	// toldEarlier is what earlier copies of the call were told. The caller may have heard any of them: see copies.go.
+	toldEarlier []tag
+	done        chan struct{} // nil once it has been told
+	waits       []*api.ServiceWait
+	failure     *api.Error // if its answer could not be had
 	// metOutage says that its latest read failed for a reason that may pass, which includes a submitted workflow's read that raised.
 	metOutage  bool
 	answeredAt int   // rechecks.answers when it got the answer that it has, or 0 if the client answered
 	answeredUs int64 // by the log's clock
 	// refusedByService says that an entry's answer is the service's own refusal, and does not follow from the balance.
 	refusedByService bool
+	unfit            bool       // see unfit.go
+	vetted           *wire.Step // the write as its decider last let it pass
 	// Only in an attempt with details: the answer that the workflow was told, and the last that it was reviewed with.
 	shown, latest *api.Answer
 }
@@ -76,10 +80,12 @@ func (t *Attempt) accept(r *api.CallRequest) (*Call, *api.Error) {
 		return nil, api.Errorf(api.Error_INVALID, "a call without a run is the next call, which is %d and not %d. "+
 			"To send a call again, give both its run and its index", index, r.Index)
 	}
+	toldEarlier := t.toldAt(index)
 	c, err := t.place(index, request{r.Tool, r.ArgumentsJson, r.UnsetJson}, 0)
 	if err != nil {
 		return nil, err
 	}
+	c.toldEarlier = toldEarlier
 	return c, t.complete(int(index))
 }
 
@@ -155,7 +161,7 @@ func (t *Attempt) place(index uint32, asked request, told tag) (*Call, *api.Erro
 	tools := t.runner.View.Catalog()
 	t.bind(c, tools)
 	c.abridge(tools.Runtime.MaxArguments)
-	if old := t.calls[index]; old != nil && old.stands() && old.asked != c.asked && old.asked != asked {
+	if old := t.calls[index]; old != nil && old.toldSomething() && old.asked != c.asked && old.asked != asked {
 		return nil, api.Errorf(api.Error_INVALID, "call %d of run %d was another call, which this one would drop. "+
 			"Give a new call the next index", index, t.run)
 	}
@@ -276,10 +282,7 @@ func (t *Attempt) Answer(ctx context.Context, c *Call) (*api.CallResponse, error
 	var failure *api.Error
 	switch {
 	case errors.As(err, &failure):
-		answer, c.failure = c.failed(failure), failure
-		if _, isReadFailure := errors.AsType[readFailure](err); isReadFailure {
-			answer.Tag = uint64(readFailureTag)
-		}
+		answer, c.failure = t.tagAnswer(c, failed(failure), err), failure
 	case err != nil:
 		failure = unavailable(err)
 	}
@@ -297,6 +300,7 @@ func (t *Attempt) Answer(ctx context.Context, c *Call) (*api.CallResponse, error
 	t.noteAnswer(c, answer, true)
 	t.tell(c, tag(answer.Tag))
 	answer.Receipt, answer.Waits = t.receipt(c), c.waits
+	answer.FailureCounts = answer.Kind == api.Answer_FAILED && c.toldSomething()
 	return &api.CallResponse{Answer: answer}, nil
 }
 
@@ -313,7 +317,7 @@ func (t *Attempt) make(ctx context.Context, c *Call) (*api.Answer, error) {
 		}
 	}
 	if c.Instant() {
-		return t.resolveAndVet(ctx, c)
+		return t.resolveAndVet(ctx, c, true)
 	}
 	if err := t.awaitLanes(ctx, c); err != nil {
 		return nil, err
@@ -338,15 +342,7 @@ func (t *Attempt) makeLatched(ctx context.Context, c *Call, mode latchMode) (*ap
 	if err := t.makeGood(ctx, c); err != nil {
 		return nil, err
 	}
-	return t.resolveAndVet(ctx, c)
-}
-
-func (t *Attempt) resolveAndVet(ctx context.Context, c *Call) (*api.Answer, error) {
-	answer, err := t.resolve(ctx, c, true)
-	if err == nil && answer.Error == nil {
-		err = t.vet(ctx, c)
-	}
-	return answer, err
+	return t.resolveAndVet(ctx, c, true)
 }
 
 // hasCalled reports whether the run has a reversible call at a service, and so is not new work for it.

@@ -96,6 +96,12 @@ func (t *Attempt) endRun(r *api.CommitRequest) *api.Error {
 	if err := t.noCallInFlight(); err != nil {
 		return err
 	}
+	if err := t.checkResult(r.ResultJson); err != nil {
+		return err
+	}
+	if err := t.checkSkipped(r.Skipped); err != nil && r.Decline == "" {
+		return err
+	}
 	if err := t.takeCovered(r); err != nil {
 		return err
 	}
@@ -112,7 +118,7 @@ func (t *Attempt) checkCount(r *api.CommitRequest) *api.Error {
 	}
 	known := len(t.calls)
 	for _, c := range t.calls {
-		if r.Run == 0 && c != nil && c.told.kind() == failedTag {
+		if r.Run == 0 && c != nil && (c.told.kind() == failedTag || c.unfit) {
 			known-- // its caller got an error, and cannot tell that from a request that was turned away
 		}
 	}
@@ -168,6 +174,9 @@ func (t *Attempt) answerAgain(ctx context.Context, told []tag) (*api.Repair, err
 	repair := &api.Repair{Answers: make([]*api.Answer, len(t.calls))}
 	var unknown []*Call
 	for i, c := range t.calls {
+		if c.copiesDisagree(told[i]) {
+			repair.Changes = append(repair.Changes, c.change(nil))
+		}
 		if told[i].kind() == failedTag {
 			if told[i] == invalidTag && c.invalid == nil { // the configuration has changed
 				repair.Changes = append(repair.Changes, c.change(nil))
@@ -220,6 +229,7 @@ func (c *Call) change(answer *api.Answer) *api.Change {
 // footprint returns the seal of a run that has just passed its review, and the names of the seal's opaque reads.
 func (t *Attempt) footprint() (seal *wire.Seal, opaqueReads []callName) {
 	seal = &wire.Seal{Ask: t.approval(), Submissions: t.submissions, Tools: t.tools(), Snapshot: t.snapshot != nil}
+	t.addCovers(seal)
 	if t.sawOneMoment() {
 		return seal, nil
 	}
@@ -249,7 +259,7 @@ func (t *Attempt) footprint() (seal *wire.Seal, opaqueReads []callName) {
 	t.putPurchasesFirst(seal.Held)
 	t.addSearches(seal)
 	if !t.runner.tracesTouchAll() {
-		seal.Told = t.told(t.calls)
+		seal.Told = t.toldAtTheEnd(t.calls)
 	}
 	return seal, opaqueReads
 }

@@ -1,6 +1,7 @@
 package run_test
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -140,4 +141,22 @@ func TestAWorkflowThatGivesUpAfterThreeFailedReadsEndsInOneRun(t *testing.T) {
 		}
 		a.wantDecline("profile")
 	})
+}
+
+func TestASearchThatHasFoundTooMuchIsValidated(t *testing.T) {
+	for name, shrink := range map[string]func(*agent, string){
+		"deleted":   func(b *agent, key string) { b.startCallWith("orders.delete", `{"key":"`+key+`"}`).result() },
+		"shortened": func(b *agent, key string) { b.put(key, "x") },
+	} {
+		onOrdersRig(t, func(r *rig) {
+			a, b := r.begin("a"), r.begin("b")
+			for key := range 25 {
+				r.commitOrders(strconv.Itoa(key), strconv.Itoa(key)+"="+strings.Repeat("x", 50_000))
+				shrink(b, strconv.Itoa(key))
+			}
+			r.want("the search", a.find("{}"), "FAILED TOO_LARGE")
+			r.want("b", b.commit(), "COMMITTED")
+			r.want("a, after the records were "+name, a.commit(), "REPAIR")
+		})
+	}
 }

@@ -252,7 +252,7 @@ func (p *part) mayBeStale(i int, before uint32) bool {
 	return false
 }
 
-func isUnlockedRead(step driver.Step) bool { return step.Result != nil && step.Searched == nil }
+func isUnlockedRead(step driver.Step) bool { return step.ReadsCommitted() }
 
 // confirmable returns how many of the chosen intents can share a transaction, for the reason of stepper.readCommitted.
 func (p *part) confirmable(chosen []int) int {
@@ -329,6 +329,7 @@ func (j *joint) verdicts() []*wire.Verdict {
 		for _, p := range j.parts {
 			if p.accepted(i) {
 				v.Rows = append(v.Rows, p.verdicts[i].Rows...)
+				v.Overwritten = append(v.Overwritten, p.verdicts[i].Overwritten...)
 			}
 		}
 		v.Number, verdicts[i] = j.batch.Intents[i].Number, v

@@ -96,7 +96,16 @@ func (s *stepper) readFirst(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.read(ctx, s.distinct...)
+	if err := s.read(ctx, s.distinct...); err != nil {
+		return err
+	}
+	for _, u := range s.distinct {
+		if !u.MayLockRows && s.records[u].value != nil && s.Pass.Kind != wire.Pass_RELEASE {
+			s.step = u.firstStep
+			return u.checkLocks()
+		}
+	}
+	return nil
 }
 
 func (s *stepper) applyAll(ctx context.Context) error {
@@ -159,7 +168,7 @@ func (s *stepper) timeLeft() time.Duration {
 // none of the intent's own. Nor would it see those of earlier intents, so this one is the first of its transaction.
 func (s *stepper) readCommitted(ctx context.Context) error {
 	for i := range s.Steps {
-		if s.Steps[i].Result == nil || s.Steps[i].Searched != nil {
+		if !s.Steps[i].ReadsCommitted() {
 			continue
 		}
 		s.step = i
@@ -185,7 +194,7 @@ func (s *stepper) repeatReadApart(ctx context.Context, step *driver.Step) error 
 }
 
 // mayLeaveASetting reports whether the read that is being applied could define a setting for a later step. No rollback would
-// undo that, and the later step would find an empty value, not an undefined one. The user's reads come before all of an intent's writes.
+// undo that, and the later step would find an empty value, not an undefined one. Such a read comes before all of an intent's writes.
 func (s *stepper) mayLeaveASetting(read *driver.Step) bool {
 	return s.mayDefineASetting(s.attempt) && !read.Call.Tool.Unlisted && s.step < len(s.Steps)-1
 }
@@ -293,6 +302,7 @@ func (s *stepper) verdict(accepted bool) *wire.Verdict {
 		}
 	}
 	for _, u := range s.distinct {
+		noteOverwritten(v, u, s.records[u].initial)
 		if !accepted {
 			s.report(v, u, s.records[u].initial)
 		} else if u.writes && s.Pass.Kind.Writes() {
@@ -367,10 +377,14 @@ func (s *stepper) apply(ctx context.Context, step *driver.Step, u *usage) error 
 	switch {
 	case step.Searched != nil:
 		return s.searchInPlace(ctx, step)
+	case step.InPlace:
+		return s.readInPlace(ctx, step)
 	case step.Result != nil && s.mayLeaveASetting(step):
 		return s.repeatReadApart(ctx, step)
 	case step.Result != nil:
 		return s.repeatRead(ctx, step)
+	case step.Call != nil && s.mustBeExact():
+		return inexact("the SQL of %s may store other values than it did, or overwrite newer ones", step.Call.Tool.Name)
 	case step.Call != nil:
 		if step.Call.Tool.Collection() != "" {
 			clear(s.seen)
@@ -484,6 +498,9 @@ func (s *stepper) write(ctx context.Context, u *usage, after value) error {
 	}
 	if (before.value == nil) == (after == nil) && len(changed) == 0 {
 		return nil
+	}
+	if err := s.checkReplayed(ctx, rowWrite{u, before.value, after, changed}); err != nil {
+		return err
 	}
 	s.outdate()
 	if err := s.executor.writeRow(ctx, rowWrite{u, before.value, after, changed}, &r.stored); err != nil {

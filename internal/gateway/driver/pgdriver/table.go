@@ -85,6 +85,7 @@ const describeSQL = `SELECT json_build_object(
 			'Base', ` + typeSchemaSQL + ` || format_type(b.oid, -1), 'BaseName', b.typname, 'OID', b.oid::int8, 'Modifier', base.modifier,
 			'Schema', b.typnamespace::regnamespace::text, 'Category', b.typcategory, 'NotNull', a.attnotnull,
 			'HasDefault', a.atthasdef OR a.attidentity <> '' OR a.atttypid <> b.oid,
+			'DefaultsToNull', NOT a.atthasdef AND (SELECT typdefault IS NULL FROM pg_type WHERE oid = a.atttypid),
 			'Generated', a.attgenerated <> '', 'Identity', a.attidentity <> '',
 			'Deterministic', coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = a.attcollation), true))
 		ORDER BY a.attnum)
@@ -138,6 +139,7 @@ type column struct {
 	OID                      uint32
 	Modifier                 int
 
+	DefaultsToNull                           bool // HasDefault is true of any domain
 	NotNull, HasDefault, Generated, Identity bool
 	Deterministic                            bool // its collation takes only equal bytes as equal
 
@@ -281,6 +283,15 @@ func (t *table) checkSafe() error {
 		}
 	}
 	return nil
+}
+
+// checkLocks refuses to rely on an existing row that the role cannot lock. Such a role may still insert rows, as into a journal.
+func (t *table) checkLocks() error {
+	if t.MayLockRows {
+		return nil
+	}
+	return misfitf("the role may not lock rows of %s, so another program could change one between its check and the commit; "+
+		"grant it UPDATE on at least one column", t.name)
 }
 
 // spelling returns an expression for the one spelling in which a key is accepted, given any other.
