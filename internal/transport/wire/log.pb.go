@@ -2096,6 +2096,7 @@ type Reply struct {
 	Owed          []*api.Owed  `protobuf:"bytes,1191,rep,name=owed,proto3" json:"owed,omitempty"`
 	Lanes         []*LaneState `protobuf:"bytes,1300,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	RestedUs      int64        `protobuf:"varint,1301,opt,name=rested_us,json=restedUs,proto3" json:"rested_us,omitempty"` // to a KeepAlive: as in ClaimsRow
+	Floors        []*Floor     `protobuf:"bytes,7100,rep,name=floors,proto3" json:"floors,omitempty"`                      // for a heartbeat
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2597,6 +2598,13 @@ func (x *Reply) GetRestedUs() int64 {
 		return x.RestedUs
 	}
 	return 0
+}
+
+func (x *Reply) GetFloors() []*Floor {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
 }
 
 // Mark is a point in one history of the log. A copy that has gone its own way has another leadership there.
@@ -3815,6 +3823,7 @@ type OpaqueRead struct {
 	Caller        *Attempt               `protobuf:"bytes,1300,opt,name=caller,proto3" json:"caller,omitempty"`                            // which waits for this snapshot, so the read must not wait for its pending calls
 	ClaimMs       uint32                 `protobuf:"varint,1301,opt,name=claim_ms,json=claimMs,proto3" json:"claim_ms,omitempty"`          // unless 0, the resources stay claimed for a read that may take this long
 	EndsClaims    bool                   `protobuf:"varint,1302,opt,name=ends_claims,json=endsClaims,proto3" json:"ends_claims,omitempty"` // as a logged query: that read is over
+	Covers        bool                   `protobuf:"varint,7000,opt,name=covers,proto3" json:"covers,omitempty"`                           // as a logged query: if the read is confirmed, it is a snapshot of its attempt's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3898,6 +3907,13 @@ func (x *OpaqueRead) GetEndsClaims() bool {
 	return false
 }
 
+func (x *OpaqueRead) GetCovers() bool {
+	if x != nil {
+		return x.Covers
+	}
+	return false
+}
+
 // LaneState is how far the log has got in a lane.
 type LaneState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3907,9 +3923,10 @@ type LaneState struct {
 	Concluded     uint64                 `protobuf:"varint,4,opt,name=concluded,proto3" json:"concluded,omitempty"` // and the last before one whose verdict is held
 	Server        string                 `protobuf:"bytes,5,opt,name=server,proto3" json:"server,omitempty"`        // that gave the last verdict
 	Stopped       bool                   `protobuf:"varint,6,opt,name=stopped,proto3" json:"stopped,omitempty"`
-	PassedAt      uint64                 `protobuf:"varint,7,opt,name=passed_at,json=passedAt,proto3" json:"passed_at,omitempty"` // as in LaneRow
-	Written       []*ParticipantMark     `protobuf:"bytes,8,rep,name=written,proto3" json:"written,omitempty"`                    // likewise
-	Servers       []string               `protobuf:"bytes,9,rep,name=servers,proto3" json:"servers,omitempty"`                    // likewise
+	PassedAt      uint64                 `protobuf:"varint,7,opt,name=passed_at,json=passedAt,proto3" json:"passed_at,omitempty"`             // as in LaneRow
+	Written       []*ParticipantMark     `protobuf:"bytes,8,rep,name=written,proto3" json:"written,omitempty"`                                // likewise
+	Servers       []string               `protobuf:"bytes,9,rep,name=servers,proto3" json:"servers,omitempty"`                                // likewise
+	BarredAlone   bool                   `protobuf:"varint,7100,opt,name=barred_alone,json=barredAlone,proto3" json:"barred_alone,omitempty"` // it is stopped for its own database's loss, and has nothing in doubt in any other
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4005,6 +4022,13 @@ func (x *LaneState) GetServers() []string {
 		return x.Servers
 	}
 	return nil
+}
+
+func (x *LaneState) GetBarredAlone() bool {
+	if x != nil {
+		return x.BarredAlone
+	}
+	return false
 }
 
 // LogCall logs the intent of a reversible call. The reply has the pending call, and a
@@ -4146,6 +4170,7 @@ type PendingCall struct {
 	Ceiling              *int64                 `protobuf:"zigzag64,230,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`                                              // for a credit, the balance above which the service refuses it
 	SharesWithOpposites  bool                   `protobuf:"varint,231,opt,name=shares_with_opposites,json=sharesWithOpposites,proto3" json:"shares_with_opposites,omitempty"` // since level 3, an entry without it waits for those of the other sign
 	HasNeighbours        bool                   `protobuf:"varint,950,opt,name=has_neighbours,json=hasNeighbours,proto3" json:"has_neighbours,omitempty"`                     // of a purchase's hold: another purchase may have a hold on its resources at the same time
+	UndoTarget           uint64                 `protobuf:"fixed64,7000,opt,name=undo_target,json=undoTarget,proto3" json:"undo_target,omitempty"`                            // with leaves_trace: see catalog.Undo. It is 0 below level 5
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -4369,6 +4394,13 @@ func (x *PendingCall) GetHasNeighbours() bool {
 	return false
 }
 
+func (x *PendingCall) GetUndoTarget() uint64 {
+	if x != nil {
+		return x.UndoTarget
+	}
+	return 0
+}
+
 // Undo compensates pending calls, and replies when that is delivered.
 type Undo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4449,9 +4481,13 @@ type Seal struct {
 	Unchecked    []string `protobuf:"bytes,1000,rep,name=unchecked,proto3" json:"unchecked,omitempty"` // of a decline: see Outcome.unchecked
 	Told         []*Told  `protobuf:"bytes,1001,rep,name=told,proto3" json:"told,omitempty"`           // the answers of its opaque reads and its refusals
 	// Accounts whose balances are not known to have been true together, so the seal is stale: see gateway/together.go.
-	Unsteady      []string `protobuf:"bytes,1220,rep,name=unsteady,proto3" json:"unsteady,omitempty"`
-	Snapshot      bool     `protobuf:"varint,1300,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                       // it only reads, and skips the gate
-	FoundStale    bool     `protobuf:"varint,1301,opt,name=found_stale,json=foundStale,proto3" json:"found_stale,omitempty"` // set by the log: its decider has found it stale, and it waits for a rest before it asks again
+	Unsteady   []string `protobuf:"bytes,1220,rep,name=unsteady,proto3" json:"unsteady,omitempty"`
+	Snapshot   bool     `protobuf:"varint,1300,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                       // it only reads, and skips the gate
+	FoundStale bool     `protobuf:"varint,1301,opt,name=found_stale,json=foundStale,proto3" json:"found_stale,omitempty"` // set by the log: its decider has found it stale, and it waits for a rest before it asks again
+	Caller     *Attempt `protobuf:"bytes,7000,opt,name=caller,proto3" json:"caller,omitempty"`                            // of a snapshot. `told` is then judged under that workflow's id
+	Covered    []string `protobuf:"bytes,7001,rep,name=covered,proto3" json:"covered,omitempty"`                          // in order: by this snapshot, or else by those of the run's that its gateway knows of
+	// The covered resources that its opaque calls change, and that it has not read. `since` is 0 unless the gateway knows when they were covered.
+	UnreadWrites  []*OpaqueRead `protobuf:"bytes,7002,rep,name=unread_writes,json=unreadWrites,proto3" json:"unread_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4708,6 +4744,27 @@ func (x *Seal) GetFoundStale() bool {
 		return x.FoundStale
 	}
 	return false
+}
+
+func (x *Seal) GetCaller() *Attempt {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+func (x *Seal) GetCovered() []string {
+	if x != nil {
+		return x.Covered
+	}
+	return nil
+}
+
+func (x *Seal) GetUnreadWrites() []*OpaqueRead {
+	if x != nil {
+		return x.UnreadWrites
+	}
+	return nil
 }
 
 // Told is the answer of an opaque read or a refused call, which may show the trace of an undo: see package txn/traces.
@@ -5478,6 +5535,8 @@ type Stale struct {
 	Yes              uint64                 `protobuf:"varint,230,opt,name=yes,proto3" json:"yes,omitempty"`                                                      // unless 0, the position of a yes after which the opaque reads must be made again, with
 	ReadDigests      [][]byte               `protobuf:"bytes,231,rep,name=read_digests,json=readDigests,proto3" json:"read_digests,omitempty"`                    // those of the seal that put its approval request
 	Changing         *Changing              `protobuf:"bytes,1130,opt,name=changing,proto3" json:"changing,omitempty"`
+	Covered          []string               `protobuf:"bytes,7000,rep,name=covered,proto3" json:"covered,omitempty"`     // by snapshots of the attempt's that the seal left out
+	Overtaken        []string               `protobuf:"bytes,7001,rep,name=overtaken,proto3" json:"overtaken,omitempty"` // the resources of its unread_writes on which another workflow may have committed
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -5606,6 +5665,20 @@ func (x *Stale) GetReadDigests() [][]byte {
 func (x *Stale) GetChanging() *Changing {
 	if x != nil {
 		return x.Changing
+	}
+	return nil
+}
+
+func (x *Stale) GetCovered() []string {
+	if x != nil {
+		return x.Covered
+	}
+	return nil
+}
+
+func (x *Stale) GetOvertaken() []string {
+	if x != nil {
+		return x.Overtaken
 	}
 	return nil
 }
@@ -6429,6 +6502,8 @@ type Intents struct {
 	OrphansBefore uint64                 `protobuf:"varint,1320,opt,name=orphans_before,json=orphansBefore,proto3" json:"orphans_before,omitempty"` // as in LaneRow
 	Server        string                 `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`                                     // the one that gave the verdict on `decided`
 	Probe         bool                   `protobuf:"varint,1450,opt,name=probe,proto3" json:"probe,omitempty"`                                      // the relay must report whether the database answers
+	Floors        []*Floor               `protobuf:"bytes,7100,rep,name=floors,proto3" json:"floors,omitempty"`                                     // of the databases that `intents` use. One with nothing to show is left out
+	FirstHeld     uint64                 `protobuf:"varint,7101,opt,name=first_held,json=firstHeld,proto3" json:"first_held,omitempty"`             // the first number whose verdict is held, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6531,6 +6606,20 @@ func (x *Intents) GetProbe() bool {
 		return x.Probe
 	}
 	return false
+}
+
+func (x *Intents) GetFloors() []*Floor {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
+}
+
+func (x *Intents) GetFirstHeld() uint64 {
+	if x != nil {
+		return x.FirstHeld
+	}
+	return 0
 }
 
 // ParticipantMark stands for a lane's subordinates in one participant, up to an intent's.
@@ -6711,6 +6800,7 @@ type StoppedIntent struct {
 	Decided       uint64                 `protobuf:"varint,3,opt,name=decided,proto3" json:"decided,omitempty"`
 	Ids           []uint64               `protobuf:"fixed64,4,rep,packed,name=ids,proto3" json:"ids,omitempty"` // of the intents that followed `decided` when the lane stopped
 	Number        uint64                 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	Databases     []string               `protobuf:"bytes,7100,rep,name=databases,proto3" json:"databases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6778,6 +6868,13 @@ func (x *StoppedIntent) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *StoppedIntent) GetDatabases() []string {
+	if x != nil {
+		return x.Databases
+	}
+	return nil
 }
 
 // Verdicts is a lane's relay's report.
@@ -6957,6 +7054,7 @@ type Step struct {
 	// The collection of a search that stands in its place among the writes. The value of its result
 	// is the search.Digest of what the run was told. An earlier step has the same search's committed records.
 	Searched      string `protobuf:"bytes,7,opt,name=searched,proto3" json:"searched,omitempty"`
+	InPlace       bool   `protobuf:"varint,7000,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"` // a SQL read that stands in its place among the writes. An earlier step has the same read
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7047,6 +7145,13 @@ func (x *Step) GetSearched() string {
 	return ""
 }
 
+func (x *Step) GetInPlace() bool {
+	if x != nil {
+		return x.InPlace
+	}
+	return false
+}
+
 // Verdict is a deciding service's answer to one intent.
 type Verdict struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -7062,7 +7167,8 @@ type Verdict struct {
 	AwaitsShare bool   `protobuf:"varint,870,opt,name=awaits_share,json=awaitsShare,proto3" json:"awaits_share,omitempty"` // it is busy only because slow intents have used up their share of the lane
 	// If accepted, the participants in which its subordinate may not have committed yet. If busy, those that cannot be reached.
 	Awaited       []string `protobuf:"bytes,1100,rep,name=awaited,proto3" json:"awaited,omitempty"`
-	Written       []string `protobuf:"bytes,1300,rep,name=written,proto3" json:"written,omitempty"` // if accepted, the participants to which it has written
+	Written       []string `protobuf:"bytes,1300,rep,name=written,proto3" json:"written,omitempty"`                  // if accepted, the participants to which it has written
+	Overwritten   []uint64 `protobuf:"fixed64,7100,rep,packed,name=overwritten,proto3" json:"overwritten,omitempty"` // if accepted, a digest of each record that it has put or deleted unread, as that was before
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7163,6 +7269,13 @@ func (x *Verdict) GetAwaited() []string {
 func (x *Verdict) GetWritten() []string {
 	if x != nil {
 		return x.Written
+	}
+	return nil
+}
+
+func (x *Verdict) GetOverwritten() []uint64 {
+	if x != nil {
+		return x.Overwritten
 	}
 	return nil
 }
@@ -9611,6 +9724,7 @@ func (x *Effect) GetOps() []*Op {
 type Links struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Lost              *Confirmed             `protobuf:"bytes,1170,opt,name=lost,proto3" json:"lost,omitempty"`                                                     // the effect is never sent, and stands for this, which its database has lost
+	Receipts          []*Confirmed           `protobuf:"bytes,7100,rep,name=receipts,proto3" json:"receipts,omitempty"`                                             // what its databases keep of an operator's word that it is done
 	Inherited         bool                   `protobuf:"varint,310,opt,name=inherited,proto3" json:"inherited,omitempty"`                                           // it was owed at a restore, and no operator has let it go since
 	NeverResent       bool                   `protobuf:"varint,870,opt,name=never_resent,json=neverResent,proto3" json:"never_resent,omitempty"`                    // it is inherited, and no RESEND lets it go: see outbox/inherited.go
 	HoldWaived        bool                   `protobuf:"varint,844,opt,name=hold_waived,json=holdWaived,proto3" json:"hold_waived,omitempty"`                       // an operator has said that it may go without a good hold
@@ -9717,6 +9831,13 @@ func (*Links) Descriptor() ([]byte, []int) {
 func (x *Links) GetLost() *Confirmed {
 	if x != nil {
 		return x.Lost
+	}
+	return nil
+}
+
+func (x *Links) GetReceipts() []*Confirmed {
+	if x != nil {
+		return x.Receipts
 	}
 	return nil
 }
@@ -11775,7 +11896,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xec\x16\n" +
+	"\x04body\"\x99\x17\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -11858,7 +11979,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05lanes\x18\x94\n" +
 	" \x03(\v2\x16.sluice.wire.LaneStateR\x05lanes\x12\x1c\n" +
 	"\trested_us\x18\x95\n" +
-	" \x01(\x03R\brestedUs\"B\n" +
+	" \x01(\x03R\brestedUs\x12+\n" +
+	"\x06floors\x18\xbc7 \x03(\v2\x12.sluice.wire.FloorR\x06floors\"B\n" +
 	"\x04Mark\x12\x1e\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\x06R\n" +
@@ -11955,7 +12077,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aWatched\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12+\n" +
 	"\x06bounds\x18\x02 \x01(\v2\x13.sluice.wire.AccessR\x06bounds\x12+\n" +
-	"\x06search\x18\x03 \x01(\v2\x13.sluice.wire.SearchR\x06search\"\xfc\x01\n" +
+	"\x06search\x18\x03 \x01(\v2\x13.sluice.wire.SearchR\x06search\"\x95\x02\n" +
 	"\n" +
 	"OpaqueRead\x12\x1c\n" +
 	"\tresources\x18\x01 \x03(\tR\tresources\x12\x14\n" +
@@ -11968,7 +12090,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\rR\aclaimMs\x12 \n" +
 	"\vends_claims\x18\x96\n" +
 	" \x01(\bR\n" +
-	"endsClaims\"\xa0\x02\n" +
+	"endsClaims\x12\x17\n" +
+	"\x06covers\x18\xd86 \x01(\bR\x06covers\"\xc4\x02\n" +
 	"\tLaneState\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -11978,13 +12101,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\astopped\x18\x06 \x01(\bR\astopped\x12\x1b\n" +
 	"\tpassed_at\x18\a \x01(\x04R\bpassedAt\x126\n" +
 	"\awritten\x18\b \x03(\v2\x1c.sluice.wire.ParticipantMarkR\awritten\x12\x18\n" +
-	"\aservers\x18\t \x03(\tR\aservers\"\x90\x01\n" +
+	"\aservers\x18\t \x03(\tR\aservers\x12\"\n" +
+	"\fbarred_alone\x18\xbc7 \x01(\bR\vbarredAlone\"\x90\x01\n" +
 	"\aLogCall\x12;\n" +
 	"\fpending_call\x18\x01 \x01(\v2\x18.sluice.wire.PendingCallR\vpendingCall\x12\x1a\n" +
 	"\binformed\x18x \x01(\bR\binformed\x12,\n" +
 	"\abeneath\x18\xe8\a \x03(\v2\x11.sluice.wire.ToldR\abeneath\"&\n" +
 	"\fErasingTools\x12\x16\n" +
-	"\x06routes\x18\x01 \x03(\tR\x06routes\"\x87\a\n" +
+	"\x06routes\x18\x01 \x03(\tR\x06routes\"\xa9\a\n" +
 	"\vPendingCall\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
 	"\rmade_clock_us\x18\xc8\x06 \x01(\x03R\vmadeClockUs\x12\x17\n" +
@@ -12019,12 +12143,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05floor\x18> \x01(\x12H\x00R\x05floor\x88\x01\x01\x12\x1e\n" +
 	"\aceiling\x18\xe6\x01 \x01(\x12H\x01R\aceiling\x88\x01\x01\x123\n" +
 	"\x15shares_with_opposites\x18\xe7\x01 \x01(\bR\x13sharesWithOpposites\x12&\n" +
-	"\x0ehas_neighbours\x18\xb6\a \x01(\bR\rhasNeighboursB\b\n" +
+	"\x0ehas_neighbours\x18\xb6\a \x01(\bR\rhasNeighbours\x12 \n" +
+	"\vundo_target\x18\xd86 \x01(\x06R\n" +
+	"undoTargetB\b\n" +
 	"\x06_floorB\n" +
 	"\n" +
 	"\b_ceiling\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xd9\t\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xe2\n" +
+	"\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -12062,7 +12189,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\bR\bsnapshot\x12 \n" +
 	"\vfound_stale\x18\x95\n" +
 	" \x01(\bR\n" +
-	"foundStaleB\x0f\n" +
+	"foundStale\x12-\n" +
+	"\x06caller\x18\xd86 \x01(\v2\x14.sluice.wire.AttemptR\x06caller\x12\x19\n" +
+	"\acovered\x18\xd96 \x03(\tR\acovered\x12=\n" +
+	"\runread_writes\x18\xda6 \x03(\v2\x17.sluice.wire.OpaqueReadR\funreadWritesB\x0f\n" +
 	"\r_reread_after\"h\n" +
 	"\x04Told\x12\x14\n" +
 	"\x05route\x18\x01 \x01(\tR\x05route\x12\x1c\n" +
@@ -12152,7 +12282,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"request_ms\x18\xfc\a \x01(\x03R\trequestMs\x12\x18\n" +
 	"\alead_ms\x18\xfd\a \x01(\x03R\x06leadMs\x12%\n" +
 	"\x0eclock_error_ms\x18\xfe\a \x01(\x03R\fclockErrorMs\x12\x1a\n" +
-	"\brate_key\x18\xc2\f \x01(\x06R\arateKey\"\xdf\x03\n" +
+	"\brate_key\x18\xc2\f \x01(\x06R\arateKey\"\x99\x04\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"had_claims\x18\xf0\x01 \x01(\bR\thadClaims\x12-\n" +
@@ -12169,7 +12299,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\x12\x11\n" +
 	"\x03yes\x18\xe6\x01 \x01(\x04R\x03yes\x12\"\n" +
 	"\fread_digests\x18\xe7\x01 \x03(\fR\vreadDigests\x122\n" +
-	"\bchanging\x18\xea\b \x01(\v2\x15.sluice.wire.ChangingR\bchanging\"h\n" +
+	"\bchanging\x18\xea\b \x01(\v2\x15.sluice.wire.ChangingR\bchanging\x12\x19\n" +
+	"\acovered\x18\xd86 \x03(\tR\acovered\x12\x1d\n" +
+	"\tovertaken\x18\xd96 \x03(\tR\tovertaken\"h\n" +
 	"\bChanging\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x1b\n" +
@@ -12239,7 +12371,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04Kind\x12\b\n" +
 	"\x04LANE\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +
-	"\x04CALL\x10\x02\"\xd6\x02\n" +
+	"\x04CALL\x10\x02\"\xa3\x03\n" +
 	"\aIntents\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -12252,7 +12384,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x0eorphans_before\x18\xa8\n" +
 	" \x01(\x04R\rorphansBefore\x12\x17\n" +
 	"\x06server\x18\xe2\t \x01(\tR\x06server\x12\x15\n" +
-	"\x05probe\x18\xaa\v \x01(\bR\x05probe\"x\n" +
+	"\x05probe\x18\xaa\v \x01(\bR\x05probe\x12+\n" +
+	"\x06floors\x18\xbc7 \x03(\v2\x12.sluice.wire.FloorR\x06floors\x12\x1e\n" +
+	"\n" +
+	"first_held\x18\xbd7 \x01(\x04R\tfirstHeld\"x\n" +
 	"\x0fParticipantMark\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x123\n" +
@@ -12268,13 +12403,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"crowdedRow\x12\"\n" +
 	"\fseals_behind\x18\xeb\b \x01(\rR\vsealsBehind\x12&\n" +
 	"\x04pass\x18\xa8\n" +
-	" \x01(\v2\x11.sluice.wire.PassR\x04pass\"\x8f\x01\n" +
+	" \x01(\v2\x11.sluice.wire.PassR\x04pass\"\xae\x01\n" +
 	"\rStoppedIntent\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\adecided\x18\x03 \x01(\x04R\adecided\x12\x10\n" +
 	"\x03ids\x18\x04 \x03(\x06R\x03ids\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06number\"\xb1\x02\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1d\n" +
+	"\tdatabases\x18\xbc7 \x03(\tR\tdatabases\"\xb1\x02\n" +
 	"\bVerdicts\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -12287,7 +12423,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06probed\x18\xaa\v \x01(\bR\x06probed\"b\n" +
 	"\x05Steps\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.sluice.wire.StepR\x05steps\x120\n" +
-	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\"\x91\x02\n" +
+	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\"\xad\x02\n" +
 	"\x04Step\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x1f\n" +
 	"\x02op\x18\x02 \x01(\v2\x0f.sluice.wire.OpR\x02op\x12\x16\n" +
@@ -12297,7 +12433,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\x0e2\x18.sluice.wire.ReservationR\vreservation\x12\x18\n" +
 	"\apayload\x18\x05 \x01(\fR\apayload\x12+\n" +
 	"\x06result\x18\x06 \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1a\n" +
-	"\bsearched\x18\a \x01(\tR\bsearched\"\x87\x03\n" +
+	"\bsearched\x18\a \x01(\tR\bsearched\x12\x1a\n" +
+	"\bin_place\x18\xd86 \x01(\bR\ainPlace\"\xaa\x03\n" +
 	"\aVerdict\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Verdict.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
@@ -12309,7 +12446,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\fawaits_share\x18\xe6\x06 \x01(\bR\vawaitsShare\x12\x19\n" +
 	"\aawaited\x18\xcc\b \x03(\tR\aawaited\x12\x19\n" +
 	"\awritten\x18\x94\n" +
-	" \x03(\tR\awritten\"T\n" +
+	" \x03(\tR\awritten\x12!\n" +
+	"\voverwritten\x18\xbc7 \x03(\x06R\voverwritten\"T\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\f\n" +
 	"\bACCEPTED\x10\x01\x12\t\n" +
@@ -12546,9 +12684,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\x81\x13\n" +
+	"\x12_version_at_commit\"\xb6\x13\n" +
 	"\x05Links\x12+\n" +
-	"\x04lost\x18\x92\t \x01(\v2\x16.sluice.wire.ConfirmedR\x04lost\x12\x1d\n" +
+	"\x04lost\x18\x92\t \x01(\v2\x16.sluice.wire.ConfirmedR\x04lost\x123\n" +
+	"\breceipts\x18\xbc7 \x03(\v2\x16.sluice.wire.ConfirmedR\breceipts\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12\"\n" +
 	"\fnever_resent\x18\xe6\x06 \x01(\bR\vneverResent\x12 \n" +
 	"\vhold_waived\x18\xcc\x06 \x01(\bR\n" +
@@ -12950,17 +13089,18 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*api.ListResolutionsResponse)(nil), // 156: sluice.v1.ListResolutionsResponse
 	(*api.ListApprovalsResponse)(nil),   // 157: sluice.v1.ListApprovalsResponse
 	(*api.Owed)(nil),                    // 158: sluice.v1.Owed
-	(*api.Preview)(nil),                 // 159: sluice.v1.Preview
-	(Reservation)(0),                    // 160: sluice.wire.Reservation
-	(*api.SubmitRequest)(nil),           // 161: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 162: sluice.v1.Take
-	(*Pass)(nil),                        // 163: sluice.wire.Pass
-	(*api.ConfigureRequest)(nil),        // 164: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 165: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 166: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 167: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 168: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 169: sluice.v1.Return
+	(*Floor)(nil),                       // 159: sluice.wire.Floor
+	(*api.Preview)(nil),                 // 160: sluice.v1.Preview
+	(Reservation)(0),                    // 161: sluice.wire.Reservation
+	(*api.SubmitRequest)(nil),           // 162: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 163: sluice.v1.Take
+	(*Pass)(nil),                        // 164: sluice.wire.Pass
+	(*api.ConfigureRequest)(nil),        // 165: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 166: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 167: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 168: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 169: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 170: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	10,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -13073,135 +13213,140 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	105, // 107: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
 	158, // 108: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
 	33,  // 109: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
-	18,  // 110: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	16,  // 111: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	21,  // 112: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	20,  // 113: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	20,  // 114: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	1,   // 115: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	26,  // 116: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	26,  // 117: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	26,  // 118: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	29,  // 119: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	31,  // 120: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	120, // 121: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	43,  // 122: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	44,  // 123: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	24,  // 124: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	24,  // 125: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
-	61,  // 126: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
-	36,  // 127: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	39,  // 128: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	109, // 129: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	43,  // 130: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	32,  // 131: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	44,  // 132: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	46,  // 133: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	53,  // 134: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	141, // 135: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	42,  // 136: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	59,  // 137: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	57,  // 138: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	41,  // 139: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	39,  // 140: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	39,  // 141: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	117, // 142: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	159, // 143: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	26,  // 144: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	45,  // 145: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	160, // 146: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
-	2,   // 147: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	67,  // 148: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	48,  // 149: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	141, // 150: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	95,  // 151: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	141, // 152: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	57,  // 153: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	161, // 154: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	121, // 155: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	57,  // 156: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	32,  // 157: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	109, // 158: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	162, // 159: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	3,   // 160: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	62,  // 161: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	61,  // 162: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	163, // 163: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	67,  // 164: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	61,  // 165: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	66,  // 166: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 167: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	45,  // 168: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	160, // 169: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	109, // 170: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 171: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	68,  // 172: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	84,  // 173: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	83,  // 174: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	164, // 175: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	84,  // 176: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	71,  // 177: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	81,  // 178: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 179: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	72,  // 180: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	87,  // 181: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	165, // 182: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	80,  // 183: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	81,  // 184: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 185: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	71,  // 186: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	73,  // 187: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	166, // 188: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	75,  // 189: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
-	77,  // 190: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
-	76,  // 191: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
-	166, // 192: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	84,  // 193: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	79,  // 194: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	88,  // 195: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	87,  // 196: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	86,  // 197: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	52,  // 198: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	167, // 199: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	85,  // 200: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
-	90,  // 201: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	111, // 202: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	112, // 203: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	91,  // 204: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	168, // 205: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	169, // 206: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	106, // 207: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	102, // 208: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 209: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 210: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	98,  // 211: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	99,  // 212: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	109, // 213: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	108, // 214: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	97,  // 215: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	45,  // 216: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	125, // 217: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	36,  // 218: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 219: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	96,  // 220: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	60,  // 221: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	92,  // 222: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 223: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	104, // 224: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	109, // 225: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	107, // 226: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	108, // 227: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	109, // 228: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 229: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	67,  // 230: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 231: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 232: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	109, // 233: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	234, // [234:234] is the sub-list for method output_type
-	234, // [234:234] is the sub-list for method input_type
-	234, // [234:234] is the sub-list for extension type_name
-	234, // [234:234] is the sub-list for extension extendee
-	0,   // [0:234] is the sub-list for field type_name
+	159, // 110: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
+	18,  // 111: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	16,  // 112: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	21,  // 113: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	20,  // 114: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	20,  // 115: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	1,   // 116: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	26,  // 117: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	26,  // 118: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	26,  // 119: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	29,  // 120: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	31,  // 121: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	120, // 122: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	43,  // 123: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	44,  // 124: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	24,  // 125: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	24,  // 126: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
+	61,  // 127: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
+	36,  // 128: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	39,  // 129: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	109, // 130: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	43,  // 131: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	32,  // 132: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	44,  // 133: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	46,  // 134: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	53,  // 135: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	141, // 136: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	42,  // 137: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	59,  // 138: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	57,  // 139: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	41,  // 140: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	39,  // 141: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	24,  // 142: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
+	32,  // 143: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
+	39,  // 144: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	117, // 145: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	160, // 146: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	26,  // 147: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	45,  // 148: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	161, // 149: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	2,   // 150: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	67,  // 151: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	48,  // 152: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	141, // 153: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	95,  // 154: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	141, // 155: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	57,  // 156: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	162, // 157: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	121, // 158: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	57,  // 159: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	32,  // 160: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	109, // 161: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	163, // 162: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	3,   // 163: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	62,  // 164: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	61,  // 165: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	159, // 166: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
+	164, // 167: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	67,  // 168: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	61,  // 169: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	66,  // 170: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 171: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	45,  // 172: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	161, // 173: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	109, // 174: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 175: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	68,  // 176: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	84,  // 177: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	83,  // 178: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	165, // 179: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	84,  // 180: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	71,  // 181: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	81,  // 182: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 183: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	72,  // 184: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	87,  // 185: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	166, // 186: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	80,  // 187: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	81,  // 188: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 189: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	71,  // 190: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	73,  // 191: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	167, // 192: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	75,  // 193: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
+	77,  // 194: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
+	76,  // 195: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
+	167, // 196: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	84,  // 197: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	79,  // 198: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	88,  // 199: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	87,  // 200: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	86,  // 201: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	52,  // 202: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	168, // 203: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	85,  // 204: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
+	90,  // 205: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	111, // 206: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	112, // 207: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	91,  // 208: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	169, // 209: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	170, // 210: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	106, // 211: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	102, // 212: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 213: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 214: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	98,  // 215: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	99,  // 216: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	109, // 217: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	108, // 218: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	97,  // 219: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	45,  // 220: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	125, // 221: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	125, // 222: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
+	36,  // 223: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 224: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	96,  // 225: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	60,  // 226: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	92,  // 227: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 228: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	104, // 229: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	109, // 230: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	107, // 231: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	108, // 232: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	109, // 233: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 234: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	67,  // 235: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 236: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 237: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	109, // 238: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	239, // [239:239] is the sub-list for method output_type
+	239, // [239:239] is the sub-list for method input_type
+	239, // [239:239] is the sub-list for extension type_name
+	239, // [239:239] is the sub-list for extension extendee
+	0,   // [0:239] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }

@@ -1138,6 +1138,7 @@ func _(m *Links) {
 	_ = &Links{
 		protoimpl.MessageState{},
 		m.Lost,
+		m.Receipts,
 		m.Inherited,
 		m.NeverResent,
 		m.HoldWaived,
@@ -1215,6 +1216,7 @@ func (m *Links) Append(b []byte) []byte {
 	if m == nil ||
 		len(m.unknownFields) > 0 ||
 		m.Lost != nil ||
+		len(m.Receipts) > 0 ||
 		m.Inherited ||
 		m.NeverResent ||
 		m.HoldWaived ||
@@ -1384,6 +1386,7 @@ func _(m *PendingCall) {
 		m.Ceiling,
 		m.SharesWithOpposites,
 		m.HasNeighbours,
+		m.UndoTarget,
 		nil, 0,
 	}
 }
@@ -1415,7 +1418,8 @@ func (m *PendingCall) Append(b []byte) []byte {
 		m.Floor != nil ||
 		m.Ceiling != nil ||
 		m.SharesWithOpposites ||
-		m.HasNeighbours {
+		m.HasNeighbours ||
+		m.UndoTarget != 0 {
 		return Append(b, m)
 	}
 	if len(m.Name) > 0 {
@@ -1504,6 +1508,7 @@ func _(m *Reply) {
 		m.Owed,
 		m.Lanes,
 		m.RestedUs,
+		m.Floors,
 		nil, 0,
 	}
 }
@@ -1568,7 +1573,8 @@ func (m *Reply) Append(b []byte) []byte {
 		m.Permit != nil ||
 		len(m.Owed) > 0 ||
 		len(m.Lanes) > 0 ||
-		m.RestedUs != 0 {
+		m.RestedUs != 0 ||
+		len(m.Floors) > 0 {
 		return Append(b, m)
 	}
 	if m.Id != 0 {
