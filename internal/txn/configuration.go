@@ -93,6 +93,7 @@ func (m *Machine) install(row *wire.Configuration, text string, settings *wire.S
 	settings.Level = m.log.Level()
 	wire.RequireLevel(settings.Level)
 	m.extendOutcomes(settings)
+	m.outbox.EndPauses(m.log.Settings, settings)
 	m.log.Settings = settings
 	m.embedded.TakeSettings()
 	m.submissions.TakeSettings()

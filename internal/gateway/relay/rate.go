@@ -61,6 +61,26 @@ func (e *retryLoop) awaitPermit(ctx context.Context) error {
 	return nil
 }
 
+// renewPermit follows a send that was logged too slowly to be made. Otherwise:
+//
+//	the log has no leader for 6 s, and sixty permits come due     their sends are logged together, and all leave at once
+func (e *retryLoop) renewPermit(ctx context.Context) error {
+	if e.permit == nil {
+		return nil
+	}
+	return e.awaitPermit(ctx)
+}
+
+type argumentsKey struct{}
+
+// ForCall returns a context whose loads count against the rate of a call's key.
+func ForCall(ctx context.Context, call *catalog.Call) context.Context {
+	if !call.Tool.Service.Rate.HasKeys() {
+		return ctx
+	}
+	return context.WithValue(ctx, argumentsKey{}, call.Arguments)
+}
+
 func (e *retryLoop) rateKey() uint64 { return e.service.Rate.KeyOf(e.arguments) }
 
 func (e *retryLoop) permitRequest(returning bool) *wire.AskPermit {
@@ -69,7 +89,7 @@ func (e *retryLoop) permitRequest(returning bool) *wire.AskPermit {
 	// The probe of a paused service should be a request that it has not turned away yet.
 	case e.urgent, e.isHoldRunningOut(), e.failing.Throttled == 0 && e.health.throttle.latest(e.rateKey()).GetPaused():
 		need = wire.AskPermit_URGENT
-	case returning:
+	case returning && !e.isTurnedAwayInAPause():
 		need = wire.AskPermit_RETURNING
 	}
 	if need == wire.AskPermit_URGENT {
@@ -87,16 +107,23 @@ func (e *retryLoop) permitRequest(returning bool) *wire.AskPermit {
 }
 
 // reach returns how far ahead an urgent request takes a permit. When more are asked for than that, those who reach furthest get them.
-// So a purchase reaches further than any call, and the more so the older its hold is. Otherwise:
+// So a purchase reaches further than any call, and the more so the older its hold is. A write that a purchase follows,
+// and the undo of a hold, must leave before a hold ends too, and reach as far as a new purchase. Otherwise:
 //
 //	a thousand workflows wait for holds, and take each permit that comes into reach     a committed purchase has one chance in a thousand
 func (e *retryLoop) reach() time.Duration {
 	reach := reachOfCalls(e.service)
-	if e.job == nil || e.job.Effects[0].Undo || e.job.Effects[0].RenewableLifetimeMs == 0 {
+	if e.job == nil {
 		return reach
 	}
-	purchase := e.job.Effects[0]
-	left := float64(purchase.HoldExpiresWallMs-e.agingTime(e.now()).UnixMilli()) / float64(purchase.RenewableLifetimeMs)
+	effect := e.job.Effects[0]
+	switch {
+	case effect.Leading, effect.Undo && effect.HoldExpiresWallMs != 0:
+		return 2 * reach
+	case effect.Undo, effect.RenewableLifetimeMs == 0:
+		return reach
+	}
+	left := float64(effect.HoldExpiresWallMs-e.agingTime(e.now()).UnixMilli()) / float64(effect.RenewableLifetimeMs)
 	used := min(max(1-left, 0), 1)
 	return time.Duration(float64(reach) * (2 + 4*used))
 }
@@ -119,6 +146,13 @@ func (e *retryLoop) isHoldRunningOut() bool {
 
 func (e *retryLoop) waitsInOutbox() bool { return e.waiter == pooled && e.service.Rate.HasKeys() }
 
+// isTurnedAwayInAPause reports whether a job waits in the outbox, and takes only a probe that nobody else wants. Otherwise:
+//
+//	ten effects always get a 429, and have their service paused     they fill its window, and a sound effect never becomes the probe
+func (e *retryLoop) isTurnedAwayInAPause() bool {
+	return e.waiter == pooled && e.failing.Throttled > maxStrikesOfAJob && e.health.throttle.latest(e.rateKey()).GetPaused()
+}
+
 func (e *retryLoop) withNews(ask *wire.AskPermit) *wire.Command {
 	ask.Service, ask.Key, ask.PerSecond = e.service.Name, e.rateKey(), e.service.Rate.PerSecond
 	e.health.throttle.addNews(ask, e.now())
@@ -133,7 +167,7 @@ func (e *retryLoop) waitForRate(ctx context.Context, wait time.Duration, granted
 		return errRetryTimeout
 	case !e.giveUp.IsZero():
 		return e.sleep(ctx, wait)
-	case e.waitsInOutbox() && wait > maxKeyWaitHere, e.callerHasWaited(), e.spendsUnsentKey():
+	case e.waitsInOutbox() && wait > maxKeyWaitHere, e.isTurnedAwayInAPause(), e.callerHasWaited(), e.spendsUnsentKey():
 		return postponed(wait)
 	}
 	for ; wait > 0; wait -= time.Second {
@@ -155,7 +189,9 @@ func (e *retryLoop) noteRate(answer driver.Answer) {
 	if answer.Throttled {
 		e.failing.Throttled++
 	}
-	if answer.Throttled && e.failing.Throttled > maxStrikesOfAJob || !e.health.throttle.note(e.rateKey(), e.permit, answer) {
+	// The log takes silence about its probes for the end of a pause, so a probe's 429 always counts.
+	ignored := answer.Throttled && e.failing.Throttled > maxStrikesOfAJob && !e.permit.GetPaused()
+	if ignored || !e.health.throttle.note(e.rateKey(), e.permit, answer) {
 		return
 	}
 	news := &wire.AskPermit{}
