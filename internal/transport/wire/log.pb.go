@@ -5054,6 +5054,7 @@ type Access struct {
 	Embedded      bool                   `protobuf:"varint,600,opt,name=embedded,proto3" json:"embedded,omitempty"`                                     // the record is in the log's own store, so nothing is delivered
 	IndexKeys     []string               `protobuf:"bytes,601,rep,name=index_keys,json=indexKeys,proto3" json:"index_keys,omitempty"`                   // those that its writes may change: see package txn/search
 	Reservation   Reservation            `protobuf:"varint,1320,opt,name=reservation,proto3,enum=sluice.wire.Reservation" json:"reservation,omitempty"` // if its seal's decider promises
+	LeadingMs     int64                  `protobuf:"varint,7500,opt,name=leading_ms,json=leadingMs,proto3" json:"leading_ms,omitempty"`                 // as in Held, for its write
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5149,6 +5150,13 @@ func (x *Access) GetReservation() Reservation {
 		return x.Reservation
 	}
 	return Reservation_UNRESERVED
+}
+
+func (x *Access) GetLeadingMs() int64 {
+	if x != nil {
+		return x.LeadingMs
+	}
+	return 0
 }
 
 // Search asks for the first records of a collection, in the order of their keys. In a seal it has the answer too.
@@ -5358,6 +5366,7 @@ type Held struct {
 	LeadMs        int64  `protobuf:"varint,1021,opt,name=lead_ms,json=leadMs,proto3" json:"lead_ms,omitempty"`                     // the same for all that it follows in its own run
 	ClockErrorMs  int64  `protobuf:"varint,1022,opt,name=clock_error_ms,json=clockErrorMs,proto3" json:"clock_error_ms,omitempty"` // of its hold's service
 	RateKey       uint64 `protobuf:"fixed64,1602,opt,name=rate_key,json=rateKey,proto3" json:"rate_key,omitempty"`                 // as AskPermit.key
+	LeadingMs     int64  `protobuf:"varint,7500,opt,name=leading_ms,json=leadingMs,proto3" json:"leading_ms,omitempty"`            // unless 0, a purchase of its run follows it, and one request to its service may take so long. It has a rate_key too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5514,6 +5523,13 @@ func (x *Held) GetClockErrorMs() int64 {
 func (x *Held) GetRateKey() uint64 {
 	if x != nil {
 		return x.RateKey
+	}
+	return 0
+}
+
+func (x *Held) GetLeadingMs() int64 {
+	if x != nil {
+		return x.LeadingMs
 	}
 	return 0
 }
@@ -8809,7 +8825,8 @@ type ServiceLimits struct {
 	DrainRate     uint32                 `protobuf:"varint,4,opt,name=drain_rate,json=drainRate,proto3" json:"drain_rate,omitempty"`     // 0 to go by how its queue filled
 	PerSecond     float64                `protobuf:"fixed64,1255,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"` // its configured rate, or that of each of its keys; or 0
 	KeyLifetimeMs int64                  `protobuf:"varint,205,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"`
-	Mixed         bool                   `protobuf:"varint,300,opt,name=mixed,proto3" json:"mixed,omitempty"` // it gets reversible calls or intents, which the built-in home sends, and committed effects too
+	Definition    uint64                 `protobuf:"fixed64,7500,opt,name=definition,proto3" json:"definition,omitempty"` // a digest of its whole table
+	Mixed         bool                   `protobuf:"varint,300,opt,name=mixed,proto3" json:"mixed,omitempty"`             // it gets reversible calls or intents, which the built-in home sends, and committed effects too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8882,6 +8899,13 @@ func (x *ServiceLimits) GetPerSecond() float64 {
 func (x *ServiceLimits) GetKeyLifetimeMs() int64 {
 	if x != nil {
 		return x.KeyLifetimeMs
+	}
+	return 0
+}
+
+func (x *ServiceLimits) GetDefinition() uint64 {
+	if x != nil {
+		return x.Definition
 	}
 	return 0
 }
@@ -9430,6 +9454,7 @@ type Effect struct {
 	HarmlessSends        uint32                 `protobuf:"varint,91,opt,name=harmless_sends,json=harmlessSends,proto3" json:"harmless_sends,omitempty"`                       // the sends up to this one are known to have had no effect
 	HoldExpiresWallMs    int64                  `protobuf:"varint,16,opt,name=hold_expires_wall_ms,json=holdExpiresWallMs,proto3" json:"hold_expires_wall_ms,omitempty"`       // unless 0, it is not sent from then on. An undo is, if its tool says that this is safe
 	RenewableLifetimeMs  int64                  `protobuf:"varint,6490,opt,name=renewable_lifetime_ms,json=renewableLifetimeMs,proto3" json:"renewable_lifetime_ms,omitempty"` // only in a job, for a purchase whose hold can be made again: the lifetime of that hold
+	Leading              bool                   `protobuf:"varint,7500,opt,name=leading,proto3" json:"leading,omitempty"`                                                      // only in a job: a purchase follows it
 	HoldOverByWallMs     int64                  `protobuf:"varint,6400,opt,name=hold_over_by_wall_ms,json=holdOverByWallMs,proto3" json:"hold_over_by_wall_ms,omitempty"`      // only in a job, for an undo: its hold_over_by_us
 	// Unless key_id is 0, it is an undo that has taken over from a renewal, and its first generation has that renewal's key.
 	KeyId          uint64 `protobuf:"varint,6401,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
@@ -9655,6 +9680,13 @@ func (x *Effect) GetRenewableLifetimeMs() int64 {
 		return x.RenewableLifetimeMs
 	}
 	return 0
+}
+
+func (x *Effect) GetLeading() bool {
+	if x != nil {
+		return x.Leading
+	}
+	return false
 }
 
 func (x *Effect) GetHoldOverByWallMs() int64 {
@@ -11020,6 +11052,7 @@ type Postponement struct {
 	Stalled       bool                   `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // it has been failing for longer than a caller would wait
 	Overdue       bool                   `protobuf:"varint,860,opt,name=overdue,proto3" json:"overdue,omitempty"`                 // it is a reversible call that keeps failing, and an outage may not be the reason
 	Failing       *Failing               `protobuf:"bytes,4,opt,name=failing,proto3" json:"failing,omitempty"`
+	Definition    uint64                 `protobuf:"fixed64,7500,opt,name=definition,proto3" json:"definition,omitempty"`                 // of its service, as this relay knew it
 	NeverSent     bool                   `protobuf:"varint,215,opt,name=never_sent,json=neverSent,proto3" json:"never_sent,omitempty"`    // no byte left this relay, nor one that handed the job back before
 	HoldUnused    bool                   `protobuf:"varint,932,opt,name=hold_unused,json=holdUnused,proto3" json:"hold_unused,omitempty"` // no request that named this job's hold took effect, whatever became of earlier jobs' requests
 	unknownFields protoimpl.UnknownFields
@@ -11089,6 +11122,13 @@ func (x *Postponement) GetFailing() *Failing {
 		return x.Failing
 	}
 	return nil
+}
+
+func (x *Postponement) GetDefinition() uint64 {
+	if x != nil {
+		return x.Definition
+	}
+	return 0
 }
 
 func (x *Postponement) GetNeverSent() bool {
@@ -11240,6 +11280,7 @@ type Result struct {
 	// With DONE. For a rescue, the lifetime that its tool has now, or 0 for ever. For any other call
 	// that expires, the longest that its tool has had since the call's version.
 	HoldLifetimeMs    int64    `protobuf:"varint,910,opt,name=hold_lifetime_ms,json=holdLifetimeMs,proto3" json:"hold_lifetime_ms,omitempty"`
+	UnsentMs          int64    `protobuf:"varint,7500,opt,name=unsent_ms,json=unsentMs,proto3" json:"unsent_ms,omitempty"`                              // with DONE, for a call that expires: how long its relay had it before a request may first have left
 	LoweredLifetimeMs int64    `protobuf:"varint,6530,opt,name=lowered_lifetime_ms,json=loweredLifetimeMs,proto3" json:"lowered_lifetime_ms,omitempty"` // with DONE, for a rescue: the longest lifetime that has been lowered since its version, if any
 	Verdict           *Verdict `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`                                                  // with DONE, from a store that decides
 	unknownFields     protoimpl.UnknownFields
@@ -11363,6 +11404,13 @@ func (x *Result) GetStatus() uint32 {
 func (x *Result) GetHoldLifetimeMs() int64 {
 	if x != nil {
 		return x.HoldLifetimeMs
+	}
+	return 0
+}
+
+func (x *Result) GetUnsentMs() int64 {
+	if x != nil {
+		return x.UnsentMs
 	}
 	return 0
 }
@@ -12220,7 +12268,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aeffects\x18\xe8\a \x01(\tR\aeffects\x12\x1f\n" +
 	"\vstops_clock\x18\x04 \x01(\bR\n" +
 	"stopsClock\x12\x15\n" +
-	"\x05owner\x18\xe6\x06 \x01(\tR\x05owner\"\xb9\x02\n" +
+	"\x05owner\x18\xe6\x06 \x01(\tR\x05owner\"\xd9\x02\n" +
 	"\x06Access\x12%\n" +
 	"\x04base\x18\x01 \x01(\v2\x11.sluice.wire.BaseR\x04base\x12!\n" +
 	"\x03ops\x18\x02 \x03(\v2\x0f.sluice.wire.OpR\x03ops\x12\x18\n" +
@@ -12232,7 +12280,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"index_keys\x18\xd9\x04 \x03(\tR\tindexKeys\x12;\n" +
 	"\vreservation\x18\xa8\n" +
-	" \x01(\x0e2\x18.sluice.wire.ReservationR\vreservation\"\xae\x01\n" +
+	" \x01(\x0e2\x18.sluice.wire.ReservationR\vreservation\x12\x1e\n" +
+	"\n" +
+	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\"\xae\x01\n" +
 	"\x06Search\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -12259,7 +12309,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06DELETE\x10\x03\x12\a\n" +
 	"\x03ADD\x10\x04B\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\xa9\x04\n" +
+	"\x04_max\"\xc9\x04\n" +
 	"\x04Held\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1c\n" +
@@ -12282,7 +12332,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"request_ms\x18\xfc\a \x01(\x03R\trequestMs\x12\x18\n" +
 	"\alead_ms\x18\xfd\a \x01(\x03R\x06leadMs\x12%\n" +
 	"\x0eclock_error_ms\x18\xfe\a \x01(\x03R\fclockErrorMs\x12\x1a\n" +
-	"\brate_key\x18\xc2\f \x01(\x06R\arateKey\"\x99\x04\n" +
+	"\brate_key\x18\xc2\f \x01(\x06R\arateKey\x12\x1e\n" +
+	"\n" +
+	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\"\x99\x04\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"had_claims\x18\xf0\x01 \x01(\bR\thadClaims\x12-\n" +
@@ -12581,7 +12633,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05since\x18f \x01(\x04R\x05since\x12\x1b\n" +
 	"\brestated\x18\x8e\a \x01(\bR\brestated\x129\n" +
 	"\x18inherits_other_resources\x18\xac\x1b \x01(\bR\x16inheritsOtherResources\x12&\n" +
-	"\x0edrops_resource\x18\xb6\x1b \x01(\bR\rdropsResource\"\xe5\x01\n" +
+	"\x0edrops_resource\x18\xb6\x1b \x01(\bR\rdropsResource\"\x86\x02\n" +
 	"\rServiceLimits\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\x12\x1f\n" +
@@ -12591,7 +12643,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"drain_rate\x18\x04 \x01(\rR\tdrainRate\x12\x1e\n" +
 	"\n" +
 	"per_second\x18\xe7\t \x01(\x01R\tperSecond\x12'\n" +
-	"\x0fkey_lifetime_ms\x18\xcd\x01 \x01(\x03R\rkeyLifetimeMs\x12\x15\n" +
+	"\x0fkey_lifetime_ms\x18\xcd\x01 \x01(\x03R\rkeyLifetimeMs\x12\x1f\n" +
+	"\n" +
+	"definition\x18\xcc: \x01(\x06R\n" +
+	"definition\x12\x15\n" +
 	"\x05mixed\x18\xac\x02 \x01(\bR\x05mixed\"\x96\x03\n" +
 	"\x0eHeartbeatBatch\x12\x16\n" +
 	"\x06leases\x18\x01 \x03(\x04R\x06leases\x12\x1b\n" +
@@ -12636,7 +12691,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aStrings\x12\x10\n" +
 	"\fREAD_AS_JSON\x10\x00\x12\b\n" +
 	"\x04KEPT\x10\x01\x12\x0f\n" +
-	"\vUNCONFIRMED\x10\x02\"\xa5\n" +
+	"\vUNCONFIRMED\x10\x02\"\xc0\n" +
 	"\n" +
 	"\x06Effect\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
@@ -12673,7 +12728,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\afailing\x18Z \x01(\v2\x14.sluice.wire.FailingR\afailing\x12%\n" +
 	"\x0eharmless_sends\x18[ \x01(\rR\rharmlessSends\x12/\n" +
 	"\x14hold_expires_wall_ms\x18\x10 \x01(\x03R\x11holdExpiresWallMs\x123\n" +
-	"\x15renewable_lifetime_ms\x18\xda2 \x01(\x03R\x13renewableLifetimeMs\x12/\n" +
+	"\x15renewable_lifetime_ms\x18\xda2 \x01(\x03R\x13renewableLifetimeMs\x12\x19\n" +
+	"\aleading\x18\xcc: \x01(\bR\aleading\x12/\n" +
 	"\x14hold_over_by_wall_ms\x18\x802 \x01(\x03R\x10holdOverByWallMs\x12\x16\n" +
 	"\x06key_id\x18\x812 \x01(\x04R\x05keyId\x12&\n" +
 	"\x0ekey_generation\x18\x822 \x01(\rR\rkeyGeneration\x12&\n" +
@@ -12840,13 +12896,16 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\x88\x01\x01\x12\x12\n" +
 	"\x04home\x18\x05 \x01(\rR\x04home\x12\x17\n" +
 	"\x06window\x18\xa6\t \x01(\rR\x06windowB\r\n" +
-	"\v_leadership\"\xed\x01\n" +
+	"\v_leadership\"\x8e\x02\n" +
 	"\fPostponement\x12\x19\n" +
 	"\bpause_us\x18\x01 \x01(\x03R\apauseUs\x12\x1b\n" +
 	"\tno_effect\x18\x02 \x01(\bR\bnoEffect\x12\x18\n" +
 	"\astalled\x18\x03 \x01(\bR\astalled\x12\x19\n" +
 	"\aoverdue\x18\xdc\x06 \x01(\bR\aoverdue\x12.\n" +
-	"\afailing\x18\x04 \x01(\v2\x14.sluice.wire.FailingR\afailing\x12\x1e\n" +
+	"\afailing\x18\x04 \x01(\v2\x14.sluice.wire.FailingR\afailing\x12\x1f\n" +
+	"\n" +
+	"definition\x18\xcc: \x01(\x06R\n" +
+	"definition\x12\x1e\n" +
 	"\n" +
 	"never_sent\x18\xd7\x01 \x01(\bR\tneverSent\x12 \n" +
 	"\vhold_unused\x18\xa4\a \x01(\bR\n" +
@@ -12862,7 +12921,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06grants\x18\xe7\x06 \x01(\rR\x06grants\x12*\n" +
 	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\x12\x1d\n" +
 	"\tthrottled\x18\xa6\t \x01(\rR\tthrottled\x12\x17\n" +
-	"\x06reason\x18\xa7\t \x01(\tR\x06reason\"\xde\x04\n" +
+	"\x06reason\x18\xa7\t \x01(\tR\x06reason\"\xfc\x04\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -12877,7 +12936,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05keyed\x18\xac4 \x01(\bR\x05keyed\x12\x16\n" +
 	"\x06loaded\x18\a \x01(\bR\x06loaded\x12\x17\n" +
 	"\x06status\x18\x84\x02 \x01(\rR\x06status\x12)\n" +
-	"\x10hold_lifetime_ms\x18\x8e\a \x01(\x03R\x0eholdLifetimeMs\x12/\n" +
+	"\x10hold_lifetime_ms\x18\x8e\a \x01(\x03R\x0eholdLifetimeMs\x12\x1c\n" +
+	"\tunsent_ms\x18\xcc: \x01(\x03R\bunsentMs\x12/\n" +
 	"\x13lowered_lifetime_ms\x18\x823 \x01(\x03R\x11loweredLifetimeMs\x12/\n" +
 	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\"?\n" +
 	"\x04Kind\x12\b\n" +

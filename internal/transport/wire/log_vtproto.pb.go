@@ -5623,6 +5623,15 @@ func (m *Access) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LeadingMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeadingMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd4
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Reservation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Reservation))
 		i--
@@ -5908,6 +5917,15 @@ func (m *Held) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeadingMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeadingMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd4
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.RateKey != 0 {
 		i -= 8
@@ -9590,6 +9608,16 @@ func (m *ServiceLimits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Definition != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Definition))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd4
+		i--
+		dAtA[i] = 0xe1
+	}
 	if m.PerSecond != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.PerSecond))))
@@ -10224,6 +10252,20 @@ func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Leading {
+		i--
+		if m.Leading {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd4
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.PendingCall {
 		i--
@@ -11877,6 +11919,16 @@ func (m *Postponement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Definition != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Definition))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd4
+		i--
+		dAtA[i] = 0xe1
+	}
 	if m.HoldUnused {
 		i--
 		if m.HoldUnused {
@@ -12087,6 +12139,15 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnsentMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsentMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd4
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Keyed {
 		i--
@@ -15026,6 +15087,9 @@ func (m *Access) SizeVT() (n int) {
 	if m.Reservation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Reservation))
 	}
+	if m.LeadingMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.LeadingMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -15169,6 +15233,9 @@ func (m *Held) SizeVT() (n int) {
 	}
 	if m.RateKey != 0 {
 		n += 10
+	}
+	if m.LeadingMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.LeadingMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16561,6 +16628,9 @@ func (m *ServiceLimits) SizeVT() (n int) {
 	if m.PerSecond != 0 {
 		n += 10
 	}
+	if m.Definition != 0 {
+		n += 11
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -16904,6 +16974,9 @@ func (m *Effect) SizeVT() (n int) {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.RenewableLifetimeMs))
 	}
 	if m.PendingCall {
+		n += 4
+	}
+	if m.Leading {
 		n += 4
 	}
 	n += len(m.unknownFields)
@@ -17423,6 +17496,9 @@ func (m *Postponement) SizeVT() (n int) {
 	if m.HoldUnused {
 		n += 3
 	}
+	if m.Definition != 0 {
+		n += 11
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -17522,6 +17598,9 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.Keyed {
 		n += 4
+	}
+	if m.UnsentMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.UnsentMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -30356,6 +30435,25 @@ func (m *Access) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadingMs", wireType)
+			}
+			m.LeadingMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeadingMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -31285,6 +31383,25 @@ func (m *Held) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RateKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadingMs", wireType)
+			}
+			m.LeadingMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeadingMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -39777,6 +39894,16 @@ func (m *ServiceLimits) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.PerSecond = float64(math.Float64frombits(v))
+		case 7500:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Definition", wireType)
+			}
+			m.Definition = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Definition = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -42023,6 +42150,26 @@ func (m *Effect) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PendingCall = bool(v != 0)
+		case 7500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leading", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Leading = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -45315,6 +45462,16 @@ func (m *Postponement) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HoldUnused = bool(v != 0)
+		case 7500:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Definition", wireType)
+			}
+			m.Definition = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Definition = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -45976,6 +46133,25 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Keyed = bool(v != 0)
+		case 7500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsentMs", wireType)
+			}
+			m.UnsentMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsentMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

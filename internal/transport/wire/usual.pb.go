@@ -919,6 +919,7 @@ func _(m *Effect) {
 		m.HarmlessSends,
 		m.HoldExpiresWallMs,
 		m.RenewableLifetimeMs,
+		m.Leading,
 		m.HoldOverByWallMs,
 		m.KeyId,
 		m.KeyGeneration,
@@ -951,6 +952,7 @@ func (m *Effect) Append(b []byte) []byte {
 		m.HarmlessSends != 0 ||
 		m.HoldExpiresWallMs != 0 ||
 		m.RenewableLifetimeMs != 0 ||
+		m.Leading ||
 		m.HoldOverByWallMs != 0 ||
 		m.KeyId != 0 ||
 		m.KeyGeneration != 0 ||
