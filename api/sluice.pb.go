@@ -525,24 +525,27 @@ type SteerRequest_Action int32
 
 const (
 	SteerRequest_ACTION_UNSPECIFIED SteerRequest_Action = 0
-	SteerRequest_ANSWER             SteerRequest_Action = 1 // a PAUSED workflow's question
-	SteerRequest_CANCEL             SteerRequest_Action = 2 // unless it has ended: the reply says which came first
-	SteerRequest_RETRY              SteerRequest_Action = 3 // a PARKED workflow. With tokens, only an operator may
+	SteerRequest_ANSWER             SteerRequest_Action = 1    // a PAUSED workflow's question
+	SteerRequest_CANCEL             SteerRequest_Action = 2    // unless it has ended: the reply says which came first
+	SteerRequest_RETRY              SteerRequest_Action = 3    // a PARKED workflow. With tokens, only an operator may
+	SteerRequest_DONE               SteerRequest_Action = 7600 // it has committed in the history that a restore has lost. Likewise only an operator may say so
 )
 
 // Enum value maps for SteerRequest_Action.
 var (
 	SteerRequest_Action_name = map[int32]string{
-		0: "ACTION_UNSPECIFIED",
-		1: "ANSWER",
-		2: "CANCEL",
-		3: "RETRY",
+		0:    "ACTION_UNSPECIFIED",
+		1:    "ANSWER",
+		2:    "CANCEL",
+		3:    "RETRY",
+		7600: "DONE",
 	}
 	SteerRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
 		"ANSWER":             1,
 		"CANCEL":             2,
 		"RETRY":              3,
+		"DONE":               7600,
 	}
 )
 
@@ -5260,7 +5263,9 @@ type SteerRequest struct {
 	Action        SteerRequest_Action    `protobuf:"varint,2,opt,name=action,proto3,enum=sluice.v1.SteerRequest_Action" json:"action,omitempty"`
 	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"` // for ANSWER, Question.key, so that a late copy cannot answer the next question
 	AnswerJson    string                 `protobuf:"bytes,4,opt,name=answer_json,json=answerJson,proto3" json:"answer_json,omitempty"`
-	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"` // for CANCEL
+	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`                              // for CANCEL
+	ResultJson    string                 `protobuf:"bytes,7600,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"` // for DONE
+	InBulk        bool                   `protobuf:"varint,7601,opt,name=in_bulk,json=inBulk,proto3" json:"in_bulk,omitempty"`            // for RETRY: nobody has looked at this workflow, so a call of it that was given up may still stand
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5328,6 +5333,20 @@ func (x *SteerRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *SteerRequest) GetResultJson() string {
+	if x != nil {
+		return x.ResultJson
+	}
+	return ""
+}
+
+func (x *SteerRequest) GetInBulk() bool {
+	if x != nil {
+		return x.InBulk
+	}
+	return false
 }
 
 // Take offers workflows by name, and waits for some to run. A lease has one at a time, and a new one ends the last.
@@ -11214,21 +11233,25 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\bQuestion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
-	"value_json\x18\x02 \x01(\tR\tvalueJson\"\xf2\x01\n" +
+	"value_json\x18\x02 \x01(\tR\tvalueJson\"\xb9\x02\n" +
 	"\fSteerRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x126\n" +
 	"\x06action\x18\x02 \x01(\x0e2\x1e.sluice.v1.SteerRequest.ActionR\x06action\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1f\n" +
 	"\vanswer_json\x18\x04 \x01(\tR\n" +
 	"answerJson\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"C\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12 \n" +
+	"\vresult_json\x18\xb0; \x01(\tR\n" +
+	"resultJson\x12\x18\n" +
+	"\ain_bulk\x18\xb1; \x01(\bR\x06inBulk\"N\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
 	"\x06ANSWER\x10\x01\x12\n" +
 	"\n" +
 	"\x06CANCEL\x10\x02\x12\t\n" +
-	"\x05RETRY\x10\x03\"\xaa\x01\n" +
+	"\x05RETRY\x10\x03\x12\t\n" +
+	"\x04DONE\x10\xb0;\"\xaa\x01\n" +
 	"\x04Take\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x14\n" +

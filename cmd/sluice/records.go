@@ -21,6 +21,7 @@ func renameCommand() *cobra.Command {
 		Use:   "rename COLLECTION MEMBER NAME",
 		Short: "Give a member another name, in every record that has it",
 		Long: "Give a member another name, in every record that has it. MEMBER may be nested, as in stops.City.\n" +
+			"A * stands for each member of an object, as in lines.*.crate_count.\n" +
 			"It is safe to run again. It acts as a worker, so its token needs the tools COLLECTION.*.",
 		Args: cobra.ExactArgs(3),
 	}
@@ -39,6 +40,12 @@ func renameCommand() *cobra.Command {
 		fmt.Fprintln(cmd.OutOrStdout(), "Records renamed:", report.Renamed)
 		for _, key := range report.Conflicts {
 			fmt.Fprintf(cmd.OutOrStdout(), "%q has both names, with different values\n", key)
+		}
+		for _, key := range report.TooLarge {
+			fmt.Fprintf(cmd.OutOrStdout(), "%q is too large to be written back\n", key)
+		}
+		if err == nil && len(report.TooLarge) > 0 {
+			return fmt.Errorf("the records above were left alone: raise runtime.max_arguments, and run this again")
 		}
 		if err == nil && len(report.Conflicts) > 0 {
 			return fmt.Errorf("the records above were left alone: give both members the right value, and run this again")

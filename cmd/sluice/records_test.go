@@ -59,3 +59,34 @@ func TestARenameChangesOnlyItsMemberAndLeavesAConflictAlone(t *testing.T) {
 		return err
 	})
 }
+
+func TestARenameReachesBelowAnyKeyAndPassesOverOnlyWhatCannotBeWritten(t *testing.T) {
+	t.Parallel()
+	const limit, longName = 100 << 10, "crateCountOfThisLineAsTheWarehouseHasLastConfirmedIt"
+	s := clienttest.Start(t, fmt.Sprintf("runtime.lease = '1m'\nruntime.max_arguments = %d\n[records.orders]", limit))
+	store := func(key string, size int) {
+		text := fmt.Sprintf(`{"key":%q,"value":{"lines":{"sku-17.5":{"n":2}},"invoice":"`, key)
+		text += strings.Repeat("<", size-len(text)) + `"}}`
+		_, err := client.Run(t.Context(), s.Client, client.Workflow{ID: key}, func(ctx context.Context, tx *client.Tx) (any, error) {
+			_, err := tx.Call(ctx, "orders.put", json.RawMessage(text))
+			return nil, err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	store("full", limit-20)
+	for i := range 16 { // more than one search can return
+		store(fmt.Sprint("order", i), 80<<10)
+	}
+	for _, renamed := range []int{16, 0} {
+		var out strings.Builder
+		cmd := rootCommand()
+		cmd.SetOut(&out)
+		cmd.SetArgs([]string{"records", "rename", "orders", "lines.*.n", longName, "--gateway", s.Gateway})
+		err := cmd.ExecuteContext(t.Context())
+		if want := fmt.Sprintf("Records renamed: %d\n\"full\" is too large to be written back\n", renamed); out.String() != want || err == nil {
+			t.Errorf("got %q and %v, want %q and an error", &out, err, want)
+		}
+	}
+}

@@ -35,7 +35,7 @@ func submissionsCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&awake, "awake", false, "leave out those that are asleep")
 	cmd.Flags().Uint64Var(&r.After, "after", 0, "start after this `position`")
 	cmd.Flags().Uint32Var(&r.Limit, "limit", 100, "the most to list")
-	cmd.AddCommand(submitCommand(), showSubmissionCommand(), cancelCommand(),
+	cmd.AddCommand(submitCommand(), showSubmissionCommand(), cancelCommand(), doneCommand(),
 		adminCommand("answer ID KEY JSON", "Answer a paused workflow's question, whose key `show` gives", 3,
 			func(ctx context.Context, o *admin.Operator, args []string) error {
 				key, err := hex.DecodeString(args[1])
@@ -111,5 +111,16 @@ func cancelCommand() *cobra.Command {
 			return o.Steer(ctx, r)
 		})
 	cmd.Flags().StringVar(&r.Reason, "reason", "", "what those who ask for its result are told")
+	return cmd
+}
+
+func doneCommand() *cobra.Command {
+	r := &api.SteerRequest{Action: api.SteerRequest_DONE}
+	cmd := adminCommand("done ID", "After a restore, say that a submitted workflow has committed in the time that was lost", 1,
+		func(ctx context.Context, o *admin.Operator, args []string) error {
+			r.Workflow = args[0]
+			return o.Steer(ctx, r)
+		})
+	cmd.Flags().StringVar(&r.ResultJson, "result", "null", "the `JSON` that its caller and its join are given")
 	return cmd
 }

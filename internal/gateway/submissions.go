@@ -111,9 +111,17 @@ func (g *Gateway) Steer(ctx context.Context, r *api.SteerRequest) (*api.Submissi
 		if err := g.dropIfEnded(ctx, r.Workflow); err != nil {
 			return nil, err
 		}
+	case api.SteerRequest_DONE:
+		r.ResultJson = cmp.Or(r.ResultJson, "null")
+		if err := cmp.Or(g.refuseDone(), valid.JSON(g.Catalog(), "result", r.ResultJson)); err != nil {
+			return nil, err
+		}
+		if err := g.dropIfEnded(ctx, r.Workflow); err != nil {
+			return nil, err
+		}
 	case api.SteerRequest_RETRY:
 	default:
-		return nil, api.Errorf(api.Error_INVALID, "action must be ANSWER, CANCEL or RETRY")
+		return nil, api.Errorf(api.Error_INVALID, "action must be ANSWER, CANCEL, RETRY or DONE")
 	}
 	s, err := g.logForSubmission(ctx, r.Workflow, &wire.Command{Body: &wire.Command_Steer{Steer: r}})
 	// The log has no question of a workflow that has ended. Only a repeat of an answer that counted is a success then.

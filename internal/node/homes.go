@@ -71,7 +71,7 @@ func checkNewHome(ctx context.Context, orderer router.Group, number uint32) erro
 		return fmt.Errorf("the orderer cannot be asked whether it has had this home: %w", err)
 	case reply.Error != nil:
 		return reply.Error
-	case int(number) <= len(reply.Placement.GetHomes()):
+	case int(number) <= len(reply.Placement.GetHomes()) && reply.Placement.Homes[number-1].Answered:
 		return errors.New("the orderer has that home already, so its data is lost: start its old disks, or restore a backup")
 	}
 	return nil

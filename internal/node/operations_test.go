@@ -100,6 +100,30 @@ func TestADrainDoesNotMoveAWorkerInTheMiddleOfACallThatCannotBeResent(t *testing
 	c.status().has("parked", "0", "aborted", "0")
 }
 
+func TestADrainWaitsForTheWholeTimeoutOfACallThatCannotBeResent(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c := drainable(t, "[tools.sit]", "[tools.sit]\ndedupe = 'none'", "[services.shop]", "[services.shop]\ntimeout = '25s'")
+		arrived, release := c.shop.stall("/sit")
+		defer release()
+		address, switchOver := c.switchboard()
+		slow, other, done := c.dial(address), c.dial(address), make(chan error, 2)
+		call := func(worker *client.Client, tool string) {
+			_, err := client.Run(t.Context(), worker, client.Workflow{ID: tool}, func(ctx context.Context, tx *client.Tx) (any, error) {
+				return client.Call[any](ctx, tx, tool, client.Args{"key": "1"})
+			})
+			done <- err
+		}
+		go call(slow, "sit")
+		<-arrived
+		time.AfterFunc(time.Second, func() { call(other, "note") })
+		time.AfterFunc(15*time.Second, release)
+		switchOver()
+		must(t, errors.Join(<-done, <-done))
+		c.delivered("note 1", "sit 1") // so the other worker has not waited
+		c.status().has("parked", "0", "aborted", "0")
+	})
+}
+
 func TestAGatewayThatCannotJoinSaysWhy(t *testing.T) {
 	c := prepare(t)
 	c.config.Catalog.Tools["mail"].Name = strings.Repeat("x", link.MaxCommands)

@@ -19,6 +19,7 @@ import (
 //	LOCK
 //	data/FORMAT       the version of all below, and whose it is
 //	data/MEMBERS      its cluster's name, and the ids of all the replicas
+//	data/MEMBERS.sum  the checksum of that
 //	data/INCOMPLETE   there from when the disk was empty until it has caught up
 //	data/log/         package wal
 //	data/checkpoint/  package store

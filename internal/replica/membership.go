@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"maps"
@@ -32,16 +33,32 @@ func (cfg Config) membership() link.Membership {
 func bindMembership(cfg Config, d disk) error {
 	given := cfg.membership().String()
 	stored, err := readFile(cfg, "data", "MEMBERS")
+	sum, _ := readFile(cfg, "data", membersSum) // without it, MEMBERS is believed
 	switch {
 	case d.recovered.Promise.Cluster == 0:
-		return errors.Join(writeFile(cfg, "", incomplete), writeFile(cfg, given+"\n", "MEMBERS"))
+		return errors.Join(writeFile(cfg, "", incomplete), writeMembers(cfg, given+"\n"))
 	case errors.Is(err, fs.ErrNotExist):
-		return writeFile(cfg, given+"\n", "MEMBERS")
-	case err == nil && stored != given+"\n":
+		return writeMembers(cfg, given+"\n")
+	case err != nil:
+		return err
+	case stored != given+"\n" && sum != "" && sum != checksum(stored):
+		return fmt.Errorf("%w: %s does not have its checksum", core.ErrDamaged, cfg.path("data", "MEMBERS"))
+	case stored != given+"\n":
 		return fmt.Errorf("%s belongs to %.*s, and this is started as %s: correct --cluster, --replicas or --data",
 			cfg.Dir, max(0, len(stored)-1), stored, given)
+	case sum != checksum(stored):
+		return writeFile(cfg, checksum(stored), membersSum)
 	}
-	return err
+	return nil
+}
+
+// membersSum tells a damaged MEMBERS from wrong flags. It is a file of its own, since 0.3.0 compares all of MEMBERS.
+const membersSum = "MEMBERS.sum"
+
+func checksum(text string) string { return fmt.Sprintf("%08x\n", crc32.ChecksumIEEE([]byte(text))) }
+
+func writeMembers(cfg Config, text string) error {
+	return errors.Join(writeFile(cfg, checksum(text), membersSum), writeFile(cfg, text, "MEMBERS"))
 }
 
 // checkIDs refuses a list of replicas other than the disk's. Recovery asks each one whether

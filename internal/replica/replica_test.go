@@ -255,6 +255,7 @@ func TestDamageIsSetAsideAndRebuilt(t *testing.T) {
 		"tables":   "data/checkpoint/*/*.sst",
 		"manifest": "data/checkpoint/*/MANIFEST*",
 		"format":   "data/FORMAT",
+		"members":  "data/MEMBERS",
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := prepare(t, 3).start()

@@ -2,11 +2,13 @@ package txn
 
 import (
 	"slices"
+	"strings"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/cluster"
+	"sluice/internal/txn/submissions"
 )
 
 // keptResolutions is how many of the operators' latest decisions are remembered.
@@ -67,6 +69,23 @@ func (m *Machine) listResolutions(limit uint32) *api.ListResolutionsResponse {
 	latest := slices.Clone(m.log.Resolutions[max(0, len(m.log.Resolutions)-cluster.PageSize(limit)):])
 	slices.Reverse(latest)
 	return &api.ListResolutionsResponse{Resolutions: latest}
+}
+
+// endAsCommitted takes an operator's word that a submission has committed in a lost history. Nothing of that commit is made again.
+// Gateways send it only from level 5 on.
+func (m *Machine) endAsCommitted(row *submissions.Row, resultJSON string) *wire.Reply {
+	if !m.submissions.MayHaveCommitted(row) || len(m.attempts.Branches(row.Workflow)) > 0 {
+		return cluster.Failure(api.Error_INVALID, "no restore or recovery has left workflow %q in doubt, so it has not committed", row.Workflow)
+	}
+	done := &api.Outcome{
+		State: api.Outcome_COMMITTED, Epoch: m.log.Next(), ResultJson: strings.Clone(resultJSON),
+		AnswerDigests: row.AnswerDigests, SignalDigest: submissions.SignalDigest(row),
+	}
+	m.dispatch.Remember(row.Workflow, &wire.OutcomeRow{
+		Outcome: done, Digest: row.Digest, ExpiresUs: m.log.ClockUs + m.log.Settings.OutcomeMemoryUs, Name: row.Name,
+	})
+	m.submissions.End(row.Workflow, done)
+	return m.blank()
 }
 
 // LastWallMs returns the time of day of the last entry that has been applied.

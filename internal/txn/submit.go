@@ -264,7 +264,7 @@ func (m *Machine) hasIntent(workflow string) bool {
 
 // steer takes a person's word about a submission. The reply has no submission if that has ended.
 func (m *Machine) steer(r *api.SteerRequest) *wire.Reply {
-	allowed := r.Action == api.SteerRequest_RETRY && m.allowCalls(r.Workflow)
+	allowed := r.Action == api.SteerRequest_RETRY && (!r.InBulk || m.trustsBulkRetries()) && m.allowCalls(r.Workflow)
 	row := m.submissions.Get(r.Workflow)
 	if row == nil {
 		return &wire.Reply{MayCallAgain: allowed}
@@ -279,6 +279,8 @@ func (m *Machine) steer(r *api.SteerRequest) *wire.Reply {
 			return cluster.Failure(api.Error_SEALED, "workflow %q is being committed, which cannot be stopped now", r.Workflow)
 		}
 		return m.blank()
+	case api.SteerRequest_DONE:
+		return m.endAsCommitted(row, r.ResultJson)
 	case api.SteerRequest_RETRY:
 		m.submissions.RunNow(row)
 	}

@@ -80,7 +80,7 @@ func (m *Machine) parkUnconfirmed() {
 		m.outbox.Park(e, &wire.Result{Kind: wire.Result_IN_DOUBT, Reason: unconfirmedReason})
 		for _, child := range c.Submissions {
 			if row := m.submissions.Get(child); row != nil {
-				m.submissions.Park(row, "the cluster was recovered, and the lost replicas may have aborted "+c.Workflow+", which submitted this, or have run both")
+				m.submissions.ParkUnconfirmed(row, c.Workflow)
 			}
 		}
 	}

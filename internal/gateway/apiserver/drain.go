@@ -13,8 +13,6 @@ const (
 	drainEvery = 250 * time.Millisecond
 	// leaveTimeout outlasts an election. With no leader there is nothing to wait for.
 	leaveTimeout = 5 * time.Second
-	// nonIdempotentTimeout is how long a whole stream may be held up for its non-idempotent calls.
-	nonIdempotentTimeout = 10 * time.Second
 )
 
 var errDraining = api.Errorf(api.Error_UNAVAILABLE, "this gateway is shutting down")
@@ -26,7 +24,7 @@ func (s *server) drain() {
 	defer cancel()
 	s.gateway.Runner.StopNonIdempotent()
 	s.Workers.Leave()
-	s.drainingSince.Store(new(time.Now()))
+	s.drains.Store(true)
 	for idle := false; ; time.Sleep(drainEvery) {
 		asking, stop := context.WithTimeout(ctx, leaveTimeout)
 		jobs, err := s.gateway.Runner.Leave(asking)
@@ -42,17 +40,17 @@ func (s *server) drain() {
 	}
 }
 
-func (s *server) draining() bool { return s.drainingSince.Load() != nil }
+func (s *server) draining() bool { return s.drains.Load() }
 
 // turnsAway answers UNAVAILABLE during a drain, upon which the worker resumes elsewhere and
 // sends again what is unanswered. A non-idempotent call that has been sent would be parked by that, so
 // until the answers to those are logged, the worker's lease is kept up and its other requests are dropped.
+// Only the calls' own time-outs and the end of the drain bound that.
 func (st *stream) turnsAway(request *api.Request) bool {
-	since := st.drainingSince.Load()
 	switch {
-	case since == nil, request.GetReturn() != nil:
+	case !st.draining(), request.GetReturn() != nil:
 		return false
-	case !st.gateway.Runner.DeliveringNonIdempotent() && !st.hosting.runsUnkeyed() || time.Since(*since) > nonIdempotentTimeout:
+	case !st.gateway.Runner.DeliveringNonIdempotent(st.ctx) && !st.hosting.runsUnkeyed():
 		st.respond(&api.Response{Id: request.Id}, errDraining)
 	case request.GetHeartbeat() != nil:
 		return false

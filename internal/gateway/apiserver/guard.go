@@ -55,7 +55,7 @@ func (s *server) callerWith(token *auth.Caller) *caller {
 		return known.(*caller)
 	}
 	context.AfterFunc(token.Valid(), func() {
-		end()
+		c.unary.endWithToken(end)
 		s.callers.Delete(token)
 	})
 	return c

@@ -70,8 +70,8 @@ type server struct {
 
 	declaring sync.Mutex // so that workers which start together make one version of the configuration
 
-	drainingSince atomic.Pointer[time.Time]
-	probingSince  atomic.Pointer[time.Time] // set while the log has not answered a probe
+	drains       atomic.Bool
+	probingSince atomic.Pointer[time.Time] // set while the log has not answered a probe
 }
 
 // Serve answers on listener until stop ends and the gateway has drained.

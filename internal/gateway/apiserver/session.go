@@ -52,7 +52,7 @@ type openAttempt struct {
 }
 
 func (s *server) newSession(ctx context.Context, c *caller) *session {
-	d := &session{server: s, ctx: ctx, caller: c, attempts: map[attemptKey]*openAttempt{}}
+	d := &session{server: s, ctx: run.ForStream(ctx), caller: c, attempts: map[attemptKey]*openAttempt{}}
 	context.AfterFunc(ctx, func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()

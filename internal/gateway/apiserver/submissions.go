@@ -59,6 +59,9 @@ func (s *server) Steer(ctx context.Context, r *api.SteerRequest) (*api.Submissio
 	if r.Action == api.SteerRequest_RETRY && c.Role == auth.Worker {
 		return nil, api.Errorf(api.Error_INVALID, "only an operator may retry a parked workflow")
 	}
+	if r.Action == api.SteerRequest_DONE && !c.Anyone() && c.Role != auth.Operator {
+		return nil, api.Errorf(api.Error_INVALID, "only an operator may say that a workflow has committed")
+	}
 	r.Workflow = c.Workflow(r.Workflow)
 	r.Reason = "cancelled: " + cmp.Or(r.Reason, "no reason was given")
 	return c.shown(afterCommit(ctx, func() (*api.Submission, error) { return s.gateway.Steer(ctx, r) }))

@@ -10,8 +10,7 @@ import (
 
 // drain is what a gateway that is about to stop must know of its workers' non-idempotent calls.
 type drain struct {
-	leaving       atomic.Bool
-	nonIdempotent atomic.Int32
+	leaving atomic.Bool
 	// answered counts the non-idempotent calls that services have answered, and logged those whose reports the log is
 	// known to have.
 	answered, logged atomic.Uint64
@@ -24,16 +23,55 @@ type drain struct {
 // on the gateway that their attempt moves to.
 func (rn *Runner) StopNonIdempotent() { rn.leaving.Store(true) }
 
-// DeliveringNonIdempotent reports whether a worker's non-idempotent call has been sent, and its answer may not be in
-// the log yet, as Leave finds out. One that is still waiting does not count: it may wait for an attempt that is about
-// to move.
-func (rn *Runner) DeliveringNonIdempotent() bool {
-	return rn.nonIdempotent.Load() > 0 || rn.answered.Load() > rn.logged.Load()
+// streamCalls is the non-idempotent calls of one worker's stream.
+type streamCalls struct {
+	mu         sync.Mutex
+	unanswered int
+	answeredAs uint64 // drain.answered, just after the last of them was answered
 }
 
-func (rn *Runner) endNonIdempotent() {
-	rn.answered.Add(1)
-	rn.nonIdempotent.Add(-1)
+type streamCallsKey struct{}
+
+// ForStream returns the context for the calls of a stream, so that a drain holds up no other stream for their sake.
+func ForStream(ctx context.Context) context.Context {
+	return context.WithValue(ctx, streamCallsKey{}, new(streamCalls))
+}
+
+func streamCallsOf(ctx context.Context) *streamCalls {
+	if calls, ok := ctx.Value(streamCallsKey{}).(*streamCalls); ok {
+		return calls
+	}
+	return new(streamCalls)
+}
+
+// DeliveringNonIdempotent reports whether a stream's non-idempotent call has been sent, and its answer may not be in
+// the log yet, as Leave finds out. One that is still waiting does not count: it may wait for an attempt that is about
+// to move.
+func (rn *Runner) DeliveringNonIdempotent(stream context.Context) bool {
+	calls := streamCallsOf(stream)
+	calls.mu.Lock()
+	defer calls.mu.Unlock()
+	return calls.unanswered > 0 || calls.answeredAs > rn.logged.Load()
+}
+
+// startNonIdempotent reports whether such a call may be sent. If so, endNonIdempotent must follow.
+func (rn *Runner) startNonIdempotent(stream context.Context) bool {
+	calls := streamCallsOf(stream)
+	calls.mu.Lock()
+	defer calls.mu.Unlock()
+	if rn.leaving.Load() {
+		return false
+	}
+	calls.unanswered++
+	return true
+}
+
+func (rn *Runner) endNonIdempotent(stream context.Context) {
+	calls := streamCallsOf(stream)
+	calls.mu.Lock()
+	defer calls.mu.Unlock()
+	calls.unanswered--
+	calls.answeredAs = rn.answered.Add(1)
 }
 
 func (rn *Runner) keepUnsent(logCall *wire.Command) {

@@ -285,12 +285,11 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 	}
 	if made.Result == nil {
 		if nonIdempotent {
-			if t.runner.nonIdempotent.Add(1); t.runner.leaving.Load() {
-				t.runner.nonIdempotent.Add(-1)
+			if !t.runner.startNonIdempotent(ctx) {
 				t.runner.keepUnsent(logCall)
 				return t.awaitMove(ctx)
 			}
-			defer t.runner.endNonIdempotent()
+			defer t.runner.endNonIdempotent(ctx)
 		}
 		// A call that has been sent before may be answered from that time.
 		askedAt, first := t.rechecks.answers, t.pendingCall(c) == nil && cmp.Or(reply.PendingCalls[0].Origin, t.origin) == t.origin

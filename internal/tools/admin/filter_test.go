@@ -55,3 +55,11 @@ func TestADigestSettlesJustWhatWasShownWithIt(t *testing.T) {
 		t.Errorf("%v are left: %v", g.parked, err)
 	}
 }
+
+func TestAnEmptyListOfSomeSubmissionsSaysNothingOfTheOthers(t *testing.T) {
+	var out strings.Builder
+	err := admin.New(new(gateway), &out, false).Submissions(t.Context(), &api.ListSubmissionsRequest{State: api.Submission_PARKED})
+	if err != nil || out.String() != "No submitted workflow matches.\n" {
+		t.Errorf("got %q and %v", &out, err)
+	}
+}

@@ -17,7 +17,13 @@ func (o *Operator) Submissions(ctx context.Context, r *api.ListSubmissionsReques
 	if err != nil {
 		return err
 	}
-	return o.show(list, func(p *page) { p.submissions(list.Submissions) })
+	return o.show(list, func(p *page) {
+		if filtered := r.State != 0 || r.Asleep != nil || r.After != 0; filtered && len(list.Submissions) == 0 {
+			p.line("No submitted workflow matches.")
+			return
+		}
+		p.submissions(list.Submissions)
+	})
 }
 
 // Submit has some worker run a workflow.
@@ -58,7 +64,7 @@ func (o *Operator) RetryParked(ctx context.Context) error {
 			return err
 		}
 		for _, s := range list.Submissions {
-			if err := o.Steer(ctx, &api.SteerRequest{Workflow: s.Workflow, Action: api.SteerRequest_RETRY}); err != nil {
+			if err := o.Steer(ctx, &api.SteerRequest{Workflow: s.Workflow, Action: api.SteerRequest_RETRY, InBulk: true}); err != nil {
 				return err
 			}
 			r.After = s.Position

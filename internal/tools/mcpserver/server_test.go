@@ -160,7 +160,7 @@ func TestOnACluster(t *testing.T) {
 		"overtaking": commitOvertakesItsTurn, "beside-refusal": commitBesideARefusal, "lost-answer": callRepeatedAfterALostAnswer,
 		"late-call": commitThatNamesALateCall, "given-twice": argumentGivenTwice, "other-attempt": commitAfterAnotherAttemptsCommit,
 		"repeats": repeatsAreNotMadeAgain, "meant-repeats": someCallsAreMadeAgain, "dropped-repeat": aDroppedCallIsNoRepeat,
-		"doubtful-repeat": aRepeatThatMayBeMeantDoesNotCommit,
+		"doubtful-repeat":             aRepeatThatMayBeMeantDoesNotCommit,
 		"lost-answer-of-a-repeatable": repeatableCallRepeatedAfterALostAnswer,
 		"dropped-placeholder":         placeholderOfADroppedCall, "aborted-placeholder": placeholderOfAnAbortedAttempt,
 		"unfilled-placeholder": unfilledPlaceholder,

@@ -13,51 +13,88 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"sluice/api"
 	"sluice/client"
 )
 
-// page is how many records one workflow takes. So many of the largest fit in the answer of one search.
+// page is how many records one workflow takes. So many fit in the answer of one search, unless max_arguments has been raised.
 const page = 15
+
+// anyMember is the step of a path that stands for each member of an object, whatever its name.
+const anyMember = "*"
 
 // Report says what has been committed.
 type Report struct {
 	Renamed   int
 	Conflicts []string // the keys of the records that have both names with different values, and are left alone
+	TooLarge  []string // those of the records that cannot be written back, and are left alone
 }
 
-// Member renames the member at path, such as "stops.City", in each record that has it. A list on the way stands for each of its items.
+// progress is the Report of one page.
+type progress struct {
+	Report
+	Last string // the key of its last record
+}
+
+type renaming struct {
+	collection string
+	path       []string
+	name       string
+}
+
+// Member renames the member at path, such as "stops.City" or "lines.*.count", in each record that has it.
+// A list on the way stands for each of its items.
 func Member(ctx context.Context, c *client.Client, collection, path, name string) (total Report, err error) {
-	steps := strings.Split(path, ".")
-	if name == "" || slices.Contains(steps, "") || name == steps[len(steps)-1] || strings.Contains(name, ".") {
+	r := renaming{collection, strings.Split(path, "."), name}
+	if old := r.path[len(r.path)-1]; name == "" || slices.Contains(r.path, "") || name == old || old == anyMember || strings.Contains(name, ".") {
 		return total, fmt.Errorf("%q cannot be renamed to %q: give a member such as stops.City, and another name with no dot, such as city", path, name)
 	}
-	type progress struct {
-		Report
-		Last string
-	}
-	for after := ""; ; {
-		done, err := client.Run(ctx, c, client.Workflow{ID: "rename/" + rand.Text()}, func(ctx context.Context, tx *client.Tx) (p progress, err error) {
-			records, err := client.Call[[]client.Record[json.RawMessage]](ctx, tx, collection+".find", client.Search{After: after, Limit: page})
-			for _, record := range records {
-				p.Last = record.Key
-				value, conflict := renamed(gjson.ParseBytes(record.Value), steps, name)
-				if conflict != nil {
-					p.Conflicts = append(p.Conflicts, record.Key)
-				} else if value != string(record.Value) {
-					if _, err := client.Call[any](ctx, tx, collection+".put", client.Args{"key": record.Key, "value": json.RawMessage(value)}); err != nil {
-						return p, fmt.Errorf("%s: %w", record.Key, err)
-					}
-					p.Renamed++
-				}
-			}
-			return p, err
+	for search := (client.Search{Limit: page}); ; {
+		done, err := client.Run(ctx, c, client.Workflow{ID: "rename/" + rand.Text()}, func(ctx context.Context, tx *client.Tx) (progress, error) {
+			return r.renamePage(ctx, tx, search)
 		})
-		if after = done.Value.Last; err != nil || after == "" {
+		if isTooLarge(err) && search.Limit > 1 {
+			search.Limit /= 2
+			continue
+		}
+		if err != nil || done.Value.Last == "" {
 			return total, err
 		}
+		search = client.Search{After: done.Value.Last, Limit: min(search.Limit+1, page)}
 		total.Renamed += done.Value.Renamed
 		total.Conflicts = append(total.Conflicts, done.Value.Conflicts...)
+		total.TooLarge = append(total.TooLarge, done.Value.TooLarge...)
 	}
+}
+
+func (r renaming) renamePage(ctx context.Context, tx *client.Tx, search client.Search) (p progress, err error) {
+	records, err := client.Call[[]client.Record[json.RawMessage]](ctx, tx, r.collection+".find", search)
+	for _, record := range records {
+		p.Last = record.Key
+		value, conflict := renamed(gjson.ParseBytes(record.Value), r.path, r.name)
+		if conflict != nil {
+			p.Conflicts = append(p.Conflicts, record.Key)
+		}
+		if conflict != nil || value == string(record.Value) {
+			continue
+		}
+		// json.Marshal would spell each <, > and & of the value with six bytes.
+		arguments := fmt.Appendf(nil, `{"key":%s,"value":%s}`, gjson.AppendJSONString(nil, record.Key), value)
+		switch _, err := tx.Call(ctx, r.collection+".put", arguments); {
+		case isTooLarge(err):
+			p.TooLarge = append(p.TooLarge, record.Key)
+		case err != nil:
+			return p, fmt.Errorf("%s: %w", record.Key, err)
+		default:
+			p.Renamed++
+		}
+	}
+	return p, err
+}
+
+func isTooLarge(err error) bool {
+	refusal, _ := errors.AsType[*api.Error](err)
+	return refusal.GetCode() == api.Error_TOO_LARGE
 }
 
 var errBothNames = errors.New("it has both names")
@@ -75,7 +112,7 @@ func renamed(value gjson.Result, path []string, name string) (string, error) {
 		case value.IsArray():
 			label = ""
 			text, err = renamed(member, path, name)
-		case key.Str != path[0]:
+		case key.Str != path[0] && path[0] != anyMember:
 		case len(path) > 1:
 			text, err = renamed(member, path[1:], name)
 		default:

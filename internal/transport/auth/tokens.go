@@ -78,6 +78,20 @@ type standing struct {
 	latest atomic.Pointer[Caller]
 	valid  context.Context
 	revoke context.CancelFunc
+	listed context.Context // which a narrowed token hands on to its next standing
+	unlist context.CancelFunc
+}
+
+// newStanding is for a new token, or for one that was old until it was narrowed.
+func newStanding(old *Caller) *standing {
+	s := new(standing)
+	if old == nil {
+		s.listed, s.unlist = context.WithCancel(context.Background())
+	} else {
+		s.listed, s.unlist = old.standing.listed, old.standing.unlist
+	}
+	s.valid, s.revoke = context.WithCancel(s.listed)
+	return s
 }
 
 // Latest returns c as its file has it now, which may be with more tools and offers, or with other bounds.
@@ -94,6 +108,14 @@ func (c *Caller) Valid() context.Context {
 		return context.Background()
 	}
 	return c.standing.valid
+}
+
+// Listed ends when the token is removed, however often it has been narrowed before.
+func (c *Caller) Listed() context.Context {
+	if c.standing == nil {
+		return context.Background()
+	}
+	return c.standing.listed
 }
 
 // covers reports whether c may surely do all that other may, and under the same name.
@@ -271,13 +293,15 @@ func (t *Tokens) replace(next map[string]*Caller) {
 		if old := before[hash]; old != nil && c.covers(old.Latest()) {
 			c.standing, next[hash] = old.standing, old
 		} else {
-			c.standing = &standing{}
-			c.standing.valid, c.standing.revoke = context.WithCancel(context.Background())
+			c.standing = newStanding(old)
 		}
 		c.standing.latest.Store(c)
 	}
 	t.callers.Store(&next)
 	for hash, old := range before {
+		if next[hash] == nil {
+			old.standing.unlist()
+		}
 		if next[hash] != old {
 			old.standing.revoke()
 			slog.Info("a token was removed or narrowed, so its connections are closed", "name", old.Name, "sha256", hash[:8])

@@ -29,7 +29,8 @@ func (e *LevelError) Error() string {
 			e.InForce, e.Newest)
 	}
 	return fmt.Sprintf("the cluster is at protocol level %d, and this release needs at least %d: "+
-		"upgrade by way of the releases between, with `sluice upgrade finish` after each", e.InForce, e.Oldest)
+		"upgrade by way of the releases between, with `sluice upgrade finish` after each. If that has been done, "+
+		"the last of them was stopped before it had saved the new level: start it again, and let it run for 30 s", e.InForce, e.Oldest)
 }
 
 // RequireLevel stops a state machine, by panicking with a LevelError, unless this build knows a level. 0 is no level yet.

@@ -2,6 +2,7 @@ package submissions
 
 import (
 	"slices"
+	"strings"
 
 	"sluice/internal/transport/wire"
 )
@@ -50,6 +51,16 @@ func mayHaveRun(restored *wire.Watermark, row *Row) bool {
 func (s *Table) parkRestored(row *Row) {
 	s.Park(row, restoredReason)
 	row.DueMs = min(row.DueMs, max(s.nowMs(), row.DueMs-s.log.Restored.LostMs))
+}
+
+// ParkUnconfirmed parks a submission whose parent's commit may never have reached a majority.
+func (s *Table) ParkUnconfirmed(row *Row, parent string) {
+	s.Park(row, restoredReason+", or have aborted "+parent+", which submitted it")
+}
+
+// MayHaveCommitted reports whether a lost history may have run a submission, and no operator has retried it since.
+func (s *Table) MayHaveCommitted(row *Row) bool {
+	return mayHaveRun(s.log.Restored, row) || outlivedRestore(s.log.Restored, row) || row.State == parked && strings.HasPrefix(row.Reason, restoredReason)
 }
 
 // reason warns whoever would retry a submission that was parked before a restore.

@@ -819,28 +819,34 @@ class Question(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., value_json: _Optional[str] = ...) -> None: ...
 
 class SteerRequest(_message.Message):
-    __slots__ = ("workflow", "action", "key", "answer_json", "reason")
+    __slots__ = ("workflow", "action", "key", "answer_json", "reason", "result_json", "in_bulk")
     class Action(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ACTION_UNSPECIFIED: _ClassVar[SteerRequest.Action]
         ANSWER: _ClassVar[SteerRequest.Action]
         CANCEL: _ClassVar[SteerRequest.Action]
         RETRY: _ClassVar[SteerRequest.Action]
+        DONE: _ClassVar[SteerRequest.Action]
     ACTION_UNSPECIFIED: SteerRequest.Action
     ANSWER: SteerRequest.Action
     CANCEL: SteerRequest.Action
     RETRY: SteerRequest.Action
+    DONE: SteerRequest.Action
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     ACTION_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     ANSWER_JSON_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
+    RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
+    IN_BULK_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     action: SteerRequest.Action
     key: bytes
     answer_json: str
     reason: str
-    def __init__(self, workflow: _Optional[str] = ..., action: _Optional[_Union[SteerRequest.Action, str]] = ..., key: _Optional[bytes] = ..., answer_json: _Optional[str] = ..., reason: _Optional[str] = ...) -> None: ...
+    result_json: str
+    in_bulk: bool
+    def __init__(self, workflow: _Optional[str] = ..., action: _Optional[_Union[SteerRequest.Action, str]] = ..., key: _Optional[bytes] = ..., answer_json: _Optional[str] = ..., reason: _Optional[str] = ..., result_json: _Optional[str] = ..., in_bulk: bool = ...) -> None: ...
 
 class Take(_message.Message):
     __slots__ = ("lease", "names", "slots", "after", "reads_unset", "offers")

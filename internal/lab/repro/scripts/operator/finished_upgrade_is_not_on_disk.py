@@ -1,11 +1,13 @@
 """A cluster of 0.1.0 is upgraded to 0.2.0, `upgrade finish` succeeds, and it is stopped cleanly. This release then refuses its data.
 
+0.2.0 cannot be mended, so the refusal must give a step that works. The script follows that step.
 With --control, 0.2.0 runs for 20 s more, and so happens to write a checkpoint. Both old releases are built from CHECKOUT's history.
 """
 
 import contextlib
 import os
 import pathlib
+import re
 import signal
 import socket
 import subprocess
@@ -59,6 +61,12 @@ def story(folder):
         assert ready
         subprocess.run([second, "upgrade", "finish", "--gateway", address], check=True)
         time.sleep(20 if "--control" in sys.argv else 0)
+    with cluster(checkout / "bin/sluice", folder) as ready:
+        step = None if ready else re.search(r"start it again, and let it run for (\d+) s", (folder / "log").read_text())
+    if step:
+        with cluster(second, folder) as ready:
+            assert ready
+            time.sleep(int(step[1]))
     with cluster(checkout / "bin/sluice", folder) as ready:
         said = [line for line in (folder / "log").read_text().splitlines() if line.startswith("sluice:")]
         print("expected the data to open; got", "that" if ready else said)

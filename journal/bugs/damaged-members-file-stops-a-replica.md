@@ -1,0 +1,11 @@
+# damaged-members-file-stops-a-replica: one flipped bit in `MEMBERS` kept a replica from starting
+
+**Fixed.** Found by a model that tested the operator's tools from outside.
+
+**How it showed.** The replica exited, and blamed its flags.
+
+**Cause.** Nothing told a damaged file from wrong flags.
+
+**Fix.** A checksum is kept beside the file, where 0.3.0 overlooks it. A mismatch is damage, so the data is set aside and rebuilt.
+
+**Test.** `TestDamageIsSetAsideAndRebuilt/members`.
