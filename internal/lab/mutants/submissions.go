@@ -8,8 +8,8 @@ func init() {
 	}
 	mutants = append(mutants,
 		one("grant-is-fenced-before-its-lookup", "internal/txn/attempt.go", "if t == nil && ended == nil {", "if t == nil && ended == nil && command.Attempt.Grant == 0 {"),
-		one("submit-needs-no-lookup", submit, "m.log.OutcomeHorizon); expired != nil", "m.log.OutcomeHorizon); expired != nil && false"),
-		one("forgotten-id-is-submitted", submit, "r.FirstTriedMs != 0 &&", "r.FirstTriedMs < 0 &&"),
+		one("submit-needs-no-lookup", "internal/txn/ids.go", "cmp.Or(ended, m.dispatch.CheckLookup(lookup, m.log.OutcomeHorizon))", "ended"),
+		one("forgotten-id-is-submitted", "internal/txn/ids.go", "r.FirstTriedMs != 0 &&", "r.FirstTriedMs < 0 &&"),
 		one("failure-is-not-final", "internal/txn/outcome/outcome.go", " || code == api.Error_FAILED", ""),
 		one("failure-overtakes-an-intent", submit, "if m.hasIntent(row.Workflow) {", "if false {"),
 		one("other-input-ends-a-submission", "internal/txn/attempt.go", "if m.submittedWithOtherInput(id) {", "if false {"),
@@ -51,6 +51,9 @@ func init() {
 		one("paused-attempt-does-not-yield", "internal/txn/approval.go", " || detachedWithoutSeal(t)", ""),
 		one("restore-reruns-submissions", "internal/txn/operator.go", "m.submissions.ParkDue(", "func(...any) {}("),
 		one("commit-submits-nothing", "internal/txn/commit.go", "m.submitChildren(seal, children, decided)", "_ = children"),
-		one("unknown-child-is-committed", submit, "if err := cmp.Or(m.checkDigest(submit), m.submissions.CheckChild(submit)); err != nil {\n\t\t\treturn err", "if err := cmp.Or(m.checkDigest(submit)); err != nil {\n\t\t\treturn err"),
+		one("unknown-child-is-committed", "internal/txn/ids.go", "cmp.Or(m.submissions.CheckChild(submit), err)", "err"),
+		one("child-needs-no-lookup", "internal/txn/ids.go", "return state == idUnknown", "return state < idUnknown"),
+		one("intent-forgets-an-ended-child", "internal/txn/ids.go", "submit.Ended = m.hasEnded(submit)", "_ = submit"),
+		one("abort-overtakes-an-intent", "internal/txn/undecided.go", "if holder == nil {", "if true {"),
 	)
 }

@@ -254,6 +254,7 @@ export class OpenAttempt {
       resultJson: commit.resultJson,
       decline: commit.decline,
       submissions: this.run.submissions,
+      sawRefusal: this.run.sawRefusal,
       covered: this.covered,
       unseen: [...this.run.unseen],
       skipped: this.run.skipped,
