@@ -3908,6 +3908,8 @@ type CommitRequest struct {
 	ReliedOn []*Tool `protobuf:"bytes,702,rep,name=relied_on,json=reliedOn,proto3" json:"relied_on,omitempty"`
 	// What the attempt's snapshots have covered. A put or a delete of such a record fails, unless the run has read that record itself.
 	Covered []string `protobuf:"bytes,1300,rep,name=covered,proto3" json:"covered,omitempty"`
+	// The run has read in its Woke that a held call is FAILED or DROPPED. Without this, a stage that was told of a refusal is parked.
+	SawRefusal bool `protobuf:"varint,7400,opt,name=saw_refusal,json=sawRefusal,proto3" json:"saw_refusal,omitempty"`
 	// The records that the run has written before its code was given their values. An SDK reads those for its own ends, as to merge
 	// an update. So for `covered`, no call of their collection's own tools counts as a reading of them.
 	Unseen []string `protobuf:"bytes,7300,rep,name=unseen,proto3" json:"unseen,omitempty"`
@@ -4036,6 +4038,13 @@ func (x *CommitRequest) GetCovered() []string {
 		return x.Covered
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetSawRefusal() bool {
+	if x != nil {
+		return x.SawRefusal
+	}
+	return false
 }
 
 func (x *CommitRequest) GetUnseen() []string {
@@ -4579,12 +4588,14 @@ type SubmitRequest struct {
 	FirstTriedMs int64 `protobuf:"varint,6,opt,name=first_tried_ms,json=firstTriedMs,proto3" json:"first_tried_ms,omitempty"`
 	// Whose work it is, such as a customer's id. Keys take turns, and workflows.NAME.concurrency bounds each.
 	// A child that has no key or no priority gets its parent's. To submit an id again changes neither.
-	Key           string   `protobuf:"bytes,1400,opt,name=key,proto3" json:"key,omitempty"`
-	Priority      Priority `protobuf:"varint,1401,opt,name=priority,proto3,enum=sluice.v1.Priority" json:"priority,omitempty"`
-	UnsetJson     string   `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"`  // of input_json: see "Unset fields"
-	After         After    `protobuf:"varint,1370,opt,name=after,proto3,enum=sluice.v1.After" json:"after,omitempty"`     // not with at_ms or delay_ms
-	Children      []string `protobuf:"bytes,1371,rep,name=children,proto3" json:"children,omitempty"`                     // with CHILDREN: up to 256 ids that come before it in CommitRequest.submissions
-	TimeoutMs     int64    `protobuf:"varint,1372,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"` // with after: unless 0, it waits this long at least, and then runs without what has not come
+	Key       string   `protobuf:"bytes,1400,opt,name=key,proto3" json:"key,omitempty"`
+	Priority  Priority `protobuf:"varint,1401,opt,name=priority,proto3,enum=sluice.v1.Priority" json:"priority,omitempty"`
+	UnsetJson string   `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"`  // of input_json: see "Unset fields"
+	After     After    `protobuf:"varint,1370,opt,name=after,proto3,enum=sluice.v1.After" json:"after,omitempty"`     // not with at_ms or delay_ms
+	Children  []string `protobuf:"bytes,1371,rep,name=children,proto3" json:"children,omitempty"`                     // with CHILDREN: up to 256 ids that come before it in CommitRequest.submissions
+	TimeoutMs int64    `protobuf:"varint,1372,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"` // with after: unless 0, it waits this long at least, and then runs without what has not come
+	// Only in a commit: the id was derived from the parent's, so no other workflow submits it. Leave it out for an id that a program has chosen.
+	Derived       bool `protobuf:"varint,7400,opt,name=derived,proto3" json:"derived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4703,6 +4714,13 @@ func (x *SubmitRequest) GetTimeoutMs() int64 {
 	return 0
 }
 
+func (x *SubmitRequest) GetDerived() bool {
+	if x != nil {
+		return x.Derived
+	}
+	return false
+}
+
 // SignalRequest may be repeated, and then has the same answer. The first value that is logged for an id is the one that counts.
 type SignalRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4805,7 +4823,7 @@ type Woke struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TimedOut      bool                   `protobuf:"varint,1,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"`      // something that it waited for has not come
 	SignalJson    string                 `protobuf:"bytes,2,opt,name=signal_json,json=signalJson,proto3" json:"signal_json,omitempty"` // empty if it has no signal
-	Effects       []*Ending              `protobuf:"bytes,3,rep,name=effects,proto3" json:"effects,omitempty"`                         // in the order of their calls
+	Effects       []*Ending              `protobuf:"bytes,3,rep,name=effects,proto3" json:"effects,omitempty"`                         // in the order of their calls. Then each record whose write is not DONE, under the record's name
 	Children      []*Ending              `protobuf:"bytes,4,rep,name=children,proto3" json:"children,omitempty"`                       // in the order of SubmitRequest.children
 	Failure       *Ending                `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`                         // see Offer.on_failure
 	unknownFields protoimpl.UnknownFields
@@ -4881,11 +4899,12 @@ func (x *Woke) GetFailure() *Ending {
 type Ending struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	State         Ending_State           `protobuf:"varint,1,opt,name=state,proto3,enum=sluice.v1.Ending_State" json:"state,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`                               // of the tool or the workflow
-	Workflow      string                 `protobuf:"bytes,3,opt,name=workflow,proto3" json:"workflow,omitempty"`                       // a workflow's id
-	ResultJson    string                 `protobuf:"bytes,4,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"` // if it is DONE, unless
-	TooLarge      bool                   `protobuf:"varint,5,opt,name=too_large,json=tooLarge,proto3" json:"too_large,omitempty"`      // that has over 16 KiB, or the stage has 4 MiB already
-	Reason        string                 `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`                           // why it has FAILED
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`                                            // of the tool or the workflow
+	Workflow      string                 `protobuf:"bytes,3,opt,name=workflow,proto3" json:"workflow,omitempty"`                                    // a workflow's id
+	ResultJson    string                 `protobuf:"bytes,4,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"`              // if it is DONE, unless
+	TooLarge      bool                   `protobuf:"varint,5,opt,name=too_large,json=tooLarge,proto3" json:"too_large,omitempty"`                   // that has over 16 KiB, or the stage has 4 MiB already
+	Reason        string                 `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`                                        // why it has FAILED
+	ResultUnknown bool                   `protobuf:"varint,7400,opt,name=result_unknown,json=resultUnknown,proto3" json:"result_unknown,omitempty"` // it is DONE, but its answer was not kept, as of a SQL statement that is part of its commit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4960,6 +4979,13 @@ func (x *Ending) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Ending) GetResultUnknown() bool {
+	if x != nil {
+		return x.ResultUnknown
+	}
+	return false
 }
 
 // GetSubmissionRequest is NOT_FOUND unless the id is submitted, or has a final outcome that is still remembered.
@@ -11067,7 +11093,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_us\x18\x02 \x01(\rR\telapsedUs\x12\x1d\n" +
 	"\n" +
-	"service_us\x18\x03 \x01(\rR\tserviceUs\"\xb0\x04\n" +
+	"service_us\x18\x03 \x01(\rR\tserviceUs\"\xd2\x04\n" +
 	"\rCommitRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1f\n" +
@@ -11083,7 +11109,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\fneeds_worker\x18\xbd\x05 \x01(\bR\vneedsWorker\x12-\n" +
 	"\trelied_on\x18\xbe\x05 \x03(\v2\x0f.sluice.v1.ToolR\breliedOn\x12\x19\n" +
 	"\acovered\x18\x94\n" +
-	" \x03(\tR\acovered\x12\x17\n" +
+	" \x03(\tR\acovered\x12 \n" +
+	"\vsaw_refusal\x18\xe89 \x01(\bR\n" +
+	"sawRefusal\x12\x17\n" +
 	"\x06unseen\x18\x849 \x03(\tR\x06unseen\x123\n" +
 	"\askipped\x18\x859 \x03(\v2\x18.sluice.v1.SkippedRepeatR\askippedB\b\n" +
 	"\x06_calls\"i\n" +
@@ -11134,7 +11162,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\tCOMMITTED\x10\x02\x12\v\n" +
 	"\aABORTED\x10\x03B\x0f\n" +
 	"\r_input_digestB\x10\n" +
-	"\x0e_signal_digest\"\xff\x02\n" +
+	"\x0e_signal_digest\"\x9a\x03\n" +
 	"\rSubmitRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -11155,7 +11183,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	" \x03(\tR\bchildren\x12\x1e\n" +
 	"\n" +
 	"timeout_ms\x18\xdc\n" +
-	" \x01(\x03R\ttimeoutMs\"J\n" +
+	" \x01(\x03R\ttimeoutMs\x12\x19\n" +
+	"\aderived\x18\xe89 \x01(\bR\aderived\"J\n" +
 	"\rSignalRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1d\n" +
 	"\n" +
@@ -11172,7 +11201,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"signalJson\x12+\n" +
 	"\aeffects\x18\x03 \x03(\v2\x11.sluice.v1.EndingR\aeffects\x12-\n" +
 	"\bchildren\x18\x04 \x03(\v2\x11.sluice.v1.EndingR\bchildren\x12+\n" +
-	"\afailure\x18\x05 \x01(\v2\x11.sluice.v1.EndingR\afailure\"\xf6\x01\n" +
+	"\afailure\x18\x05 \x01(\v2\x11.sluice.v1.EndingR\afailure\"\x9e\x02\n" +
 	"\x06Ending\x12-\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x17.sluice.v1.Ending.StateR\x05state\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
@@ -11180,7 +11209,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\vresult_json\x18\x04 \x01(\tR\n" +
 	"resultJson\x12\x1b\n" +
 	"\ttoo_large\x18\x05 \x01(\bR\btooLarge\x12\x16\n" +
-	"\x06reason\x18\x06 \x01(\tR\x06reason\"7\n" +
+	"\x06reason\x18\x06 \x01(\tR\x06reason\x12&\n" +
+	"\x0eresult_unknown\x18\xe89 \x01(\bR\rresultUnknown\"7\n" +
 	"\x05State\x12\v\n" +
 	"\aPENDING\x10\x00\x12\b\n" +
 	"\x04DONE\x10\x01\x12\n" +

@@ -655,6 +655,7 @@ type Command struct {
 	//	*Command_Release
 	//	*Command_PauseWithReads
 	//	*Command_Excuse
+	//	*Command_Repeated
 	//	*Command_EndedBefore
 	//	*Command_Tick
 	//	*Command_Wake
@@ -943,6 +944,15 @@ func (x *Command) GetExcuse() *Excuse {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetRepeated() string {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Repeated); ok {
+			return x.Repeated
+		}
+	}
+	return ""
 }
 
 func (x *Command) GetEndedBefore() string {
@@ -1277,6 +1287,10 @@ type Command_Excuse struct {
 	Excuse *Excuse `protobuf:"bytes,430,opt,name=excuse,proto3,oneof"`
 }
 
+type Command_Repeated struct {
+	Repeated string `protobuf:"bytes,7400,opt,name=repeated,proto3,oneof"` // like ended_before, but a submission whose id is derived stays
+}
+
 type Command_EndedBefore struct {
 	EndedBefore string `protobuf:"bytes,406,opt,name=ended_before,json=endedBefore,proto3,oneof"` // a submitted id that the gateway has found to have a final outcome
 }
@@ -1427,6 +1441,8 @@ func (*Command_PauseWithReads) isCommand_Body() {}
 
 func (*Command_Excuse) isCommand_Body() {}
 
+func (*Command_Repeated) isCommand_Body() {}
+
 func (*Command_EndedBefore) isCommand_Body() {}
 
 func (*Command_Tick) isCommand_Body() {}
@@ -1494,7 +1510,7 @@ type Query struct {
 	// next command, and its reply with that command's, which spares both ends a write and a wake-up.
 	Patient          bool   `protobuf:"varint,16,opt,name=patient,proto3" json:"patient,omitempty"`
 	VersionOnly      bool   `protobuf:"varint,810,opt,name=version_only,json=versionOnly,proto3" json:"version_only,omitempty"`                    // for configuration: Reply.configuration_version will do
-	UnlessHomeIsDown bool   `protobuf:"varint,911,opt,name=unless_home_is_down,json=unlessHomeIsDown,proto3" json:"unless_home_is_down,omitempty"` // for outcome: the router answers OVERLOADED rather than wait for such a home
+	UnlessHomeIsDown bool   `protobuf:"varint,911,opt,name=unless_home_is_down,json=unlessHomeIsDown,proto3" json:"unless_home_is_down,omitempty"` // for outcome and peek: the router answers OVERLOADED rather than wait for such a home
 	CommittingBefore uint64 `protobuf:"varint,910,opt,name=committing_before,json=committingBefore,proto3" json:"committing_before,omitempty"`     // for configuration: fill in Reply.committing_before for this version
 	// Types that are valid to be assigned to Body:
 	//
@@ -2047,6 +2063,8 @@ type Reply struct {
 	Standing             *Standing                    `protobuf:"bytes,2911,opt,name=standing,proto3" json:"standing,omitempty"`                                    // likewise
 	ApprovedAt           uint64                       `protobuf:"varint,412,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`              // the position of the attempt's latest yes
 	HasCalls             bool                         `protobuf:"varint,810,opt,name=has_calls,json=hasCalls,proto3" json:"has_calls,omitempty"`                    // to a peek: the attempt has pending calls or compensations, of which only a Begin tells
+	HasIntent            bool                         `protobuf:"varint,7400,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`                // to a peek: the id has an intent, so its Begin must be logged
+	HomeIsDown           bool                         `protobuf:"varint,7401,opt,name=home_is_down,json=homeIsDown,proto3" json:"home_is_down,omitempty"`           // from a gateway's router, with an error
 	HasPlace             bool                         `protobuf:"varint,1130,opt,name=has_place,json=hasPlace,proto3" json:"has_place,omitempty"`                   // to a peek: the id is in a queue's overflow, so its Begin must be logged
 	ClosedLanes          []string                     `protobuf:"bytes,1131,rep,name=closed_lanes,json=closedLanes,proto3" json:"closed_lanes,omitempty"`           // to a HeartbeatBatch: the databases that take no new work
 	Undoing              bool                         `protobuf:"varint,130,opt,name=undoing,proto3" json:"undoing,omitempty"`                                      // to a Begin: some of the attempt's compensations are not delivered yet
@@ -2267,6 +2285,20 @@ func (x *Reply) GetApprovedAt() uint64 {
 func (x *Reply) GetHasCalls() bool {
 	if x != nil {
 		return x.HasCalls
+	}
+	return false
+}
+
+func (x *Reply) GetHasIntent() bool {
+	if x != nil {
+		return x.HasIntent
+	}
+	return false
+}
+
+func (x *Reply) GetHomeIsDown() bool {
+	if x != nil {
+		return x.HomeIsDown
 	}
 	return false
 }
@@ -4484,6 +4516,7 @@ type Seal struct {
 	Unsteady   []string `protobuf:"bytes,1220,rep,name=unsteady,proto3" json:"unsteady,omitempty"`
 	Snapshot   bool     `protobuf:"varint,1300,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                       // it only reads, and skips the gate
 	FoundStale bool     `protobuf:"varint,1301,opt,name=found_stale,json=foundStale,proto3" json:"found_stale,omitempty"` // set by the log: its decider has found it stale, and it waits for a rest before it asks again
+	SawRefusal bool     `protobuf:"varint,7400,opt,name=saw_refusal,json=sawRefusal,proto3" json:"saw_refusal,omitempty"` // as in CommitRequest
 	Caller     *Attempt `protobuf:"bytes,7000,opt,name=caller,proto3" json:"caller,omitempty"`                            // of a snapshot. `told` is then judged under that workflow's id
 	Covered    []string `protobuf:"bytes,7001,rep,name=covered,proto3" json:"covered,omitempty"`                          // in order: by this snapshot, or else by those of the run's that its gateway knows of
 	// The covered resources that its opaque calls change, and that it has not read. `since` is 0 unless the gateway knows when they were covered.
@@ -4742,6 +4775,13 @@ func (x *Seal) GetSnapshot() bool {
 func (x *Seal) GetFoundStale() bool {
 	if x != nil {
 		return x.FoundStale
+	}
+	return false
+}
+
+func (x *Seal) GetSawRefusal() bool {
+	if x != nil {
+		return x.SawRefusal
 	}
 	return false
 }
@@ -5551,6 +5591,7 @@ type Stale struct {
 	Yes              uint64                 `protobuf:"varint,230,opt,name=yes,proto3" json:"yes,omitempty"`                                                      // unless 0, the position of a yes after which the opaque reads must be made again, with
 	ReadDigests      [][]byte               `protobuf:"bytes,231,rep,name=read_digests,json=readDigests,proto3" json:"read_digests,omitempty"`                    // those of the seal that put its approval request
 	Changing         *Changing              `protobuf:"bytes,1130,opt,name=changing,proto3" json:"changing,omitempty"`
+	Lookups          bool                   `protobuf:"varint,7400,opt,name=lookups,proto3" json:"lookups,omitempty"`    // those of its submissions must be repeated
 	Covered          []string               `protobuf:"bytes,7000,rep,name=covered,proto3" json:"covered,omitempty"`     // by snapshots of the attempt's that the seal left out
 	Overtaken        []string               `protobuf:"bytes,7001,rep,name=overtaken,proto3" json:"overtaken,omitempty"` // the resources of its unread_writes on which another workflow may have committed
 	unknownFields    protoimpl.UnknownFields
@@ -5683,6 +5724,13 @@ func (x *Stale) GetChanging() *Changing {
 		return x.Changing
 	}
 	return nil
+}
+
+func (x *Stale) GetLookups() bool {
+	if x != nil {
+		return x.Lookups
+	}
+	return false
 }
 
 func (x *Stale) GetCovered() []string {
@@ -6017,7 +6065,8 @@ type Submit struct {
 	Request          *api.SubmitRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	Digest           uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`                                                 // of the input, as in Attempt
 	DigestOmitsUnset bool                   `protobuf:"varint,5230,opt,name=digest_omits_unset,json=digestOmitsUnset,proto3" json:"digest_omits_unset,omitempty"` // its gateway leaves a list of unset fields out of the digest
-	Ended            bool                   `protobuf:"varint,1370,opt,name=ended,proto3" json:"ended,omitempty"`                                                 // in a seal: the id's home knows it to have a final outcome
+	Ended            bool                   `protobuf:"varint,1370,opt,name=ended,proto3" json:"ended,omitempty"`                                                 // in a seal: the id has a final outcome. Its gateway has that from a home, and the log adds it to an intent
+	Lookup           *Lookup                `protobuf:"bytes,7400,opt,name=lookup,proto3" json:"lookup,omitempty"`                                                // in a seal, unless it has ended or is derived: how far the homes know that it has not ended
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -6078,6 +6127,13 @@ func (x *Submit) GetEnded() bool {
 		return x.Ended
 	}
 	return false
+}
+
+func (x *Submit) GetLookup() *Lookup {
+	if x != nil {
+		return x.Lookup
+	}
+	return nil
 }
 
 type Signal struct {
@@ -11283,6 +11339,7 @@ type Result struct {
 	UnsentMs          int64    `protobuf:"varint,7500,opt,name=unsent_ms,json=unsentMs,proto3" json:"unsent_ms,omitempty"`                              // with DONE, for a call that expires: how long its relay had it before a request may first have left
 	LoweredLifetimeMs int64    `protobuf:"varint,6530,opt,name=lowered_lifetime_ms,json=loweredLifetimeMs,proto3" json:"lowered_lifetime_ms,omitempty"` // with DONE, for a rescue: the longest lifetime that has been lowered since its version, if any
 	Verdict           *Verdict `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`                                                  // with DONE, from a store that decides
+	ByService         bool     `protobuf:"varint,7400,opt,name=by_service,json=byService,proto3" json:"by_service,omitempty"`                           // with REFUSED: the service said no. Otherwise Sluice did not send it, or stopped trying
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -11427,6 +11484,13 @@ func (x *Result) GetVerdict() *Verdict {
 		return x.Verdict
 	}
 	return nil
+}
+
+func (x *Result) GetByService() bool {
+	if x != nil {
+		return x.ByService
+	}
+	return false
 }
 
 // Receipt is a fact that one gateway learned, signed, and left with the worker for the next.
@@ -11826,7 +11890,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tcommitted\x18\xb0; \x01(\x04R\tcommitted\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xa6\x16\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xc5\x16\n" +
 	"\aCommand\x12 \n" +
 	"\vstops_clock\x18\x94\n" +
 	" \x01(\bR\n" +
@@ -11860,7 +11924,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x0egathered_steps\x18\xc5\t \x01(\v2\x1a.sluice.wire.GatheredStepsH\x00R\rgatheredSteps\x12/\n" +
 	"\arelease\x18\x95\x03 \x01(\v2\x12.sluice.v1.ReleaseH\x00R\arelease\x12H\n" +
 	"\x10pause_with_reads\x18\x9a\x03 \x01(\v2\x1b.sluice.wire.PauseWithReadsH\x00R\x0epauseWithReads\x12.\n" +
-	"\x06excuse\x18\xae\x03 \x01(\v2\x13.sluice.wire.ExcuseH\x00R\x06excuse\x12$\n" +
+	"\x06excuse\x18\xae\x03 \x01(\v2\x13.sluice.wire.ExcuseH\x00R\x06excuse\x12\x1d\n" +
+	"\brepeated\x18\xe89 \x01(\tH\x00R\brepeated\x12$\n" +
 	"\fended_before\x18\x96\x03 \x01(\tH\x00R\vendedBefore\x12(\n" +
 	"\x04tick\x18\xf8\n" +
 	" \x01(\v2\x11.sluice.wire.TickH\x00R\x04tick\x12(\n" +
@@ -11944,7 +12009,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\x99\x17\n" +
+	"\x04body\"\xdc\x17\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -11967,7 +12032,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12 \n" +
 	"\vapproved_at\x18\x9c\x03 \x01(\x04R\n" +
 	"approvedAt\x12\x1c\n" +
-	"\thas_calls\x18\xaa\x06 \x01(\bR\bhasCalls\x12\x1c\n" +
+	"\thas_calls\x18\xaa\x06 \x01(\bR\bhasCalls\x12\x1e\n" +
+	"\n" +
+	"has_intent\x18\xe89 \x01(\bR\thasIntent\x12!\n" +
+	"\fhome_is_down\x18\xe99 \x01(\bR\n" +
+	"homeIsDown\x12\x1c\n" +
 	"\thas_place\x18\xea\b \x01(\bR\bhasPlace\x12\"\n" +
 	"\fclosed_lanes\x18\xeb\b \x03(\tR\vclosedLanes\x12\x19\n" +
 	"\aundoing\x18\x82\x01 \x01(\bR\aundoing\x12\x1f\n" +
@@ -12198,8 +12267,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"\b_ceiling\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xe2\n" +
-	"\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\x84\v\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -12237,7 +12305,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\bR\bsnapshot\x12 \n" +
 	"\vfound_stale\x18\x95\n" +
 	" \x01(\bR\n" +
-	"foundStale\x12-\n" +
+	"foundStale\x12 \n" +
+	"\vsaw_refusal\x18\xe89 \x01(\bR\n" +
+	"sawRefusal\x12-\n" +
 	"\x06caller\x18\xd86 \x01(\v2\x14.sluice.wire.AttemptR\x06caller\x12\x19\n" +
 	"\acovered\x18\xd96 \x03(\tR\acovered\x12=\n" +
 	"\runread_writes\x18\xda6 \x03(\v2\x17.sluice.wire.OpaqueReadR\funreadWritesB\x0f\n" +
@@ -12334,7 +12404,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x0eclock_error_ms\x18\xfe\a \x01(\x03R\fclockErrorMs\x12\x1a\n" +
 	"\brate_key\x18\xc2\f \x01(\x06R\arateKey\x12\x1e\n" +
 	"\n" +
-	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\"\x99\x04\n" +
+	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\"\xb4\x04\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"had_claims\x18\xf0\x01 \x01(\bR\thadClaims\x12-\n" +
@@ -12352,6 +12422,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x03yes\x18\xe6\x01 \x01(\x04R\x03yes\x12\"\n" +
 	"\fread_digests\x18\xe7\x01 \x03(\fR\vreadDigests\x122\n" +
 	"\bchanging\x18\xea\b \x01(\v2\x15.sluice.wire.ChangingR\bchanging\x12\x19\n" +
+	"\alookups\x18\xe89 \x01(\bR\alookups\x12\x19\n" +
 	"\acovered\x18\xd86 \x03(\tR\acovered\x12\x1d\n" +
 	"\tovertaken\x18\xd96 \x03(\tR\tovertaken\"h\n" +
 	"\bChanging\x12\x1a\n" +
@@ -12375,13 +12446,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05reads\x18\xe6\x06 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"F\n" +
 	"\x0eWorkflowLimits\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\x9a\x01\n" +
+	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\xc8\x01\n" +
 	"\x06Submit\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.sluice.v1.SubmitRequestR\arequest\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12-\n" +
 	"\x12digest_omits_unset\x18\xee( \x01(\bR\x10digestOmitsUnset\x12\x15\n" +
 	"\x05ended\x18\xda\n" +
-	" \x01(\bR\x05ended\"?\n" +
+	" \x01(\bR\x05ended\x12,\n" +
+	"\x06lookup\x18\xe89 \x01(\v2\x13.sluice.wire.LookupR\x06lookup\"?\n" +
 	"\x06Signal\x12\x1d\n" +
 	"\n" +
 	"value_json\x18\x01 \x01(\tR\tvalueJson\x12\x16\n" +
@@ -12921,7 +12993,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06grants\x18\xe7\x06 \x01(\rR\x06grants\x12*\n" +
 	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\x12\x1d\n" +
 	"\tthrottled\x18\xa6\t \x01(\rR\tthrottled\x12\x17\n" +
-	"\x06reason\x18\xa7\t \x01(\tR\x06reason\"\xfc\x04\n" +
+	"\x06reason\x18\xa7\t \x01(\tR\x06reason\"\x9c\x05\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -12939,7 +13011,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x10hold_lifetime_ms\x18\x8e\a \x01(\x03R\x0eholdLifetimeMs\x12\x1c\n" +
 	"\tunsent_ms\x18\xcc: \x01(\x03R\bunsentMs\x12/\n" +
 	"\x13lowered_lifetime_ms\x18\x823 \x01(\x03R\x11loweredLifetimeMs\x12/\n" +
-	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\"?\n" +
+	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\x12\x1e\n" +
+	"\n" +
+	"by_service\x18\xe89 \x01(\bR\tbyService\"?\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04DONE\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\f\n" +
@@ -13321,92 +13395,93 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	141, // 155: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
 	57,  // 156: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
 	162, // 157: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	121, // 158: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	57,  // 159: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	32,  // 160: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	109, // 161: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	163, // 162: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	3,   // 163: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	62,  // 164: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	61,  // 165: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	159, // 166: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
-	164, // 167: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	67,  // 168: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	61,  // 169: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	66,  // 170: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 171: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	45,  // 172: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	161, // 173: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	109, // 174: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 175: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	68,  // 176: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	84,  // 177: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	83,  // 178: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	165, // 179: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	84,  // 180: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	71,  // 181: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	81,  // 182: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 183: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	72,  // 184: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	87,  // 185: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	166, // 186: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	80,  // 187: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	81,  // 188: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 189: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	71,  // 190: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	73,  // 191: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	167, // 192: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	75,  // 193: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
-	77,  // 194: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
-	76,  // 195: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
-	167, // 196: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	84,  // 197: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	79,  // 198: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	88,  // 199: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	87,  // 200: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	86,  // 201: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	52,  // 202: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	168, // 203: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	85,  // 204: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
-	90,  // 205: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	111, // 206: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	112, // 207: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	91,  // 208: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	169, // 209: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	170, // 210: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	106, // 211: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	102, // 212: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 213: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 214: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	98,  // 215: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	99,  // 216: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	109, // 217: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	108, // 218: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	97,  // 219: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	45,  // 220: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	125, // 221: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	125, // 222: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
-	36,  // 223: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 224: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	96,  // 225: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	60,  // 226: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	92,  // 227: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 228: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	104, // 229: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	109, // 230: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	107, // 231: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	108, // 232: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	109, // 233: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 234: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	67,  // 235: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 236: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 237: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	109, // 238: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	239, // [239:239] is the sub-list for method output_type
-	239, // [239:239] is the sub-list for method input_type
-	239, // [239:239] is the sub-list for extension type_name
-	239, // [239:239] is the sub-list for extension extendee
-	0,   // [0:239] is the sub-list for field type_name
+	15,  // 158: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
+	121, // 159: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	57,  // 160: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	32,  // 161: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	109, // 162: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	163, // 163: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	3,   // 164: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	62,  // 165: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	61,  // 166: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	159, // 167: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
+	164, // 168: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	67,  // 169: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	61,  // 170: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	66,  // 171: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 172: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	45,  // 173: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	161, // 174: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	109, // 175: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 176: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	68,  // 177: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	84,  // 178: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	83,  // 179: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	165, // 180: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	84,  // 181: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	71,  // 182: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	81,  // 183: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 184: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	72,  // 185: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	87,  // 186: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	166, // 187: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	80,  // 188: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	81,  // 189: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 190: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	71,  // 191: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	73,  // 192: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	167, // 193: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	75,  // 194: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
+	77,  // 195: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
+	76,  // 196: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
+	167, // 197: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	84,  // 198: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	79,  // 199: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	88,  // 200: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	87,  // 201: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	86,  // 202: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	52,  // 203: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	168, // 204: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	85,  // 205: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
+	90,  // 206: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	111, // 207: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	112, // 208: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	91,  // 209: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	169, // 210: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	170, // 211: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	106, // 212: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	102, // 213: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 214: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 215: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	98,  // 216: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	99,  // 217: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	109, // 218: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	108, // 219: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	97,  // 220: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	45,  // 221: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	125, // 222: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	125, // 223: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
+	36,  // 224: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 225: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	96,  // 226: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	60,  // 227: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	92,  // 228: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 229: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	104, // 230: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	109, // 231: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	107, // 232: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	108, // 233: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	109, // 234: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 235: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	67,  // 236: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 237: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 238: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	109, // 239: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	240, // [240:240] is the sub-list for method output_type
+	240, // [240:240] is the sub-list for method input_type
+	240, // [240:240] is the sub-list for extension type_name
+	240, // [240:240] is the sub-list for extension extendee
+	0,   // [0:240] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -13437,6 +13512,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Command_Release)(nil),
 		(*Command_PauseWithReads)(nil),
 		(*Command_Excuse)(nil),
+		(*Command_Repeated)(nil),
 		(*Command_EndedBefore)(nil),
 		(*Command_Tick)(nil),
 		(*Command_Wake)(nil),

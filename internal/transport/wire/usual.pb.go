@@ -1463,6 +1463,8 @@ func _(m *Reply) {
 		m.Standing,
 		m.ApprovedAt,
 		m.HasCalls,
+		m.HasIntent,
+		m.HomeIsDown,
 		m.HasPlace,
 		m.ClosedLanes,
 		m.Undoing,
@@ -1532,6 +1534,8 @@ func (m *Reply) Append(b []byte) []byte {
 		m.Standing != nil ||
 		m.ApprovedAt != 0 ||
 		m.HasCalls ||
+		m.HasIntent ||
+		m.HomeIsDown ||
 		m.HasPlace ||
 		len(m.ClosedLanes) > 0 ||
 		m.Undoing ||

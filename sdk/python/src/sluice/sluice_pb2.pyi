@@ -519,7 +519,7 @@ class ServiceWait(_message.Message):
     def __init__(self, answered: bool = ..., elapsed_us: _Optional[int] = ..., service_us: _Optional[int] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ("workflow", "attempt", "result_json", "run", "calls", "made", "decline", "slowest_step_ms", "submissions", "steps", "needs_worker", "relied_on", "covered", "unseen", "skipped")
+    __slots__ = ("workflow", "attempt", "result_json", "run", "calls", "made", "decline", "slowest_step_ms", "submissions", "steps", "needs_worker", "relied_on", "covered", "saw_refusal", "unseen", "skipped")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -533,6 +533,7 @@ class CommitRequest(_message.Message):
     NEEDS_WORKER_FIELD_NUMBER: _ClassVar[int]
     RELIED_ON_FIELD_NUMBER: _ClassVar[int]
     COVERED_FIELD_NUMBER: _ClassVar[int]
+    SAW_REFUSAL_FIELD_NUMBER: _ClassVar[int]
     UNSEEN_FIELD_NUMBER: _ClassVar[int]
     SKIPPED_FIELD_NUMBER: _ClassVar[int]
     workflow: str
@@ -548,9 +549,10 @@ class CommitRequest(_message.Message):
     needs_worker: bool
     relied_on: _containers.RepeatedCompositeFieldContainer[Tool]
     covered: _containers.RepeatedScalarFieldContainer[str]
+    saw_refusal: bool
     unseen: _containers.RepeatedScalarFieldContainer[str]
     skipped: _containers.RepeatedCompositeFieldContainer[SkippedRepeat]
-    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., result_json: _Optional[str] = ..., run: _Optional[int] = ..., calls: _Optional[int] = ..., made: _Optional[_Iterable[_Union[MadeCall, _Mapping]]] = ..., decline: _Optional[str] = ..., slowest_step_ms: _Optional[int] = ..., submissions: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., steps: _Optional[_Iterable[_Union[HistoryStep, _Mapping]]] = ..., needs_worker: bool = ..., relied_on: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ..., covered: _Optional[_Iterable[str]] = ..., unseen: _Optional[_Iterable[str]] = ..., skipped: _Optional[_Iterable[_Union[SkippedRepeat, _Mapping]]] = ...) -> None: ...
+    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., result_json: _Optional[str] = ..., run: _Optional[int] = ..., calls: _Optional[int] = ..., made: _Optional[_Iterable[_Union[MadeCall, _Mapping]]] = ..., decline: _Optional[str] = ..., slowest_step_ms: _Optional[int] = ..., submissions: _Optional[_Iterable[_Union[SubmitRequest, _Mapping]]] = ..., steps: _Optional[_Iterable[_Union[HistoryStep, _Mapping]]] = ..., needs_worker: bool = ..., relied_on: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ..., covered: _Optional[_Iterable[str]] = ..., saw_refusal: bool = ..., unseen: _Optional[_Iterable[str]] = ..., skipped: _Optional[_Iterable[_Union[SkippedRepeat, _Mapping]]] = ...) -> None: ...
 
 class CommitResponse(_message.Message):
     __slots__ = ("outcome", "repair")
@@ -651,7 +653,7 @@ class Outcome(_message.Message):
     def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., attempt: _Optional[int] = ..., epoch: _Optional[int] = ..., result_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., declined: bool = ..., unchecked: _Optional[_Iterable[str]] = ..., approved_by: _Optional[str] = ..., input_digest: _Optional[int] = ..., answer_digests: _Optional[_Iterable[int]] = ..., signal_digest: _Optional[int] = ...) -> None: ...
 
 class SubmitRequest(_message.Message):
-    __slots__ = ("workflow", "name", "input_json", "at_ms", "delay_ms", "first_tried_ms", "key", "priority", "unset_json", "after", "children", "timeout_ms")
+    __slots__ = ("workflow", "name", "input_json", "at_ms", "delay_ms", "first_tried_ms", "key", "priority", "unset_json", "after", "children", "timeout_ms", "derived")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     INPUT_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -664,6 +666,7 @@ class SubmitRequest(_message.Message):
     AFTER_FIELD_NUMBER: _ClassVar[int]
     CHILDREN_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
+    DERIVED_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     name: str
     input_json: str
@@ -676,7 +679,8 @@ class SubmitRequest(_message.Message):
     after: After
     children: _containers.RepeatedScalarFieldContainer[str]
     timeout_ms: int
-    def __init__(self, workflow: _Optional[str] = ..., name: _Optional[str] = ..., input_json: _Optional[str] = ..., at_ms: _Optional[int] = ..., delay_ms: _Optional[int] = ..., first_tried_ms: _Optional[int] = ..., key: _Optional[str] = ..., priority: _Optional[_Union[Priority, str]] = ..., unset_json: _Optional[str] = ..., after: _Optional[_Union[After, str]] = ..., children: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ...) -> None: ...
+    derived: bool
+    def __init__(self, workflow: _Optional[str] = ..., name: _Optional[str] = ..., input_json: _Optional[str] = ..., at_ms: _Optional[int] = ..., delay_ms: _Optional[int] = ..., first_tried_ms: _Optional[int] = ..., key: _Optional[str] = ..., priority: _Optional[_Union[Priority, str]] = ..., unset_json: _Optional[str] = ..., after: _Optional[_Union[After, str]] = ..., children: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., derived: bool = ...) -> None: ...
 
 class SignalRequest(_message.Message):
     __slots__ = ("workflow", "value_json")
@@ -715,7 +719,7 @@ class Woke(_message.Message):
     def __init__(self, timed_out: bool = ..., signal_json: _Optional[str] = ..., effects: _Optional[_Iterable[_Union[Ending, _Mapping]]] = ..., children: _Optional[_Iterable[_Union[Ending, _Mapping]]] = ..., failure: _Optional[_Union[Ending, _Mapping]] = ...) -> None: ...
 
 class Ending(_message.Message):
-    __slots__ = ("state", "name", "workflow", "result_json", "too_large", "reason")
+    __slots__ = ("state", "name", "workflow", "result_json", "too_large", "reason", "result_unknown")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         PENDING: _ClassVar[Ending.State]
@@ -732,13 +736,15 @@ class Ending(_message.Message):
     RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
     TOO_LARGE_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
+    RESULT_UNKNOWN_FIELD_NUMBER: _ClassVar[int]
     state: Ending.State
     name: str
     workflow: str
     result_json: str
     too_large: bool
     reason: str
-    def __init__(self, state: _Optional[_Union[Ending.State, str]] = ..., name: _Optional[str] = ..., workflow: _Optional[str] = ..., result_json: _Optional[str] = ..., too_large: bool = ..., reason: _Optional[str] = ...) -> None: ...
+    result_unknown: bool
+    def __init__(self, state: _Optional[_Union[Ending.State, str]] = ..., name: _Optional[str] = ..., workflow: _Optional[str] = ..., result_json: _Optional[str] = ..., too_large: bool = ..., reason: _Optional[str] = ..., result_unknown: bool = ...) -> None: ...
 
 class GetSubmissionRequest(_message.Message):
     __slots__ = ("workflow", "wait_ms")
