@@ -15,9 +15,9 @@ func (w *world) logSteer(r *api.SteerRequest) (refusal *api.Error) {
 
 func TestAJoinIsToldNoMoreOfARestoredChildThanIsKnown(t *testing.T) {
 	for told, words := range map[string][]api.SteerRequest_Action{
-		`DONE["7"]`: {api.SteerRequest_DONE},
-		"PENDING":   {api.SteerRequest_CANCEL},
-		"FAILED":    {api.SteerRequest_RETRY, api.SteerRequest_CANCEL},
+		`DONE["child" "7"]`: {api.SteerRequest_DONE},
+		"PENDING":           {api.SteerRequest_CANCEL},
+		"FAILED":            {api.SteerRequest_RETRY, api.SteerRequest_CANCEL},
 	} {
 		t.Run(told, func(t *testing.T) {
 			w := newWorld(t)
