@@ -36,7 +36,7 @@ func (m *Machine) recordResolution(e *wire.Effect, r *api.ResolveRequest) {
 // resolveUnlisted refuses a word on an effect that is not listed. If that waits for its turn after a restore,
 // the operator knows something of it, so a RESEND no longer speaks for it. Otherwise:
 //
-//	a payout waits behind a booking at the backup, and is later retried     after a restore only the booking is listed
+//	a payout waits behind an order at the backup, and is later retried      after a restore only the order is listed
 //	the operator cannot resolve the payout, and resends the service         the payout is made again
 func (m *Machine) resolveUnlisted(effect uint64) *wire.Reply {
 	if effect == 0 || !m.dispatch.PredatesLoss(effect) || m.resendsWhatWasNamed() {

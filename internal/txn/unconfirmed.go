@@ -1,9 +1,10 @@
 package txn
 
 import (
-	"encoding/json"
 	"slices"
 	"strings"
+
+	"github.com/tidwall/gjson"
 
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
@@ -27,11 +28,25 @@ const unconfirmedReason = "the cluster was recovered, and the lost replicas may 
 
 // UnconfirmedCommit is what such a commit has done.
 type UnconfirmedCommit struct {
-	Workflow    string   `json:"-"`
-	Records     []string `json:"wrote,omitempty"`
-	Calls       []string `json:"kept_calls,omitempty"` // the tools of its reversible calls
-	Effects     []string `json:"owes,omitempty"`       // the tools of its held calls
-	Submissions []string `json:"submitted,omitempty"`
+	Workflow    string
+	Records     []string
+	Calls       []string // the tools of its reversible calls
+	Effects     []string // the tools of its held calls
+	Submissions []string
+}
+
+// describe returns the JSON that is listed as its notice's arguments.
+func (c UnconfirmedCommit) describe() []byte {
+	return []byte(`{"wrote":` + jsonList(c.Records) + `,"kept_calls":` + jsonList(c.Calls) +
+		`,"owes":` + jsonList(c.Effects) + `,"submitted":` + jsonList(c.Submissions) + `}`)
+}
+
+func jsonList(names []string) string {
+	var quoted []string
+	for _, name := range names {
+		quoted = append(quoted, string(gjson.AppendJSONString(nil, name)))
+	}
+	return "[" + strings.Join(quoted, ",") + "]"
 }
 
 // EndConfirmed says that the entries to come may never have reached a majority, and returns the position for Recover.
@@ -73,9 +88,8 @@ func (m *Machine) noteIfUnconfirmed(t *attempts.Attempt, seal *wire.Seal) {
 // parkUnconfirmed lists each such commit, and parks what it has submitted. Outbox.Doubt has withheld what it owes.
 func (m *Machine) parkUnconfirmed() {
 	for _, c := range m.unconfirmed {
-		described, _ := json.Marshal(c)
 		e := m.newEffect(dispatch.BuiltIn, c.Workflow, noticeService)
-		e.Payload, _ = (&wire.Payload{Arguments: described}).MarshalVT()
+		e.Payload, _ = (&wire.Payload{Arguments: c.describe()}).MarshalVT()
 		e.Links.Noop = true
 		m.outbox.Park(e, &wire.Result{Kind: wire.Result_IN_DOUBT, Reason: unconfirmedReason})
 		for _, child := range c.Submissions {
