@@ -38,7 +38,7 @@ func Resendable(parked *wire.Effect) bool {
 // whyNeverResent says why an inherited effect may be unwanted though no operator has resolved it, or returns "".
 // Sluice itself gives up a refused call that a stage hears, and so no log names that:
 //
-//	an order is refused, and a stage refunds its charge     after a restore the supplier has stock, and a resend orders the goods
+//	an order is refused, and a stage refunds its charge     after a restore the supplier has more, and a resend orders the goods
 //
 // A relay sends no call that is older than its key. But a write has no key, and its version shows only that it was not made:
 //
