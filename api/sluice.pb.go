@@ -2903,9 +2903,11 @@ type Return struct {
 	// It is made compact, except that "null " keeps its space. That is JavaScript's undefined, and null to any other language.
 	ValueJson string `protobuf:"bytes,4,opt,name=value_json,json=valueJson,proto3" json:"value_json,omitempty"`
 	// The reason for any other kind. With DONE it says why the result is of no use to the workflow: a value is then only for the undo.
-	Message       string `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
-	RetryAfterMs  uint32 `protobuf:"varint,6,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
-	UnsetJson     string `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"` // of the arguments that answer Invocation.complete
+	Message      string `protobuf:"bytes,5,opt,name=message,proto3" json:"message,omitempty"`
+	RetryAfterMs uint32 `protobuf:"varint,6,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
+	UnsetJson    string `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"` // of the arguments that answer Invocation.complete
+	// With REFUSED: the SDK has refused the arguments, and has not run the function. That says nothing of earlier runs under the key.
+	Unrun         bool `protobuf:"varint,7300,opt,name=unrun,proto3" json:"unrun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2987,6 +2989,13 @@ func (x *Return) GetUnsetJson() string {
 		return x.UnsetJson
 	}
 	return ""
+}
+
+func (x *Return) GetUnrun() bool {
+	if x != nil {
+		return x.Unrun
+	}
+	return false
 }
 
 // Returned says that the worker may forget a Return.
@@ -10979,7 +10988,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06ticket\x18\b \x01(\fR\x06ticket\x12\x1a\n" +
 	"\bcomplete\x18\t \x01(\bR\bcomplete\x12\x1e\n" +
 	"\n" +
-	"unset_json\x18\x90\b \x01(\tR\tunsetJson\"\xa0\x02\n" +
+	"unset_json\x18\x90\b \x01(\tR\tunsetJson\"\xb7\x02\n" +
 	"\x06Return\x12\x1e\n" +
 	"\n" +
 	"invocation\x18\x01 \x01(\x04R\n" +
@@ -10991,7 +11000,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\amessage\x18\x05 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x06 \x01(\rR\fretryAfterMs\x12\x1e\n" +
 	"\n" +
-	"unset_json\x18\x90\b \x01(\tR\tunsetJson\"3\n" +
+	"unset_json\x18\x90\b \x01(\tR\tunsetJson\x12\x15\n" +
+	"\x05unrun\x18\x849 \x01(\bR\x05unrun\"3\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05ERROR\x10\x00\x12\b\n" +
 	"\x04DONE\x10\x01\x12\v\n" +

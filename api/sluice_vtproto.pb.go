@@ -1826,6 +1826,20 @@ func (m *Return) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unrun {
+		i--
+		if m.Unrun {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.UnsetJson) > 0 {
 		i -= len(m.UnsetJson)
 		copy(dAtA[i:], m.UnsetJson)
@@ -9975,6 +9989,9 @@ func (m *Return) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Unrun {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -17183,6 +17200,26 @@ func (m *Return) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnsetJson = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unrun", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unrun = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -656,6 +656,7 @@ type Command struct {
 	//	*Command_PauseWithReads
 	//	*Command_Excuse
 	//	*Command_Repeated
+	//	*Command_UnansweredTake
 	//	*Command_EndedBefore
 	//	*Command_Tick
 	//	*Command_Wake
@@ -953,6 +954,15 @@ func (x *Command) GetRepeated() string {
 		}
 	}
 	return ""
+}
+
+func (x *Command) GetUnansweredTake() *Take {
+	if x != nil {
+		if x, ok := x.Body.(*Command_UnansweredTake); ok {
+			return x.UnansweredTake
+		}
+	}
+	return nil
 }
 
 func (x *Command) GetEndedBefore() string {
@@ -1291,6 +1301,10 @@ type Command_Repeated struct {
 	Repeated string `protobuf:"bytes,7400,opt,name=repeated,proto3,oneof"` // like ended_before, but a submission whose id is derived stays
 }
 
+type Command_UnansweredTake struct {
+	UnansweredTake *Take `protobuf:"bytes,7401,opt,name=unanswered_take,json=unansweredTake,proto3,oneof"` // with only its id and its lease: its worker had gone before the reply
+}
+
 type Command_EndedBefore struct {
 	EndedBefore string `protobuf:"bytes,406,opt,name=ended_before,json=endedBefore,proto3,oneof"` // a submitted id that the gateway has found to have a final outcome
 }
@@ -1442,6 +1456,8 @@ func (*Command_PauseWithReads) isCommand_Body() {}
 func (*Command_Excuse) isCommand_Body() {}
 
 func (*Command_Repeated) isCommand_Body() {}
+
+func (*Command_UnansweredTake) isCommand_Body() {}
 
 func (*Command_EndedBefore) isCommand_Body() {}
 
@@ -3323,9 +3339,10 @@ type Attempt struct {
 	Incarnation   uint32                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Lease         uint64                 `protobuf:"varint,4,opt,name=lease,proto3" json:"lease,omitempty"` // 0 for none
 	DeadlineUs    int64                  `protobuf:"varint,5,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
-	Digest        uint64                 `protobuf:"fixed64,6,opt,name=digest,proto3" json:"digest,omitempty"`      // of the input
-	Grant         uint64                 `protobuf:"varint,400,opt,name=grant,proto3" json:"grant,omitempty"`       // unless 0, it runs a submitted workflow under this grant
-	Detailed      bool                   `protobuf:"varint,700,opt,name=detailed,proto3" json:"detailed,omitempty"` // its history has details, so relays record the deliveries of its effects
+	Digest        uint64                 `protobuf:"fixed64,6,opt,name=digest,proto3" json:"digest,omitempty"`                                      // of the input
+	Grant         uint64                 `protobuf:"varint,400,opt,name=grant,proto3" json:"grant,omitempty"`                                       // unless 0, it runs a submitted workflow under this grant
+	Detailed      bool                   `protobuf:"varint,700,opt,name=detailed,proto3" json:"detailed,omitempty"`                                 // its history has details, so relays record the deliveries of its effects
+	ForSubmission bool                   `protobuf:"varint,7400,opt,name=for_submission,json=forSubmission,proto3" json:"for_submission,omitempty"` // it is a snapshot, whose caller has a grant
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3412,6 +3429,13 @@ func (x *Attempt) GetGrant() uint64 {
 func (x *Attempt) GetDetailed() bool {
 	if x != nil {
 		return x.Detailed
+	}
+	return false
+}
+
+func (x *Attempt) GetForSubmission() bool {
+	if x != nil {
+		return x.ForSubmission
 	}
 	return false
 }
@@ -5872,8 +5896,9 @@ func (x *Refusal) GetWorkflow() string {
 // KeepAlive says that an attempt is making calls that need no logging, or that its unary caller has gone or is back.
 type KeepAlive struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Absent        bool                   `protobuf:"varint,1,opt,name=absent,proto3" json:"absent,omitempty"`     // the caller has shown no sign of life for the idle limit
-	Stalled       bool                   `protobuf:"varint,810,opt,name=stalled,proto3" json:"stalled,omitempty"` // under a grant: see gateway/stall.go
+	Absent        bool                   `protobuf:"varint,1,opt,name=absent,proto3" json:"absent,omitempty"`                             // the caller has shown no sign of life for the idle limit
+	Stalled       bool                   `protobuf:"varint,810,opt,name=stalled,proto3" json:"stalled,omitempty"`                         // under a grant: see gateway/stall.go
+	FailedRead    *Payload               `protobuf:"bytes,7400,opt,name=failed_read,json=failedRead,proto3" json:"failed_read,omitempty"` // with stalled, as in Abort
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5920,6 +5945,13 @@ func (x *KeepAlive) GetStalled() bool {
 		return x.Stalled
 	}
 	return false
+}
+
+func (x *KeepAlive) GetFailedRead() *Payload {
+	if x != nil {
+		return x.FailedRead
+	}
+	return nil
 }
 
 type Abort struct {
@@ -6193,6 +6225,7 @@ type Excuse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
 	Grant         uint64                 `protobuf:"varint,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	FailedRead    *Payload               `protobuf:"bytes,7400,opt,name=failed_read,json=failedRead,proto3" json:"failed_read,omitempty"` // as in Abort
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6239,6 +6272,13 @@ func (x *Excuse) GetGrant() uint64 {
 		return x.Grant
 	}
 	return 0
+}
+
+func (x *Excuse) GetFailedRead() *Payload {
+	if x != nil {
+		return x.FailedRead
+	}
+	return nil
 }
 
 // PauseWithReads is a Release of the kind PAUSE, for a run that has buried reads.
@@ -6379,6 +6419,7 @@ type Take struct {
 	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`                           // as in Grant
 	TimeoutUs     int64                  `protobuf:"varint,3,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"` // of an attempt that names none
 	Most          uint32                 `protobuf:"varint,1145,opt,name=most,proto3" json:"most,omitempty"`                         // the new grants that admission control allows it, or 0 for any number
+	Id            uint64                 `protobuf:"varint,7400,opt,name=id,proto3" json:"id,omitempty"`                             // by which its gateway can say that its worker got no reply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6437,6 +6478,13 @@ func (x *Take) GetTimeoutUs() int64 {
 func (x *Take) GetMost() uint32 {
 	if x != nil {
 		return x.Most
+	}
+	return 0
+}
+
+func (x *Take) GetId() uint64 {
+	if x != nil {
+		return x.Id
 	}
 	return 0
 }
@@ -9412,6 +9460,7 @@ type Payload struct {
 	Hold          []byte                 `protobuf:"bytes,3,opt,name=hold,proto3" json:"hold,omitempty"` // the result of the tool's hold
 	Strings       Payload_Strings        `protobuf:"varint,1070,opt,name=strings,proto3,enum=sluice.wire.Payload_Strings" json:"strings,omitempty"`
 	KeyForm       KeyForm                `protobuf:"varint,1190,opt,name=key_form,json=keyForm,proto3,enum=sluice.wire.KeyForm" json:"key_form,omitempty"`
+	Submits       string                 `protobuf:"bytes,7400,opt,name=submits,proto3" json:"submits,omitempty"` // of a failed read with no tool: the id whose home did not answer its lookup
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9479,6 +9528,13 @@ func (x *Payload) GetKeyForm() KeyForm {
 		return x.KeyForm
 	}
 	return KeyForm_NAME
+}
+
+func (x *Payload) GetSubmits() string {
+	if x != nil {
+		return x.Submits
+	}
+	return ""
 }
 
 // Effect is one thing owed to a service.
@@ -11890,7 +11946,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tcommitted\x18\xb0; \x01(\x04R\tcommitted\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xc5\x16\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\x84\x17\n" +
 	"\aCommand\x12 \n" +
 	"\vstops_clock\x18\x94\n" +
 	" \x01(\bR\n" +
@@ -11925,7 +11981,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\arelease\x18\x95\x03 \x01(\v2\x12.sluice.v1.ReleaseH\x00R\arelease\x12H\n" +
 	"\x10pause_with_reads\x18\x9a\x03 \x01(\v2\x1b.sluice.wire.PauseWithReadsH\x00R\x0epauseWithReads\x12.\n" +
 	"\x06excuse\x18\xae\x03 \x01(\v2\x13.sluice.wire.ExcuseH\x00R\x06excuse\x12\x1d\n" +
-	"\brepeated\x18\xe89 \x01(\tH\x00R\brepeated\x12$\n" +
+	"\brepeated\x18\xe89 \x01(\tH\x00R\brepeated\x12=\n" +
+	"\x0funanswered_take\x18\xe99 \x01(\v2\x11.sluice.wire.TakeH\x00R\x0eunansweredTake\x12$\n" +
 	"\fended_before\x18\x96\x03 \x01(\tH\x00R\vendedBefore\x12(\n" +
 	"\x04tick\x18\xf8\n" +
 	" \x01(\v2\x11.sluice.wire.TickH\x00R\x04tick\x12(\n" +
@@ -12152,7 +12209,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\facknowledged\x18\x05 \x01(\v2\x13.sluice.wire.CursorR\facknowledged\x12\x18\n" +
 	"\atrouble\x18\x06 \x01(\tR\atrouble\x12\x1f\n" +
 	"\vrestored_at\x18\a \x01(\x04R\n" +
-	"restoredAt\"\xe4\x01\n" +
+	"restoredAt\"\x8c\x02\n" +
 	"\aAttempt\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\aR\aattempt\x12 \n" +
@@ -12162,7 +12219,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"deadlineUs\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\x06R\x06digest\x12\x15\n" +
 	"\x05grant\x18\x90\x03 \x01(\x04R\x05grant\x12\x1b\n" +
-	"\bdetailed\x18\xbc\x05 \x01(\bR\bdetailed\"\x1d\n" +
+	"\bdetailed\x18\xbc\x05 \x01(\bR\bdetailed\x12&\n" +
+	"\x0efor_submission\x18\xe89 \x01(\bR\rforSubmission\"\x1d\n" +
 	"\x05Begin\x12\x14\n" +
 	"\x05scope\x18\x01 \x03(\tR\x05scope\"\xed\x01\n" +
 	"\x04Base\x12\x1a\n" +
@@ -12432,10 +12490,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x02to\x18\xaa\v \x01(\fR\x02to\";\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05bound\x18\x01 \x01(\tR\x05bound\x12\x1a\n" +
-	"\bworkflow\x18\x02 \x01(\tR\bworkflow\">\n" +
+	"\bworkflow\x18\x02 \x01(\tR\bworkflow\"v\n" +
 	"\tKeepAlive\x12\x16\n" +
 	"\x06absent\x18\x01 \x01(\bR\x06absent\x12\x19\n" +
-	"\astalled\x18\xaa\x06 \x01(\bR\astalled\"\xf8\x01\n" +
+	"\astalled\x18\xaa\x06 \x01(\bR\astalled\x126\n" +
+	"\vfailed_read\x18\xe89 \x01(\v2\x14.sluice.wire.PayloadR\n" +
+	"failedRead\"\xf8\x01\n" +
 	"\x05Abort\x12(\n" +
 	"\x06reason\x18\x01 \x01(\v2\x10.sluice.v1.ErrorR\x06reason\x12\x14\n" +
 	"\x05tools\x18\x02 \x01(\fR\x05tools\x12\x1c\n" +
@@ -12457,10 +12517,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06Signal\x12\x1d\n" +
 	"\n" +
 	"value_json\x18\x01 \x01(\tR\tvalueJson\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\":\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"r\n" +
 	"\x06Excuse\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\x04R\x05grant\"m\n" +
+	"\x05grant\x18\x02 \x01(\x04R\x05grant\x126\n" +
+	"\vfailed_read\x18\xe89 \x01(\v2\x14.sluice.wire.PayloadR\n" +
+	"failedRead\"m\n" +
 	"\x0ePauseWithReads\x12,\n" +
 	"\arelease\x18\x01 \x01(\v2\x12.sluice.v1.ReleaseR\arelease\x12-\n" +
 	"\x05reads\x18\x02 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"\xc1\x01\n" +
@@ -12471,13 +12533,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"opaqueRead\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12+\n" +
 	"\x06result\x18\x04 \x01(\v2\x13.sluice.wire.ResultR\x06result\x12 \n" +
-	"\vprovisional\x18\x05 \x01(\bR\vprovisional\"{\n" +
+	"\vprovisional\x18\x05 \x01(\bR\vprovisional\"\x8c\x01\n" +
 	"\x04Take\x12)\n" +
 	"\arequest\x18\x01 \x01(\v2\x0f.sluice.v1.TakeR\arequest\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1d\n" +
 	"\n" +
 	"timeout_us\x18\x03 \x01(\x03R\ttimeoutUs\x12\x13\n" +
-	"\x04most\x18\xf9\b \x01(\rR\x04most\"\xf8\x02\n" +
+	"\x04most\x18\xf9\b \x01(\rR\x04most\x12\x0f\n" +
+	"\x02id\x18\xe89 \x01(\x04R\x02id\"\xf8\x02\n" +
 	"\aDecider\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Decider.KindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
@@ -12753,13 +12816,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04send\x18\x02 \x01(\v2\x11.sluice.wire.SendR\x04send\"5\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\tR\x05owner\"\xf2\x01\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\"\x8d\x02\n" +
 	"\aPayload\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1c\n" +
 	"\targuments\x18\x02 \x01(\fR\targuments\x12\x12\n" +
 	"\x04hold\x18\x03 \x01(\fR\x04hold\x127\n" +
 	"\astrings\x18\xae\b \x01(\x0e2\x1c.sluice.wire.Payload.StringsR\astrings\x120\n" +
-	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\"6\n" +
+	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\x12\x19\n" +
+	"\asubmits\x18\xe89 \x01(\tR\asubmits\"6\n" +
 	"\aStrings\x12\x10\n" +
 	"\fREAD_AS_JSON\x10\x00\x12\b\n" +
 	"\x04KEPT\x10\x01\x12\x0f\n" +
@@ -13262,226 +13326,229 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	121, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
 	56,  // 23: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
 	55,  // 24: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	122, // 25: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
-	114, // 26: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
-	69,  // 27: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	70,  // 28: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	78,  // 29: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	92,  // 30: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	89,  // 31: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	94,  // 32: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	102, // 33: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	103, // 34: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
-	106, // 35: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	123, // 36: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	12,  // 37: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	82,  // 38: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	49,  // 39: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	124, // 40: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	64,  // 41: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	125, // 42: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
-	126, // 43: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
-	127, // 44: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
-	128, // 45: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
-	23,  // 46: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	16,  // 47: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	75,  // 48: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
-	17,  // 49: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	24,  // 50: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	15,  // 51: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	22,  // 52: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	24,  // 53: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	27,  // 54: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	44,  // 55: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	32,  // 56: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	101, // 57: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	113, // 58: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
-	129, // 59: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	130, // 60: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	131, // 61: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	132, // 62: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	133, // 63: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	134, // 64: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	135, // 65: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	136, // 66: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
-	137, // 67: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	138, // 68: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	139, // 69: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	140, // 70: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
-	40,  // 71: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	14,  // 72: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	141, // 73: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	142, // 74: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	26,  // 75: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	36,  // 76: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	100, // 77: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	47,  // 78: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	95,  // 79: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	57,  // 80: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	41,  // 81: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	83,  // 82: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	74,  // 83: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	143, // 84: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	144, // 85: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	145, // 86: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	146, // 87: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	96,  // 88: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	147, // 89: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
-	148, // 90: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
-	149, // 91: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
-	150, // 92: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
-	63,  // 93: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	151, // 94: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	151, // 95: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	152, // 96: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
-	153, // 97: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
-	154, // 98: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
-	155, // 99: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	156, // 100: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	157, // 101: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	15,  // 102: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	19,  // 103: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	23,  // 104: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	20,  // 105: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	111, // 106: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	105, // 107: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	158, // 108: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
-	33,  // 109: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
-	159, // 110: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
-	18,  // 111: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	16,  // 112: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	21,  // 113: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	20,  // 114: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	20,  // 115: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	1,   // 116: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	26,  // 117: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	26,  // 118: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	26,  // 119: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	29,  // 120: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	31,  // 121: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	120, // 122: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	43,  // 123: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	44,  // 124: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	24,  // 125: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	24,  // 126: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
-	61,  // 127: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
-	36,  // 128: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	39,  // 129: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	109, // 130: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	43,  // 131: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	32,  // 132: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	44,  // 133: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	46,  // 134: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	53,  // 135: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	141, // 136: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	42,  // 137: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	59,  // 138: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	57,  // 139: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	41,  // 140: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	39,  // 141: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	24,  // 142: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
-	32,  // 143: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
-	39,  // 144: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	117, // 145: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	160, // 146: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	26,  // 147: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	45,  // 148: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	161, // 149: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
-	2,   // 150: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	67,  // 151: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	48,  // 152: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	141, // 153: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	95,  // 154: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	141, // 155: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	57,  // 156: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	162, // 157: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	15,  // 158: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
-	121, // 159: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	57,  // 160: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	32,  // 161: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	109, // 162: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	163, // 163: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	3,   // 164: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	62,  // 165: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	61,  // 166: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	159, // 167: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
-	164, // 168: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	67,  // 169: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	61,  // 170: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	66,  // 171: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 172: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	45,  // 173: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	161, // 174: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	109, // 175: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 176: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	68,  // 177: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	84,  // 178: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	83,  // 179: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	165, // 180: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	84,  // 181: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	71,  // 182: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	81,  // 183: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 184: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	72,  // 185: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	87,  // 186: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	166, // 187: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	80,  // 188: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	81,  // 189: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 190: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	71,  // 191: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	73,  // 192: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	167, // 193: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	75,  // 194: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
-	77,  // 195: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
-	76,  // 196: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
-	167, // 197: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	84,  // 198: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	79,  // 199: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	88,  // 200: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	87,  // 201: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	86,  // 202: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	52,  // 203: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	168, // 204: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	85,  // 205: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
-	90,  // 206: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	111, // 207: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	112, // 208: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	91,  // 209: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	169, // 210: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	170, // 211: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	106, // 212: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	102, // 213: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 214: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 215: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	98,  // 216: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	99,  // 217: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	109, // 218: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	108, // 219: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	97,  // 220: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	45,  // 221: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	125, // 222: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	125, // 223: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
-	36,  // 224: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 225: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	96,  // 226: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	60,  // 227: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	92,  // 228: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 229: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	104, // 230: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	109, // 231: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	107, // 232: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	108, // 233: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	109, // 234: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 235: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	67,  // 236: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 237: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 238: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	109, // 239: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	240, // [240:240] is the sub-list for method output_type
-	240, // [240:240] is the sub-list for method input_type
-	240, // [240:240] is the sub-list for extension type_name
-	240, // [240:240] is the sub-list for extension extendee
-	0,   // [0:240] is the sub-list for field type_name
+	58,  // 25: sluice.wire.Command.unanswered_take:type_name -> sluice.wire.Take
+	122, // 26: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
+	114, // 27: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
+	69,  // 28: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	70,  // 29: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	78,  // 30: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	92,  // 31: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	89,  // 32: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	94,  // 33: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	102, // 34: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	103, // 35: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
+	106, // 36: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	123, // 37: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	12,  // 38: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	82,  // 39: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	49,  // 40: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	124, // 41: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	64,  // 42: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	125, // 43: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
+	126, // 44: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
+	127, // 45: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
+	128, // 46: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
+	23,  // 47: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	16,  // 48: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	75,  // 49: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
+	17,  // 50: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	24,  // 51: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	15,  // 52: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	22,  // 53: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	24,  // 54: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	27,  // 55: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	44,  // 56: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	32,  // 57: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	101, // 58: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	113, // 59: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
+	129, // 60: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	130, // 61: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	131, // 62: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	132, // 63: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	133, // 64: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	134, // 65: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	135, // 66: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	136, // 67: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
+	137, // 68: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	138, // 69: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	139, // 70: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	140, // 71: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	40,  // 72: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	14,  // 73: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	141, // 74: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	142, // 75: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	26,  // 76: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	36,  // 77: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	100, // 78: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	47,  // 79: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	95,  // 80: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	57,  // 81: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	41,  // 82: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	83,  // 83: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	74,  // 84: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	143, // 85: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	144, // 86: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	145, // 87: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	146, // 88: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	96,  // 89: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	147, // 90: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	148, // 91: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
+	149, // 92: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
+	150, // 93: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	63,  // 94: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	151, // 95: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	151, // 96: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	152, // 97: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
+	153, // 98: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
+	154, // 99: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
+	155, // 100: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	156, // 101: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	157, // 102: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	15,  // 103: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	19,  // 104: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	23,  // 105: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	20,  // 106: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	111, // 107: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	105, // 108: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	158, // 109: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	33,  // 110: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
+	159, // 111: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
+	18,  // 112: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	16,  // 113: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	21,  // 114: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	20,  // 115: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	20,  // 116: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	1,   // 117: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	26,  // 118: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	26,  // 119: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	26,  // 120: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	29,  // 121: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	31,  // 122: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	120, // 123: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	43,  // 124: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	44,  // 125: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	24,  // 126: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	24,  // 127: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
+	61,  // 128: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
+	36,  // 129: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	39,  // 130: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	109, // 131: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	43,  // 132: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	32,  // 133: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	44,  // 134: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	46,  // 135: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	53,  // 136: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	141, // 137: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	42,  // 138: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	59,  // 139: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	57,  // 140: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	41,  // 141: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	39,  // 142: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	24,  // 143: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
+	32,  // 144: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
+	39,  // 145: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	117, // 146: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	160, // 147: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	26,  // 148: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	45,  // 149: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	161, // 150: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	2,   // 151: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	67,  // 152: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	48,  // 153: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	95,  // 154: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
+	141, // 155: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	95,  // 156: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	141, // 157: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	57,  // 158: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	162, // 159: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	15,  // 160: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
+	95,  // 161: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
+	121, // 162: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	57,  // 163: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	32,  // 164: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	109, // 165: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	163, // 166: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	3,   // 167: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	62,  // 168: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	61,  // 169: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	159, // 170: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
+	164, // 171: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	67,  // 172: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	61,  // 173: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	66,  // 174: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 175: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	45,  // 176: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	161, // 177: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	109, // 178: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 179: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	68,  // 180: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	84,  // 181: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	83,  // 182: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	165, // 183: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	84,  // 184: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	71,  // 185: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	81,  // 186: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 187: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	72,  // 188: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	87,  // 189: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	166, // 190: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	80,  // 191: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	81,  // 192: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 193: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	71,  // 194: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	73,  // 195: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	167, // 196: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	75,  // 197: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
+	77,  // 198: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
+	76,  // 199: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
+	167, // 200: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	84,  // 201: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	79,  // 202: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	88,  // 203: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	87,  // 204: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	86,  // 205: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	52,  // 206: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	168, // 207: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	85,  // 208: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
+	90,  // 209: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	111, // 210: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	112, // 211: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	91,  // 212: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	169, // 213: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	170, // 214: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	106, // 215: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	102, // 216: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 217: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 218: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	98,  // 219: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	99,  // 220: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	109, // 221: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	108, // 222: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	97,  // 223: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	45,  // 224: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	125, // 225: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	125, // 226: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
+	36,  // 227: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 228: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	96,  // 229: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	60,  // 230: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	92,  // 231: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 232: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	104, // 233: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	109, // 234: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	107, // 235: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	108, // 236: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	109, // 237: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 238: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	67,  // 239: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 240: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 241: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	109, // 242: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	243, // [243:243] is the sub-list for method output_type
+	243, // [243:243] is the sub-list for method input_type
+	243, // [243:243] is the sub-list for extension type_name
+	243, // [243:243] is the sub-list for extension extendee
+	0,   // [0:243] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -13513,6 +13580,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Command_PauseWithReads)(nil),
 		(*Command_Excuse)(nil),
 		(*Command_Repeated)(nil),
+		(*Command_UnansweredTake)(nil),
 		(*Command_EndedBefore)(nil),
 		(*Command_Tick)(nil),
 		(*Command_Wake)(nil),

@@ -311,7 +311,7 @@ class Invocation(_message.Message):
     def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., arguments_json: _Optional[str] = ..., key: _Optional[str] = ..., undo: bool = ..., result_json: _Optional[str] = ..., workflow: _Optional[str] = ..., ticket: _Optional[bytes] = ..., complete: bool = ..., unset_json: _Optional[str] = ...) -> None: ...
 
 class Return(_message.Message):
-    __slots__ = ("invocation", "ticket", "kind", "value_json", "message", "retry_after_ms", "unset_json")
+    __slots__ = ("invocation", "ticket", "kind", "value_json", "message", "retry_after_ms", "unset_json", "unrun")
     class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ERROR: _ClassVar[Return.Kind]
@@ -329,6 +329,7 @@ class Return(_message.Message):
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
     UNSET_JSON_FIELD_NUMBER: _ClassVar[int]
+    UNRUN_FIELD_NUMBER: _ClassVar[int]
     invocation: int
     ticket: bytes
     kind: Return.Kind
@@ -336,7 +337,8 @@ class Return(_message.Message):
     message: str
     retry_after_ms: int
     unset_json: str
-    def __init__(self, invocation: _Optional[int] = ..., ticket: _Optional[bytes] = ..., kind: _Optional[_Union[Return.Kind, str]] = ..., value_json: _Optional[str] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., unset_json: _Optional[str] = ...) -> None: ...
+    unrun: bool
+    def __init__(self, invocation: _Optional[int] = ..., ticket: _Optional[bytes] = ..., kind: _Optional[_Union[Return.Kind, str]] = ..., value_json: _Optional[str] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., unset_json: _Optional[str] = ..., unrun: bool = ...) -> None: ...
 
 class Returned(_message.Message):
     __slots__ = ()
