@@ -8909,11 +8909,12 @@ func (x *Parked) GetHasFollowersInRun() bool {
 }
 
 type ResolveRequest struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Service    string                 `protobuf:"bytes,6,opt,name=service,proto3" json:"service,omitempty"` // for RESEND and REPLAY
-	Effect     uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
-	Action     ResolveRequest_Action  `protobuf:"varint,2,opt,name=action,proto3,enum=sluice.v1.ResolveRequest_Action" json:"action,omitempty"`
-	ResultJson string                 `protobuf:"bytes,3,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"` // for DONE, if later effects reference it
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Service     string                 `protobuf:"bytes,6,opt,name=service,proto3" json:"service,omitempty"`                                // for RESEND and REPLAY
+	WithoutHold bool                   `protobuf:"varint,7600,opt,name=without_hold,json=withoutHold,proto3" json:"without_hold,omitempty"` // for RETRY of a purchase that is parked for want of a hold: send it even if none can be had
+	Effect      uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
+	Action      ResolveRequest_Action  `protobuf:"varint,2,opt,name=action,proto3,enum=sluice.v1.ResolveRequest_Action" json:"action,omitempty"`
+	ResultJson  string                 `protobuf:"bytes,3,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"` // for DONE, if later effects reference it
 	// Parked.round, which is required. The request fails if the effect has been
 	// retried since, when what was found out about it may no longer be true.
 	Round uint32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
@@ -8959,6 +8960,13 @@ func (x *ResolveRequest) GetService() string {
 		return x.Service
 	}
 	return ""
+}
+
+func (x *ResolveRequest) GetWithoutHold() bool {
+	if x != nil {
+		return x.WithoutHold
+	}
+	return false
 }
 
 func (x *ResolveRequest) GetEffect() uint64 {
@@ -11654,9 +11662,10 @@ const file_api_sluice_proto_rawDesc = "" +
 	" \x01(\rR\x05round\x12\x10\n" +
 	"\x03key\x18\v \x01(\tR\x03key\x12(\n" +
 	"\x10call_result_json\x18\f \x01(\tR\x0ecallResultJson\x120\n" +
-	"\x14has_followers_in_run\x18\xfc\a \x01(\bR\x11hasFollowersInRun\"\xfe\x02\n" +
+	"\x14has_followers_in_run\x18\xfc\a \x01(\bR\x11hasFollowersInRun\"\xa2\x03\n" +
 	"\x0eResolveRequest\x12\x18\n" +
-	"\aservice\x18\x06 \x01(\tR\aservice\x12\x16\n" +
+	"\aservice\x18\x06 \x01(\tR\aservice\x12\"\n" +
+	"\fwithout_hold\x18\xb0; \x01(\bR\vwithoutHold\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x128\n" +
 	"\x06action\x18\x02 \x01(\x0e2 .sluice.v1.ResolveRequest.ActionR\x06action\x12\x1f\n" +
 	"\vresult_json\x18\x03 \x01(\tR\n" +

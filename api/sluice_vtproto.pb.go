@@ -7406,6 +7406,20 @@ func (m *ResolveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WithoutHold {
+		i--
+		if m.WithoutHold {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xdb
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Inexact {
 		i--
 		if m.Inexact {
@@ -12213,6 +12227,9 @@ func (m *ResolveRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Inexact {
+		n += 4
+	}
+	if m.WithoutHold {
 		n += 4
 	}
 	n += len(m.unknownFields)
@@ -31150,6 +31167,26 @@ func (m *ResolveRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Inexact = bool(v != 0)
+		case 7600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WithoutHold", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WithoutHold = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

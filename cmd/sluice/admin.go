@@ -103,12 +103,16 @@ func filterFlags(cmd *cobra.Command, f *admin.Filter) {
 func resolveCommand() *cobra.Command {
 	var result, by, listed string
 	var filter admin.Filter
-	var send, drop bool
+	var send, drop, withoutHold bool
 	cmd := adminCommand("resolve EFFECT.ROUND|FILTER retry|done|give-up", "Settle a parked effect, or all that match a filter", 2,
 		func(ctx context.Context, o *admin.Operator, args []string) error {
 			action := args[len(args)-1]
 			if (send || drop) && action != "give-up" {
 				return fmt.Errorf("--send-followers and --drop-followers go with give-up, not with %s", action)
+			} else if withoutHold && action != "retry" {
+				return fmt.Errorf("--without-hold goes with retry, not with %s", action)
+			} else if withoutHold {
+				action += " --without-hold"
 			} else if send {
 				action += " --send-followers"
 			} else if drop {
@@ -129,6 +133,9 @@ func resolveCommand() *cobra.Command {
 		return fmt.Errorf("usage: %s", cmd.UseLine())
 	}
 	filterFlags(cmd, &filter)
+	// --without-hold gets a purchase past a service that grants no hold. It is off because the goods may be another's by now.
+	// Give it once the service has said that it will honour the purchase. See journal/bugs/retry-buys-without-a-hold.md.
+	cmd.Flags().BoolVar(&withoutHold, "without-hold", false, "with retry: send a purchase whose hold has expired, even if no other can be had")
 	cmd.Flags().StringVar(&listed, "listed", "", "with a filter: the `digest` that sluice parked gave for it")
 	cmd.Long = `Settle a parked effect, once you have found out from its service what happened.
 Name it as "sluice parked" listed it before you looked. If it has been retried since, this fails.

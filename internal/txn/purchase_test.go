@@ -73,11 +73,37 @@ func TestAPurchaseThatAnOperatorForcesIsNotFollowedByTheUndoOfItsHold(t *testing
 		v.pass(62*time.Second, func(*wire.Effect) fate { return turnedAway })
 		v.pass(90*time.Second, only(isUndo, denied))
 		for _, e := range w.machine.outbox.ListParked(0, 2) {
-			w.resolve(e.Id, api.ResolveRequest_RETRY)
+			w.retryWithoutHold(e)
 		}
 		v.pass(10*time.Second, only(isUndo, turnedAway))
 		if v.pass(10*time.Second, allAnswered); len(v.undone) > 0 {
 			w.t.Fatal("the hold is undone, and the purchase has used it")
+		}
+		v.wantOneBooking()
+	})
+}
+
+func (w *world) retryWithoutHold(e *wire.Effect) {
+	purchase, _ := w.effect(e.Id)
+	w.tainted, purchase.result = true, nil
+	request := &api.ResolveRequest{Effect: e.Id, Round: e.Round(), Action: api.ResolveRequest_RETRY, WithoutHold: true}
+	w.log(1, &wire.Command{Body: &wire.Command_Resolve{Resolve: request}}, nil)
+}
+
+// The venue fails the test if the purchase comes with a hold that is over.
+func TestAPlainRetryBuysNothingWithoutAHold(t *testing.T) {
+	inEachHome(t, func(w *world, withHome bool) {
+		v := buySeat(w, true, withHome)
+		noHold := only(func(e *wire.Effect) bool { return !isPurchase(e) }, denied)
+		v.pass(62*time.Second, func(*wire.Effect) fate { return turnedAway })
+		v.pass(90*time.Second, noHold)
+		for _, fates := range []func(*wire.Effect) fate{noHold, allAnswered} {
+			parked := w.machine.outbox.ListParked(0, 2)
+			if len(parked) != 1 || v.bookings != 0 {
+				w.t.Fatalf("%v is parked after\n%s", parked, &w.out)
+			}
+			w.resolve(parked[0].Id, api.ResolveRequest_RETRY)
+			v.pass(3*time.Second, fates)
 		}
 		v.wantOneBooking()
 	})

@@ -132,3 +132,22 @@ func TestARecoveryParksEachUnconfirmedCommitWithAllThatItOwes(t *testing.T) {
 		})
 	}
 }
+
+func TestUndosKeepTheirOrderThroughARestore(t *testing.T) {
+	for _, end := range []string{"deliver e4", "refuse e4"} {
+		t.Run(end, func(t *testing.T) {
+			w := newWorld(t)
+			w.playSeam("a: call charge card/1", "deliver e1", "a: call hold seat/1", "deliver e2", "a: call rent car/1", "deliver e3")
+			w.restoreSeam(maps.Clone(w.twinStore))
+			if got := w.playSeam("parked"); strings.Count(got, "IN_DOUBT") != 3 {
+				t.Fatalf("the undos are not all listed:\n%s", got)
+			}
+			if got := w.playSeam("tick 1s", "resolve e6 RETRY", "resolve e5 DONE", "resolve e4 RETRY"); strings.Contains(got, "e6") || !strings.Contains(got, "is to send e4") {
+				t.Fatalf("only the newest undo may go:\n%s", got)
+			}
+			if got := w.playSeam(end); !strings.Contains(got, "is to send e6") || !strings.Contains(got, "card/1") {
+				t.Errorf("the oldest must follow:\n%s", got)
+			}
+		})
+	}
+}

@@ -209,6 +209,8 @@ func (w *world) stepRelay(verb string, a arguments) bool {
 
 func (w *world) stepOperator(verb string, a arguments) bool {
 	switch verb {
+	case "retry-without-hold":
+		w.retryWithoutHold(w.machine.outbox.Parked(w.named(a.words[0]).id))
 	case "resolve":
 		action := api.ResolveRequest_Action(api.ResolveRequest_Action_value[a.words[1]])
 		w.resolveRound(w.named(a.words[0]).id, uint32(w.number(a.named["round"])), action)

@@ -49,7 +49,7 @@ func (w *world) investigate(e *wire.Effect) *api.ResolveRequest {
 		return w.investigateLost(e)
 	}
 	s, key := w.services[e.Service], relay.SentKey("sim", w.catalog, e)
-	r := &api.ResolveRequest{Effect: e.Id, Action: api.ResolveRequest_RETRY, Round: e.Round()}
+	r := &api.ResolveRequest{Effect: e.Id, Action: api.ResolveRequest_RETRY, Round: e.Round(), WithoutHold: e.Parked.GetHoldExpired()}
 	s.void[key] = true
 	first, known := s.answers[key]
 	switch {

@@ -121,7 +121,7 @@ func (o *Operator) ResolveMatching(ctx context.Context, f Filter, action, listed
 	if len(all) == 0 {
 		return errors.New("the effects that match are no longer those that were listed: list them again, and look at the new ones")
 	}
-	settled, first := o.resolveAll(ctx, all, chosen.action, by)
+	settled, first := o.resolveAll(ctx, all, action, by)
 	err = o.show(settled, func(p *page) {
 		for _, e := range settled.Parked {
 			p.line("Effect %d %s.", e.Effect, chosen.done)
@@ -135,9 +135,11 @@ func (o *Operator) ResolveMatching(ctx context.Context, f Filter, action, listed
 
 // resolveAll returns the effects that it has settled, and why the first of the others is not.
 // Those that fail side by side are tried again in order, since a database's lost commits are taken only oldest first.
-func (o *Operator) resolveAll(ctx context.Context, all []*api.Parked, action api.ResolveRequest_Action, by string) (settled *api.ListParkedResponse, first error) {
+func (o *Operator) resolveAll(ctx context.Context, all []*api.Parked, action, by string) (settled *api.ListParkedResponse, first error) {
 	resolve := func(e *api.Parked) error {
-		_, err := o.admin.Resolve(ctx, &api.ResolveRequest{Effect: e.Effect, Round: e.Round, Action: action, By: by})
+		_, err := o.admin.Resolve(ctx, &api.ResolveRequest{
+			Effect: e.Effect, Round: e.Round, Action: actions[action].action, WithoutHold: action == retryWithoutHold, By: by,
+		})
 		return err
 	}
 	failures := make([]error, len(all))

@@ -175,6 +175,8 @@ func (o *Operator) Parked(ctx context.Context, after uint64, limit uint32) error
 	return o.show(list, func(p *page) { p.parked(list.Parked, limit) })
 }
 
+const retryWithoutHold = "retry --without-hold"
+
 var actions = map[string]struct {
 	action api.ResolveRequest_Action
 	done   string
@@ -183,11 +185,12 @@ var actions = map[string]struct {
 	"done":    {api.ResolveRequest_DONE, "is recorded as done, on your word and for good: Sluice will never send it"},
 	"give-up": {api.ResolveRequest_GIVE_UP, "is given up"},
 
+	retryWithoutHold:           {api.ResolveRequest_RETRY, "will be sent again, even if no hold can be had"},
 	"give-up --send-followers": {api.ResolveRequest_GIVE_UP_AND_SEND_FOLLOWERS, "is given up, and what follows it in its workflow will be sent"},
 	"give-up --drop-followers": {api.ResolveRequest_GIVE_UP_AND_DROP_FOLLOWERS, "is given up, with all that follows it in its workflow"},
 }
 
-// Resolve settles a parked effect. The action is retry, done, or give-up with or without its flag.
+// Resolve settles a parked effect. The action is retry, done or give-up, with any flag of its own.
 // Only done takes a result. It is recorded as done by the token and the given person.
 func (o *Operator) Resolve(ctx context.Context, effect, action, resultJSON, by string) error {
 	idText, roundText, _ := strings.Cut(effect, ".")
@@ -205,6 +208,7 @@ func (o *Operator) Resolve(ctx context.Context, effect, action, resultJSON, by s
 		return fmt.Errorf("the result is not JSON: %s", resultJSON)
 	}
 	request := &api.ResolveRequest{Effect: id, Round: uint32(round), Action: chosen.action, ResultJson: resultJSON, By: by}
+	request.WithoutHold = action == retryWithoutHold
 	resp, err := o.admin.Resolve(ctx, request)
 	if err != nil {
 		return err

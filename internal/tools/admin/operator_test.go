@@ -209,10 +209,10 @@ ANSWERED              BY       DECISION  WORKFLOW  DIGEST  REASON
 [] <nil>`},
 		{"resolve", nil, false, func(o op) error { return o.Resolve(ctx, "5.2", "done", `{"a":1}`, "ann") }, `
 Effect 5 is recorded as done, on your word and for good: Sluice will never send it.
-[{"effect":5,"action":"DONE","result":{"a":1},"round":2,"by":"ann","inexact":false}] <nil>`},
+[{"without_hold":false,"effect":5,"action":"DONE","result":{"a":1},"round":2,"by":"ann","inexact":false}] <nil>`},
 		{"give up with a word on followers", nil, false, func(o op) error { return o.Resolve(ctx, "5.2", "give-up --drop-followers", "", "ann") }, `
 Effect 5 is given up, with all that follows it in its workflow.
-[{"effect":5,"action":"GIVE_UP_AND_DROP_FOLLOWERS","round":2,"by":"ann","inexact":false}] <nil>`},
+[{"without_hold":false,"effect":5,"action":"GIVE_UP_AND_DROP_FOLLOWERS","round":2,"by":"ann","inexact":false}] <nil>`},
 		{"resolve needs the round", nil, false, func(o op) error { return o.Resolve(ctx, "5", "retry", "", "ann") }, `
 [] "5" is not EFFECT.ROUND, as ` + "`sluice parked`" + ` lists them`},
 		{"resolve with no such action", nil, false, func(o op) error { return o.Resolve(ctx, "5.2", "drop", "", "ann") }, `

@@ -9900,14 +9900,17 @@ type Links struct {
 	Index             uint32                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`         // of its call
 	Referenced        bool                   `protobuf:"varint,6,opt,name=referenced,proto3" json:"referenced,omitempty"`
 	ReferencedPaths   []string               `protobuf:"bytes,90,rep,name=referenced_paths,json=referencedPaths,proto3" json:"referenced_paths,omitempty"`
-	NextUndo          uint64                 `protobuf:"varint,91,opt,name=next_undo,json=nextUndo,proto3" json:"next_undo,omitempty"` // the undo that waits for it, unless it stalls
-	Stalled           bool                   `protobuf:"varint,92,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // it is parked or has long been failing, or must follow such an effect
-	Overdue           bool                   `protobuf:"varint,860,opt,name=overdue,proto3" json:"overdue,omitempty"`                  // it is a reversible call that a relay has handed back as overdue
-	Hold              *PendingCall           `protobuf:"bytes,93,opt,name=hold,proto3" json:"hold,omitempty"`                          // to be undone if it is given up
-	Batched           bool                   `protobuf:"varint,7,opt,name=batched,proto3" json:"batched,omitempty"`                    // may share a job with its neighbours under its only ordering key
-	JobSize           uint32                 `protobuf:"varint,9,opt,name=job_size,json=jobSize,proto3" json:"job_size,omitempty"`     // fixed when first sent, so that a resend is the same request
-	Noop              bool                   `protobuf:"varint,10,opt,name=noop,proto3" json:"noop,omitempty"`                         // an undo of something that never took effect
-	Gateway           uint64                 `protobuf:"fixed64,11,opt,name=gateway,proto3" json:"gateway,omitempty"`                  // the preferred relay
+	NextUndo          uint64                 `protobuf:"varint,91,opt,name=next_undo,json=nextUndo,proto3" json:"next_undo,omitempty"`      // the undo that waits for it, unless it stalls
+	NewerUndo         uint64                 `protobuf:"varint,7600,opt,name=newer_undo,json=newerUndo,proto3" json:"newer_undo,omitempty"` // with the next two, the order of its attempt's undos after a restore: see outbox/undoorder.go
+	OlderUndo         uint64                 `protobuf:"varint,7601,opt,name=older_undo,json=olderUndo,proto3" json:"older_undo,omitempty"`
+	AwaitsNewerUndo   bool                   `protobuf:"varint,7602,opt,name=awaits_newer_undo,json=awaitsNewerUndo,proto3" json:"awaits_newer_undo,omitempty"`
+	Stalled           bool                   `protobuf:"varint,92,opt,name=stalled,proto3" json:"stalled,omitempty"`               // it is parked or has long been failing, or must follow such an effect
+	Overdue           bool                   `protobuf:"varint,860,opt,name=overdue,proto3" json:"overdue,omitempty"`              // it is a reversible call that a relay has handed back as overdue
+	Hold              *PendingCall           `protobuf:"bytes,93,opt,name=hold,proto3" json:"hold,omitempty"`                      // to be undone if it is given up
+	Batched           bool                   `protobuf:"varint,7,opt,name=batched,proto3" json:"batched,omitempty"`                // may share a job with its neighbours under its only ordering key
+	JobSize           uint32                 `protobuf:"varint,9,opt,name=job_size,json=jobSize,proto3" json:"job_size,omitempty"` // fixed when first sent, so that a resend is the same request
+	Noop              bool                   `protobuf:"varint,10,opt,name=noop,proto3" json:"noop,omitempty"`                     // an undo of something that never took effect
+	Gateway           uint64                 `protobuf:"fixed64,11,opt,name=gateway,proto3" json:"gateway,omitempty"`              // the preferred relay
 	Resources         []string               `protobuf:"bytes,12,rep,name=resources,proto3" json:"resources,omitempty"`
 	ExactResources    []string               `protobuf:"bytes,871,rep,name=exact_resources,json=exactResources,proto3" json:"exact_resources,omitempty"` // if a first segment stands for any of them in resources
 	TracedBefore      uint64                 `protobuf:"varint,872,opt,name=traced_before,json=tracedBefore,proto3" json:"traced_before,omitempty"`      // the highest bound of a trace that has reached it: see outbox/trace.go
@@ -10208,6 +10211,27 @@ func (x *Links) GetNextUndo() uint64 {
 		return x.NextUndo
 	}
 	return 0
+}
+
+func (x *Links) GetNewerUndo() uint64 {
+	if x != nil {
+		return x.NewerUndo
+	}
+	return 0
+}
+
+func (x *Links) GetOlderUndo() uint64 {
+	if x != nil {
+		return x.OlderUndo
+	}
+	return 0
+}
+
+func (x *Links) GetAwaitsNewerUndo() bool {
+	if x != nil {
+		return x.AwaitsNewerUndo
+	}
+	return false
 }
 
 func (x *Links) GetStalled() bool {
@@ -12876,7 +12900,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\xb6\x13\n" +
+	"\x12_version_at_commit\"\xa3\x14\n" +
 	"\x05Links\x12+\n" +
 	"\x04lost\x18\x92\t \x01(\v2\x16.sluice.wire.ConfirmedR\x04lost\x123\n" +
 	"\breceipts\x18\xbc7 \x03(\v2\x16.sluice.wire.ConfirmedR\breceipts\x12\x1d\n" +
@@ -12917,7 +12941,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"referenced\x18\x06 \x01(\bR\n" +
 	"referenced\x12)\n" +
 	"\x10referenced_paths\x18Z \x03(\tR\x0freferencedPaths\x12\x1b\n" +
-	"\tnext_undo\x18[ \x01(\x04R\bnextUndo\x12\x18\n" +
+	"\tnext_undo\x18[ \x01(\x04R\bnextUndo\x12\x1e\n" +
+	"\n" +
+	"newer_undo\x18\xb0; \x01(\x04R\tnewerUndo\x12\x1e\n" +
+	"\n" +
+	"older_undo\x18\xb1; \x01(\x04R\tolderUndo\x12+\n" +
+	"\x11awaits_newer_undo\x18\xb2; \x01(\bR\x0fawaitsNewerUndo\x12\x18\n" +
 	"\astalled\x18\\ \x01(\bR\astalled\x12\x19\n" +
 	"\aoverdue\x18\xdc\x06 \x01(\bR\aoverdue\x12,\n" +
 	"\x04hold\x18] \x01(\v2\x18.sluice.wire.PendingCallR\x04hold\x12\x18\n" +

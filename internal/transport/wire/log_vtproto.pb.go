@@ -10778,6 +10778,38 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsNewerUndo {
+		i--
+		if m.AwaitsNewerUndo {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xdb
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.OlderUndo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OlderUndo))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xdb
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.NewerUndo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewerUndo))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xdb
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Receipts) > 0 {
 		for iNdEx := len(m.Receipts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Receipts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -17468,6 +17500,15 @@ func (m *Links) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NewerUndo != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.NewerUndo))
+	}
+	if m.OlderUndo != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.OlderUndo))
+	}
+	if m.AwaitsNewerUndo {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -44397,6 +44438,64 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewerUndo", wireType)
+			}
+			m.NewerUndo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewerUndo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7601:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OlderUndo", wireType)
+			}
+			m.OlderUndo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OlderUndo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7602:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsNewerUndo", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsNewerUndo = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1173,6 +1173,9 @@ func _(m *Links) {
 		m.Referenced,
 		m.ReferencedPaths,
 		m.NextUndo,
+		m.NewerUndo,
+		m.OlderUndo,
+		m.AwaitsNewerUndo,
 		m.Stalled,
 		m.Overdue,
 		m.Hold,
@@ -1247,6 +1250,9 @@ func (m *Links) Append(b []byte) []byte {
 		m.Blockers != 0 ||
 		m.Successor != 0 ||
 		m.NextUndo != 0 ||
+		m.NewerUndo != 0 ||
+		m.OlderUndo != 0 ||
+		m.AwaitsNewerUndo ||
 		m.Stalled ||
 		m.Overdue ||
 		m.Hold != nil ||

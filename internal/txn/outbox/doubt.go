@@ -32,6 +32,7 @@ func (o *Outbox) Doubt(grants uint64, loss *wire.Loss) {
 		e.InheritedSend = e.Sends
 		e.Links.FirstClockUs = 0 // a restore moves the log's clock on by more than has passed
 		o.skipHoldRounds(e)
+		o.keepUndoOrder(e)
 		o.doubtRenewals(e)
 		e.Links.NeverResent = e.Links.NeverResent || loss.Later && o.withholds(e) || whyNeverResent(e) != "" && !o.resendsUnproved()
 		e.Links.Inherited = e.Links.Inherited || e.Parked == nil

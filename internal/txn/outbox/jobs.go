@@ -36,6 +36,9 @@ func (o *Outbox) enqueue(e *wire.Effect, first bool) {
 		e.InheritedSend = e.Sends // which a row that was stored at level 2 lacks. Nothing has been sent since
 	}
 	e.Links.Inherited = false
+	if o.awaitNewerUndo(e) {
+		return
+	}
 	if e.Links.Orphaned {
 		e.Links.Orphaned = false // a retry is the operator's word that it may go
 		unsent := &wire.Result{Kind: wire.Result_REFUSED, Reason: "it was not sent, since a write that it had to follow was given up"}

@@ -30,3 +30,9 @@ func (o *Outbox) ExemptUnproved() {
 		o.leaveWithheldBehind(o.edit(id))
 	}
 }
+
+// everyRetryWaivesHold reports whether a plain retry sends a purchase for which no hold can be had.
+func (o *Outbox) everyRetryWaivesHold() bool { return o.owner.Level() < 5 }
+
+// lossEndsUndoOrder reports whether an attempt's undos go in any order once a restore has parked them.
+func (o *Outbox) lossEndsUndoOrder() bool { return o.owner.Level() < 5 }

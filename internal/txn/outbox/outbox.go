@@ -230,6 +230,7 @@ func (o *Outbox) remove(e *wire.Effect, result *wire.Result, inJob uint64) {
 			o.owner.Finished(e, result)
 		}
 		o.releaseFollowers(e, result, inJob)
+		o.leaveUndoOrder(e)
 		o.releaseNextUndo(e)
 	}
 }

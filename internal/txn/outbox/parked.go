@@ -78,7 +78,7 @@ func (o *Outbox) Parked(id uint64) *wire.Effect {
 func (o *Outbox) Resolve(r *api.ResolveRequest, configurationVersion uint64) {
 	switch r.Action {
 	case api.ResolveRequest_RETRY:
-		o.Retry(r.Effect, configurationVersion)
+		o.retry(r.Effect, configurationVersion, r.WithoutHold || o.everyRetryWaivesHold())
 	case api.ResolveRequest_DONE:
 		o.Settle(r.Effect, &wire.Result{Kind: wire.Result_DONE, Value: []byte(r.ResultJson)})
 	default:
@@ -94,7 +94,9 @@ var wordOnFollowers = map[api.ResolveRequest_Action]wire.Links_Followers{
 
 // Retry sends a parked effect again, as a new generation and so under a new key.
 // No earlier copy took effect, so its job may go out on the terms of the present configuration.
-func (o *Outbox) Retry(id, configurationVersion uint64) {
+func (o *Outbox) Retry(id, configurationVersion uint64) { o.retry(id, configurationVersion, false) }
+
+func (o *Outbox) retry(id, configurationVersion uint64, withoutHold bool) {
 	e := o.edit(id)
 	o.parked.remove(id)
 	for member, left := e, e.Links.JobSize; left > 1; left-- {
@@ -117,6 +119,9 @@ func (o *Outbox) Retry(id, configurationVersion uint64) {
 	e.Failing, e.HarmlessSends = nil, 0
 	e.Parked, e.Grants, e.Sends, e.DeadlineWallNs = nil, 0, 0, 0
 	switch {
+	case holdExpired && o.isPurchase(e) && !withoutHold:
+		o.tell(e, hold.Retried, nil, nil)
+		return
 	case holdExpired && o.isPurchase(e):
 		o.tell(e, hold.Forced, nil, nil)
 		return

@@ -80,14 +80,18 @@ func (o *Outbox) tell(e *wire.Effect, fact hold.Fact, rescue *wire.Effect, answe
 	case hold.Send:
 		o.enqueue(e, true)
 	case hold.Park:
-		o.Park(e, lostHold(after, answer))
+		o.Park(e, o.lostHold(after, answer))
 	}
 	return action.Verb
 }
 
-func lostHold(s hold.State, answer *wire.Result) *wire.Result {
+func (o *Outbox) lostHold(s hold.State, answer *wire.Result) *wire.Result {
+	advice := "a retry asks for another, and only with --without-hold is it sent regardless"
+	if o.everyRetryWaivesHold() {
+		advice = "a retry asks for another and sends it with or without"
+	}
 	result := &wire.Result{Kind: wire.Result_REFUSED, HoldExpired: true, Reason: "its hold has expired, and could not be made again; " +
-		"a retry asks for another and sends it with or without. The last request for one: " + answer.Reason}
+		advice + ". The last request for one: " + answer.Reason}
 	if s.Unanswered {
 		result.Kind, result.Reason = wire.Result_IN_DOUBT, "it was not answered, and "+result.Reason
 	}

@@ -22,6 +22,9 @@ func (o *Outbox) stall(e *wire.Effect) {
 	if isRenewal(e.Id) && !e.Links.Loose {
 		e = o.edit(purchaseID(e)) // which may be a stand-in that an undo must follow
 	}
+	if hasFailedSinceLoss(e) {
+		o.leaveUndoOrder(e)
+	}
 	if e.Links.Attempt == 0 && !e.Links.StandIn || e.Links.Stalled {
 		return
 	}

@@ -8,6 +8,8 @@
 //	 │                  └────Refused─────┘  │                                                   │
 //	 └───────────────Granted────────────────┴───────────────────────────────────────────────────┘
 //
+// Retried takes a purchase from Lost back to Lapsed, for one more request.
+//
 // Three things are true on every path. A hold is asked for only when every earlier one must have run out, so a purchase never has
 // two. No hold is undone here, so no undo can cancel a sale. And only an operator has a purchase sent without a hold.
 //
@@ -54,6 +56,7 @@ const (
 	Refused                       // its rescue has made none
 	Unknown                       // its rescue may have made a hold, which it cannot use
 	Forced                        // an operator has retried it, though it was parked for want of a hold
+	Retried                       // likewise, but it is to go only with a hold
 	Made                          // says its service, or an operator
 	GivenUp                       // by an operator
 	Restored                      // a history has been lost, which may have rescued it
@@ -141,6 +144,9 @@ func Next(s State, e Event) (State, Action) {
 		}
 		return s.sleep(Lapsed, max(s.OverByUs, e.NowUs+e.LifetimeUs/asksPerLifetime))
 
+	case e.Fact == Retried:
+		s.Unanswered, s.PatientUntilUs = false, e.NowUs // so one refusal parks it again
+		return s.sleep(Lapsed, s.OverByUs)
 	case e.Fact == Forced && mayStand:
 		return s.become(Waived, Send)
 	case e.Fact == Forced:

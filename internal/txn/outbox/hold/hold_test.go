@@ -28,11 +28,11 @@ func (w walk) possible() []Fact {
 	case w.last.Verb == Ask:
 		return []Fact{Granted, Refused, Unknown, Made, Restored}
 	case w.last.Verb == Park:
-		return []Fact{Forced, Made, GivenUp, Restored}
+		return []Fact{Forced, Retried, Made, GivenUp, Restored}
 	case w.state.Phase == Waived:
 		return []Fact{Made, GivenUp, Restored}
 	}
-	return []Fact{Expired, ExpiredUnanswered, Made, GivenUp, Restored}
+	return []Fact{Expired, ExpiredUnanswered, ExpiredInherited, Made, GivenUp, Restored}
 }
 
 func (w walk) after(t *testing.T, fact Fact, wait int64) walk {

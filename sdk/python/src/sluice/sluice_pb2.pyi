@@ -1597,7 +1597,7 @@ class Parked(_message.Message):
     def __init__(self, effect: _Optional[int] = ..., workflow: _Optional[str] = ..., service: _Optional[str] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., compensation: bool = ..., in_doubt: bool = ..., lost: bool = ..., reason: _Optional[str] = ..., followers: _Optional[_Iterable[int]] = ..., round: _Optional[int] = ..., key: _Optional[str] = ..., call_result_json: _Optional[str] = ..., has_followers_in_run: bool = ...) -> None: ...
 
 class ResolveRequest(_message.Message):
-    __slots__ = ("service", "effect", "action", "result_json", "round", "by", "inexact")
+    __slots__ = ("service", "without_hold", "effect", "action", "result_json", "round", "by", "inexact")
     class Action(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ACTION_UNSPECIFIED: _ClassVar[ResolveRequest.Action]
@@ -1617,6 +1617,7 @@ class ResolveRequest(_message.Message):
     RESEND: ResolveRequest.Action
     REPLAY: ResolveRequest.Action
     SERVICE_FIELD_NUMBER: _ClassVar[int]
+    WITHOUT_HOLD_FIELD_NUMBER: _ClassVar[int]
     EFFECT_FIELD_NUMBER: _ClassVar[int]
     ACTION_FIELD_NUMBER: _ClassVar[int]
     RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -1624,13 +1625,14 @@ class ResolveRequest(_message.Message):
     BY_FIELD_NUMBER: _ClassVar[int]
     INEXACT_FIELD_NUMBER: _ClassVar[int]
     service: str
+    without_hold: bool
     effect: int
     action: ResolveRequest.Action
     result_json: str
     round: int
     by: str
     inexact: bool
-    def __init__(self, service: _Optional[str] = ..., effect: _Optional[int] = ..., action: _Optional[_Union[ResolveRequest.Action, str]] = ..., result_json: _Optional[str] = ..., round: _Optional[int] = ..., by: _Optional[str] = ..., inexact: bool = ...) -> None: ...
+    def __init__(self, service: _Optional[str] = ..., without_hold: bool = ..., effect: _Optional[int] = ..., action: _Optional[_Union[ResolveRequest.Action, str]] = ..., result_json: _Optional[str] = ..., round: _Optional[int] = ..., by: _Optional[str] = ..., inexact: bool = ...) -> None: ...
 
 class ResolveResponse(_message.Message):
     __slots__ = ("replayed", "found", "kept", "in_doubt", "stopped")

@@ -1,0 +1,47 @@
+package outbox
+
+import "sluice/internal/transport/wire"
+
+// A restore parks all the undos of an attempt, so that an operator sees them together. That would end their order (stall.go),
+// though none has failed. So they are kept in a list of their own, and each waits to be sent until it is the first there.
+// An undo leaves that list when it ends, or when it fails in this history.
+
+// keepUndoOrder takes each effect at a restore, before any is parked.
+func (o *Outbox) keepUndoOrder(e *wire.Effect) {
+	if older := e.Links.NextUndo; older != 0 && !o.lossEndsUndoOrder() {
+		e.Links.OlderUndo, o.edit(older).Links.NewerUndo = older, e.Id
+	}
+}
+
+// awaitNewerUndo takes an effect that could be given out, and reports whether it must wait.
+// One that is older than any key need not, since its relay will only look it up or park it.
+func (o *Outbox) awaitNewerUndo(e *wire.Effect) bool {
+	if e.Links.NewerUndo == 0 || e.FirstWallMs == wire.BeforeAnyKey {
+		return false
+	}
+	e.Links.AwaitsNewerUndo = true
+	e.Links.Blockers++
+	return true
+}
+
+// hasFailedSinceLoss takes an undo that stalls. Until an operator has retried it, only failing requests count.
+func hasFailedSinceLoss(e *wire.Effect) bool {
+	return e.Links.Blockers == 0 && (e.InheritedSend == 0 || e.Parked == nil)
+}
+
+func (o *Outbox) leaveUndoOrder(e *wire.Effect) {
+	newer, older := e.Links.NewerUndo, e.Links.OlderUndo
+	e.Links.NewerUndo, e.Links.OlderUndo = 0, 0
+	if newer != 0 {
+		o.edit(newer).Links.OlderUndo = older
+	}
+	if older == 0 {
+		return
+	}
+	next := o.edit(older)
+	next.Links.NewerUndo = newer
+	if newer == 0 && next.Links.AwaitsNewerUndo {
+		next.Links.AwaitsNewerUndo = false
+		o.unblock(next)
+	}
+}
