@@ -199,6 +199,9 @@ func (w *world) apply(entry *wire.Entry) {
 	if kept, twins := w.machine.log.Kept(), w.twin.log.Kept(); kept != twins {
 		w.t.Fatalf("after %v\nthe machine keeps %d bytes, but its restarted twin %d", entry, kept, twins)
 	}
+	if err := w.machine.CheckInvariants(); err != nil {
+		w.t.Fatalf("after %v\n%v", entry, err)
+	}
 	w.hear(replies)
 	if len(entry.Batches) != 1 || entry.Batches[0].Gateway != 0 {
 		w.runWaker()

@@ -166,7 +166,8 @@ func (t *attempt) runOnce() (r response, final bool) {
 			if vital := steps[i+j].vital; vital && m.answer.Kind == api.Answer_REFUSED {
 				return t.decline(m.answer.Error)
 			} else if vital && !m.stands() {
-				return response{err: m.answer.Error}, m.answer.Error.GetCode() == api.Error_INVALID
+				code := m.answer.Error.GetCode()
+				return response{err: m.answer.Error}, code == api.Error_INVALID || code == api.Error_TOO_LARGE
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn"
 )
 
 // leaseSlack is how long a lease may outlive its length: 5 s in all, with the default of 3 s.
@@ -45,6 +46,9 @@ func (a *audit) applying(e *pb.Entry) {
 }
 
 func (a *audit) applied() {
+	if err := a.machine.(*txn.Machine).CheckInvariants(); err != nil {
+		a.world.fail("after entry %d, %v", len(a.log), err)
+	}
 	a.checkLeases()
 	if a.world.plan.Submitted.Keys > 0 {
 		a.checkKeys()

@@ -35,6 +35,7 @@ type decidingPlan struct {
 	Unprepared         string        // the one of the two that cannot prepare, if any
 	NeverRefuses       bool          // the services that do not decide are declared to take every write
 	Pinned, SoleWriter bool          // the stock is declared so (reserve.go)
+	Searched, Misfits  bool          // see dbsearch.go and misfit.go
 }
 
 func (p *plan) drawDeciding(d dice) {
@@ -60,6 +61,7 @@ func (p decidingPlan) configure(c *catalog.Catalog) {
 		board.Decides, board.HasLane, board.Joins, store.Joins = true, true, true, true
 	}
 	p.configurePromises(c)
+	p.configureSearches(c)
 	for _, tool := range c.Tools {
 		tool.Rechecked = tool.Service.HasLane && tool.Records == nil && tool.Tier == catalog.Read
 	}
@@ -168,13 +170,10 @@ func (w *world) lockForAWhile(leaf int) {
 	}
 }
 
-// Vet implements driver.Decider.
-func (caller) Vet(context.Context, time.Time, *driver.Step) driver.Answer {
-	return driver.Answer{Kind: driver.Done}
-}
-
 // FitsAnyRecord implements driver.BlindWriter. As a real driver's descriptions expire, it says no for one second in four.
-func (c caller) FitsAnyRecord(*driver.Step) bool { return c.world.timeOn(c.from).Unix()%4 != 0 }
+func (c caller) FitsAnyRecord(*driver.Step) bool {
+	return !c.world.plan.Deciding.Misfits && c.world.timeOn(c.from).Unix()%4 != 0
+}
 
 // Rehearse implements driver.Rehearser.
 func (c caller) Rehearse(ctx context.Context, deadline time.Time, steps []driver.Step) driver.Answer {
@@ -347,7 +346,7 @@ func (s *service) decideNext(intent driver.Intent, decide func(driver.Intent) *w
 
 func stockOf(intent driver.Intent) (rows [leaves]bool) {
 	for _, step := range intent.Steps {
-		for leaf, to := spanOf(step); leaf < to && (step.Call == nil || step.Call.Tool.Name == "total"); leaf++ {
+		for leaf, to := spanOf(step); leaf < to && (step.Call == nil || toolNamed(step.Call.Tool.Name).root == "stock"); leaf++ {
 			rows[leaf] = true
 		}
 	}
@@ -420,6 +419,8 @@ func (w *world) applySteps(after *state, steps []driver.Step) (v *wire.Verdict, 
 		value, ok := c.tool.do(after, c)
 		if step.Result == nil {
 			made = append(made, c)
+		} else if step.Searched != nil {
+			v.Kind = w.judgeInPlace(after, c, step)
 		} else if ok != (step.Result.Kind == wire.Result_DONE) || ok && value != string(step.Result.Value) {
 			v.Kind = wire.Verdict_STALE
 		}
@@ -467,7 +468,9 @@ func (p *promises) placeOthers(seal int) {
 		case t.onlyPromised:
 			continue
 		case t.other != nil && !waiting[slices.Index(t.rows[:], true)]:
-			t.other(&p.serial[len(p.serial)-1])
+			last := len(p.serial) - 1
+			p.overwritten[last] = append(p.overwritten[last], p.serial[last])
+			t.other(&p.serial[last])
 			continue
 		case t.other == nil && (seal < 0 || !p.world.plan.Deciding.Joint):
 			p.world.fail("the database has applied %v, which the log has passed over", p.world.sealed[t.seal].run)

@@ -22,6 +22,7 @@ type logAudit struct {
 	group    *group
 	observer observer
 	applier  *core.Applier
+	machine  stateMachine
 	log      []audited // from index 1
 	rows     history
 	buffer   []byte
@@ -37,7 +38,8 @@ type observer interface {
 
 func newLogAudit(w *world, g *group) *logAudit {
 	a := &logAudit{world: w, group: g, rows: history{}, overflow: newOverflowAudit()}
-	a.applier = core.NewApplier(g.load(a.rows), core.Position{}, core.Limits{}) // a checkpoint is always due
+	a.machine = g.load(a.rows)
+	a.applier = core.NewApplier(a.machine, core.Position{}, core.Limits{}) // a checkpoint is always due
 	return a
 }
 

@@ -74,6 +74,9 @@ const FirstSeedWithFunctions = 2_000_000_000_000
 
 // FreshSeed draws a seed that may have anything that the simulator can do.
 func FreshSeed() uint64 {
+	if rand.IntN(4) == 0 {
+		return FirstMixedSeed + rand.Uint64N(1e12)
+	}
 	if rand.IntN(16) == 0 {
 		return FirstSeedWithOldPrimaries + rand.Uint64N(1e12)
 	}

@@ -17,18 +17,19 @@ import (
 // promises holds the system to what it promises, by running the committed
 // workflows one at a time and comparing what workers and services saw.
 type promises struct {
-	world    *world
-	commits  []commit
-	outside  outside
-	serial   []state          // before the first commit, and after each
-	versions map[stored]bool  // every version of a record that was committed
-	owed     map[*run][]*call // held effects that have not landed, in their run's order
-	held     map[*run][]*call // all that each commit has ever owed
-	early    map[call]int     // held effects that a decider has applied, and whose commit is yet to come
-	standing map[undoable]int // reversible calls that took effect, less those undone
-	booked   []*attempt       // whose deciding calls have taken effect, until their commits
-	madeOn   map[madeOn]bool
-	kept     map[undoable]int // reversible calls of committed runs
+	world       *world
+	commits     []commit
+	outside     outside
+	serial      []state          // before the first commit, and after each
+	overwritten map[int][]state  // what each of those was before the other program's transactions were placed there
+	versions    map[stored]bool  // every version of a record that was committed
+	owed        map[*run][]*call // held effects that have not landed, in their run's order
+	held        map[*run][]*call // all that each commit has ever owed
+	early       map[call]int     // held effects that a decider has applied, and whose commit is yet to come
+	standing    map[undoable]int // reversible calls that took effect, less those undone
+	booked      []*attempt       // whose deciding calls have taken effect, until their commits
+	madeOn      map[madeOn]bool
+	kept        map[undoable]int // reversible calls of committed runs
 }
 
 type commit struct {
@@ -50,7 +51,7 @@ func undoableOf(c *call) undoable { return undoable{c.tool.name, c.Path, c.Memo,
 
 func newPromises(w *world) *promises {
 	return &promises{
-		world: w, serial: []state{w.actual}, held: map[*run][]*call{},
+		world: w, serial: []state{w.actual}, held: map[*run][]*call{}, overwritten: map[int][]state{},
 		versions: map[stored]bool{}, owed: map[*run][]*call{}, early: map[call]int{},
 		standing: map[undoable]int{}, kept: map[undoable]int{}, madeOn: map[madeOn]bool{},
 	}
@@ -119,11 +120,15 @@ func (p *promises) committed(outcome *api.Outcome) {
 
 // replay runs a committed run alone. It must be told all that it was told.
 func (p *promises) replay(r *run, s state) state {
+	before := s
 	for i, m := range r.calls {
 		if m.answer.Error.GetRaised() {
 			p.world.fail("%v goes on from call %d, which raised", r, i)
 		}
 		if m.answer.Kind == api.Answer_FAILED {
+			if !m.failsAlone(&before, &s) {
+				p.world.fail("call %d of %v, %s %s, failed on what its rows held, but does not in epoch order", i, r, m.tool.name, m.arguments)
+			}
 			continue
 		}
 		if c := p.immediate(m.call); c != nil {
@@ -134,6 +139,9 @@ func (p *promises) replay(r *run, s state) state {
 			}
 			if c.tool.name == "notes.find" {
 				p.world.count("workflow: committed a search")
+			}
+			if c.tool.name == findStock {
+				p.world.count("workflow: committed a search of a database")
 			}
 			if c.tool.root == "stock" && !c.tool.wide {
 				p.versions[stored{c.leaf(), s.stock[c.leaf()]}] = true
@@ -209,7 +217,7 @@ func (p *promises) footprint(r *run) (accesses []access) {
 	for _, m := range r.calls {
 		switch c := p.immediate(m.call); {
 		case c == nil || c.tool.root == "":
-		case m.stands() && c.tool.name == "notes.find":
+		case m.stands() && (c.tool.name == "notes.find" || c.tool.name == findStock):
 			accesses = append(accesses, c.searchAccess())
 		case m.stands():
 			accesses = append(accesses, access{resource: c.resource(), use: c.tool.use})

@@ -38,6 +38,10 @@ func (p *plan) drawReports(seed uint64) {
 		p.drawPromises(FirstSeedWithPromises + own)
 	}
 	p.Deciding.OtherEvery, p.Ledger.Outsider = 0, false
+	p.drawSnapshots(d)
+}
+
+func (p *plan) drawSnapshots(d dice) {
 	p.Reports = reportsPlan{Snapshots: pick(d, 0.2, 0.5), Isolated: some(d, 0.5, []string{"total", "scan"})}
 	p.Tools = append(p.Tools, "total", "restock", "put", "scan", "bump")
 }
@@ -89,6 +93,9 @@ func (w *world) drawSnapshot(flow *workflow) bool {
 	}
 	flow.snapshot, flow.scope, flow.fickle, flow.sloppy, flow.branches = true, nil, false, false, 1
 	reads := pick(w.dice, []string{"get", "check", "total"}, []string{"get", "total"}, []string{"get", "total", "scan", "balance"})
+	if w.plan.Deciding.Searched {
+		reads = append(reads, findStock)
+	}
 	for i := range flow.steps {
 		s := &flow.steps[i]
 		if s.tool, s.path = toolNamed(pick(w.dice, reads...)), w.rand.IntN(w.plan.Keys); s.tool.wide {
@@ -121,10 +128,32 @@ func (p *promises) snapshotTaken(seal int) {
 	w.count("snapshot: taken")
 	r.attempt.flow.committed = r
 	p.placeOthers(seal)
-	explains := func(s state) bool { return p.explains(r, s, func(*call) bool { return true }) }
-	if !slices.ContainsFunc(p.serial[r.attempt.commitsBefore:], explains) {
+	if w.plan.Deciding.OtherEvery > 0 {
+		w.count("snapshot: taken beside another program")
+	}
+	explains := func(s state) bool {
+		entries, ok := p.place(r, s, r.attempt.outsideBefore)
+		return ok && p.explains(r, p.outside.add(s, entries, 1), func(*call) bool { return true })
+	}
+	if !slices.ContainsFunc(p.visibleTo(r.attempt), explains) {
 		w.fail("%v is a snapshot of no state that has been committed since it began", r)
 	}
+}
+
+// visibleTo returns the states that an attempt's snapshot may show: those after each commit since it began, and after each of the other program's transactions.
+func (p *promises) visibleTo(t *attempt) []state {
+	states := slices.Clone(p.serial[t.commitsBefore:])
+	for commits := t.commitsBefore; commits < len(p.serial); commits++ {
+		states = append(states, p.overwritten[commits]...)
+	}
+	latest := p.serial[len(p.serial)-1]
+	for _, later := range p.world.db.unplaced {
+		if later.other != nil {
+			later.other(&latest)
+			states = append(states, latest)
+		}
+	}
+	return states
 }
 
 // checkSnapshotCall takes each answer that a worker gets.
@@ -137,7 +166,7 @@ func (p *promises) checkSnapshotCall(t *attempt, m *made) {
 		value, ok := m.tool.do(&s, m.call)
 		return ok == m.stands() && (!ok || value == m.answer.ValueJson)
 	}
-	if !slices.ContainsFunc(p.serial[t.commitsBefore:], gives) {
+	if !slices.ContainsFunc(p.visibleTo(t), gives) {
 		p.world.fail("%v is told %s by the snapshot %s %s, which no state gives that has been committed since it began",
 			t.run, m.answer.ValueJson, m.tool.name, m.arguments)
 	}

@@ -103,6 +103,8 @@ func (c *call) arguments() string {
 		return fmt.Sprintf(`{"key":%q,"value":%s}`, c.Path, note{c.N, true})
 	case "notes.find":
 		return encode(c.noteSearch())
+	case findStock:
+		return encode(c.stockSearch())
 	}
 	return encode(c)
 }
@@ -110,7 +112,7 @@ func (c *call) arguments() string {
 // searchAccess returns what a search may find. An older attempt's search by a field does not hold back every write there.
 func (c *call) searchAccess() access {
 	s := c.noteSearch()
-	return access{resource: strings.TrimSuffix("notes/"+s.Prefix, "/"), use: reads, partial: s.Field != ""}
+	return access{resource: strings.TrimSuffix(c.tool.root+"/"+s.Prefix, "/"), use: reads, partial: s.Field != "" && c.tool.name != findStock}
 }
 
 // checkNotes holds every replica's notes, and its index of them, to what the commits leave.

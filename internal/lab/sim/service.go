@@ -261,5 +261,5 @@ func (s *service) perform(sent *driver.Call) driver.Answer {
 		}
 		answer.Balance, answer.Version = new(w.actual.funds[c.leaf()]), s.versions[c.leaf()]
 	}
-	return w.disturbScan(c, answer)
+	return w.disturbScan(c, w.boundSearch(&w.actual, c, answer))
 }

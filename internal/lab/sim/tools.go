@@ -85,17 +85,20 @@ func encode(value any) string {
 
 // call is one use of a tool. Its exported fields are the arguments.
 type call struct {
-	Path  string `json:"path"`
-	N     int64  `json:"n"`
-	Memo  string `json:"memo"` // names the attempt and the step
-	Quote string `json:"quote,omitempty"`
-	tool  *tool
+	Path     string `json:"path"`
+	N        int64  `json:"n"`
+	Memo     string `json:"memo"` // names the attempt and the step
+	Quote    string `json:"quote,omitempty"`
+	keyRange        // only of scanStock
+	tool     *tool
 }
 
 func (c *call) leaf() int { return slices.Index(paths, c.Path) }
 
 func (c *call) span() (from, to int) {
 	switch i := c.leaf(); {
+	case c.Limit > 0:
+		return (&call{Path: c.keyRange.path()}).span()
 	case i < leaves:
 		return i, i + 1
 	case i < len(paths)-1:
@@ -133,7 +136,7 @@ type tool struct {
 }
 
 func toolNamed(name string) *tool {
-	all := slices.Concat(tools, holdTools, noteTools)
+	all := slices.Concat(tools, holdTools, noteTools, stockSearchTools)
 	return all[slices.IndexFunc(all, func(t *tool) bool { return t.name == name })]
 }
 

@@ -145,6 +145,7 @@ func (w *world) build() {
 	w.plan.drawOldPrimaries(w.result.Seed)
 	w.plan.drawPromises(w.result.Seed)
 	w.plan.drawReports(w.result.Seed)
+	w.plan.drawMix(w.result.Seed)
 	if w.scenario != nil {
 		w.scenario(w.plan)
 	}

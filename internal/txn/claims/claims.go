@@ -253,6 +253,9 @@ func (c *Table) Release(t *attempts.Attempt) {
 
 // End drops all that is known of an attempt that has been decided.
 func (c *Table) End(t *attempts.Attempt) {
+	if !c.wakesOnlyForClaims() {
+		c.WakeWaitersFor(t) // it may have no claim, and have been awaited for its place in a queue
+	}
 	if c.of(t) == nil {
 		return
 	}

@@ -135,6 +135,20 @@ func (t *Table) on(resource string) *timestamps {
 // Empty reports whether there are no claims.
 func (t *Table) Empty() bool { return t.root.within == nil || t.root.within.Len() == 0 }
 
+// Len counts the claims.
+func (t *Table) Len() (claims int) {
+	for _, n := range t.count {
+		claims += n
+	}
+	return claims
+}
+
+// Holds reports whether a claim is live.
+func (t *Table) Holds(c Claim) bool {
+	claims := t.on(c.Resource)
+	return claims != nil && claims.Has(held{mode: c.Mode, timestamp: c.Timestamp})
+}
+
 // Has reports whether there is a claim of a mode on the very resource.
 func (t *Table) Has(resource string, mode Mode) (has bool) {
 	if t.count[mode] == 0 {
