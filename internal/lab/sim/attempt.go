@@ -260,7 +260,7 @@ type commitRequest struct {
 func (t *attempt) commit(decline string) response {
 	w := t.world
 	return t.exchange(func(unseen []*api.MadeCall) func(*session) response {
-		raised := slices.ContainsFunc(t.run.calls, func(m *made) bool { return m.answer.Error.GetRaised() }) // so it is validated as a decline
+		raised := slices.ContainsFunc(t.run.calls, func(m *made) bool { return m.answer.Error.GetRaised() || m.foundTooMuch() }) // so it is validated as a decline
 		w.sealed = append(w.sealed, commitRequest{t.run, t.incarnation, decline != "" || raised})
 		if decline == "" {
 			t.consent.since = cmp.Or(t.consent.since, w.now)

@@ -32,22 +32,26 @@ func (c caller) Vet(_ context.Context, _ time.Time, step *driver.Step) driver.An
 	return driver.Answer{Kind: driver.Done}
 }
 
-// boundSearch leaves the rows out of an answer that has too many.
+// boundSearch leaves the rows out of an answer that has too many. It spares the calm, in which every workflow must be able to end.
 func (w *world) boundSearch(s *state, c *call, answer driver.Answer) driver.Answer {
-	if w.plan.Deciding.Misfits && c.tool.name == scanStock && len(c.keyRange.find(s)) > mostSearched {
+	if w.plan.Deciding.Misfits && w.stormy() && c.tool.name == scanStock && len(c.keyRange.find(s)) > mostSearched {
 		answer.Value = []byte("null")
 	}
 	return answer
 }
 
-// failsAlone reports whether a failed call of a run fails too if that runs alone. The run found before, and has made it now.
+func (m *made) foundTooMuch() bool {
+	return m.tool.name == findStock && m.answer.Error.GetCode() == api.Error_TOO_LARGE
+}
+
+// failsAlone reports whether a failed call of a run fails too if that runs alone. before is the state at the run's start, and now that at the call.
 func (m *made) failsAlone(before, now *state) bool {
 	switch {
 	case strings.Contains(m.answer.Error.GetMessage(), badSum):
 		after := *now
 		_, ok := m.tool.do(&after, m.call)
 		return ok && isBadSum(after.stock[m.leaf()].n)
-	case m.tool.name == findStock && m.answer.Error.GetCode() == api.Error_TOO_LARGE:
+	case m.foundTooMuch():
 		listed := m.stockSearch()
 		listed.Limit = leaves // a gateway lists more than it is asked for
 		return len(listed.find(before)) > mostSearched

@@ -59,7 +59,7 @@ func (p *promises) cannotGoOn(t *attempt, reason *api.Error) bool {
 	if !found {
 		return false
 	}
-	if p.world.plan.Traces.Shown == 0 {
+	if plan := p.world.plan; plan.Traces.Shown == 0 && !(plan.Deciding.Misfits && strings.HasPrefix(cause, "read "+findStock)) {
 		p.world.fail("%s.%d is stopped for nothing: %v", t.flow.id, t.number, reason)
 	}
 	p.world.count("workflow: could not go on from its " + strings.Fields(cause)[0])

@@ -7,11 +7,14 @@ import (
 )
 
 // StartBudget gives the attempt's claims their time anew, which doubles whenever it has
-// run out: a frozen holder costs little, and a slow one wins in the end.
+// run out: a frozen holder costs little, and a slow one wins in the end. A turn that has earned a rest is given no more time.
 func (c *Table) StartBudget(t *attempts.Attempt, estimateMs uint32) {
 	h := c.claimant(t)
+	renews := !c.owesRest(h)
 	c.startTurn(h, estimateMs)
-	c.setBudget(h, estimateMs)
+	if renews {
+		c.setBudget(h, estimateMs)
+	}
 }
 
 func (c *Table) setBudget(h *claimant, estimateMs uint32) {

@@ -2,3 +2,6 @@ package claims
 
 // wakesOnlyForClaims reports whether the end of an attempt that has no claim wakes nobody.
 func (c *Table) wakesOnlyForClaims() bool { return c.log.Level() < 5 }
+
+// restEndsATurn reports whether a stale seal gives its turn up, to wait for the rest that this has earned.
+func (c *Table) restEndsATurn() bool { return c.log.Level() < 5 }

@@ -21,6 +21,10 @@ import (
 // **rests** for nine, in which no turn may claim it. A rest holds up only the commands that came after it began.
 // So each command waits for one rest at most, and all that have waited for it share the next turn.
 //
+// A rest puts off the next turn, and never ends one that is running. That one commits, or its budget runs out and doubles. Otherwise:
+//
+//	A's turn earns a rest, and its seal needs a balance loaded     A waits for the rest with no claim, and is stale again
+//
 // A claim outside a turn earns no rest and waits for none. It is brief unless a fault or a queue prolongs it, and a rest would multiply that:
 //
 //	quick repairs claim a search for 35 s in all, while nodes fail     the nodes return, and the search rests for five minutes
@@ -59,7 +63,23 @@ func (c *Table) raiseNeed(h *claimant) {
 
 // Rests reports whether a run with an estimate may not claim a resource now.
 func (c *Table) Rests(t *attempts.Attempt, resource string, estimateMs uint32) bool {
-	return c.cameInRest(t, resource) && c.needUs(t, estimateMs) > briefUs && !c.holdsOthersUp(t, resource)
+	return c.cameInRest(t, resource) && c.needUs(t, estimateMs) > briefUs && !c.holdsOthersUp(t, resource) && !c.hasTurnOn(t, resource)
+}
+
+// hasTurnOn reports whether an attempt's turn is running, and has claimed what it reads of a resource.
+func (c *Table) hasTurnOn(t *attempts.Attempt, resource string) bool {
+	return !c.restEndsATurn() && c.of(t).GetTurnUntilUs() != 0 && c.rows.Get(t.Born).claimsRead(resource)
+}
+
+// owesRest reports whether a claimant has a turn on a resource that rests.
+func (c *Table) owesRest(h *claimant) bool {
+	return c.rests.Len() > 0 && slices.ContainsFunc(h.Claims, func(claim *wire.Claim) bool {
+		return c.log.ClockUs < c.rests.Get(claim.Resource).GetUntilUs() && c.hasTurnOn(h.attempt, claim.Resource)
+	})
+}
+
+func (h *claimant) claimsRead(resource string) bool {
+	return h.find(&h.Claims, resource, frontier.OpaqueRead) != nil || h.find(&h.Claims, resource, frontier.Read) != nil
 }
 
 // cameInRest reports whether a resource rests, and has done so since before an attempt's waiting commands came.
@@ -201,8 +221,7 @@ func (h *claimant) wideClaimOver(w *wire.Wait) string {
 		return ""
 	}
 	isWide := func(resource string) bool {
-		claimed := h.find(&h.Claims, resource, frontier.OpaqueRead) != nil || h.find(&h.Claims, resource, frontier.Read) != nil
-		return claimed && !slices.Contains(WideReads(w.Command.GetSeal()), resource)
+		return h.claimsRead(resource) && !slices.Contains(WideReads(w.Command.GetSeal()), resource)
 	}
 	for above := range frontier.Above(w.Resource) {
 		if isWide(above) {
