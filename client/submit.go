@@ -17,6 +17,8 @@ const (
 	watchFor = 30 * time.Second
 	// pollEvery is how often one that waits for a person is looked at.
 	pollEvery = 500 * time.Millisecond
+	// watchAgainAfter is the pause after a gateway has had no room for one more wait.
+	watchAgainAfter = 5 * time.Second
 )
 
 // Submission asks that some worker run a workflow.
@@ -139,6 +141,9 @@ func Await[T any](ctx context.Context, c *Client, id string) (value T, err error
 	for {
 		s, err := c.Status(ctx, id, watchFor)
 		switch {
+		case codeOf(err) == api.Error_OVERLOADED && ctx.Err() == nil:
+			sleep(ctx, watchAgainAfter)
+			continue
 		case err != nil:
 			return value, err
 		case s.State == api.Submission_FAILED:

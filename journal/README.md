@@ -127,3 +127,4 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [sdk](sdk.md), [agent-frameworks](agent-frameworks.md), [four-frameworks](four-frameworks.md), [finished-work](finished-work.md), [agents-contract](agents-contract.md), [repeated-calls](repeated-calls.md), [repeats-in-doubt](repeats-in-doubt.md), [accounting-for-calls](accounting-for-calls.md), [mcp](mcp.md), [postgres](postgres.md) | clients and services |
 | [typescript-sdk](typescript-sdk.md) | the contract in TypeScript: an agent whose end cannot be seen, what it costs in CPU, and the tests that changed |
 | [sdk-contract](sdk-contract.md) | six rules in place of the SDKs' guesses, the 27 bugs that they close, and the Go SDK |
+| [mixed-seeds](mixed-seeds.md) | a range of seeds in which any two features meet, and invariants after each entry |

@@ -238,3 +238,40 @@ func TestOneTokenCannotTakeAllTheRoomForApprovals(t *testing.T) {
 		t.Errorf("admitted %v, want %s", got, want)
 	}
 }
+
+// Each of these calls keeps a quarter of a MiB in the gateway, and has a far shorter answer.
+func TestWhatAnAttemptHasLearnedCountsAgainstItsToken(t *testing.T) {
+	t.Parallel()
+	const memory = 8 << 20
+	c := prepare(t, "idle = '10m'\nmax_calls = 512\nmax_arguments = 300000\n[records.small]\n[records.large]\n"+
+		"[tools.count]\nrecords = 'large'\nkey = '{key}'\nop = 'add'\nfield = 'n'\namount = 'n'\nmin = 0")
+	c.config.MemoryBytes = memory
+	workers, ctx := c.startWithWorkers(t, "writer", "searcher", "adder"), t.Context()
+	call := func(worker api.SluiceClient, id, tool, arguments string) {
+		response, err := worker.Call(ctx, &api.CallRequest{Workflow: id, Attempt: 1, Tool: tool, ArgumentsJson: arguments})
+		if response.GetAnswer().GetKind() != api.Answer_OK {
+			t.Fatalf("%s gets %v, %v", tool, response, err)
+		}
+	}
+	_, err := workers[0].Begin(ctx, &api.BeginRequest{Workflow: "fill", Attempt: 1})
+	must(t, err)
+	for i := range 400 {
+		call(workers[0], "fill", "small.put", fmt.Sprintf(`{"key":"%d","value":1}`, i))
+	}
+	call(workers[0], "fill", "large.put", fmt.Sprintf(`{"key":"k","value":{"n":0,"text":%q}}`, strings.Repeat("x", 256<<10)))
+	_, err = workers[0].Commit(ctx, &api.CommitRequest{Workflow: "fill", Attempt: 1})
+	must(t, err)
+
+	for i, use := range []struct{ tool, arguments string }{{"small.find", "{}"}, {"count", `{"key":"k","n":1}`}} {
+		worker, open := workers[1+i], 0
+		for ; open < 20; open++ {
+			if _, err = worker.Begin(ctx, &api.BeginRequest{Workflow: fmt.Sprint(open), Attempt: 1}); err != nil {
+				break
+			}
+			call(worker, fmt.Sprint(open), use.tool, use.arguments)
+		}
+		if open < 5 || open > 8 || !strings.Contains(err.Error(), "keep") {
+			t.Errorf("after %d workflows have called %s, the next gets %v", open, use.tool, err)
+		}
+	}
+}

@@ -91,6 +91,9 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 
 // begin claims an attempt's scope, and tells its gateway what the attempt has done elsewhere.
 func (m *Machine) begin(t *attempts.Attempt, begin *wire.Begin) *wire.Reply {
+	if t.Timestamp == 0 && !m.hasRoomToClaim(t, len(begin.Scope)) {
+		return &wire.Reply{Outcome: m.abort(t, m.log.KeepsTooMuch())}
+	}
 	m.claims.ClaimScope(t, begin.Scope)
 	return m.withWhatWasKept(t, &wire.Reply{
 		PendingCalls: briefPendingCalls(t), Undoing: t.Undoing > 0, WorkflowName: m.submittedName(t.Id), FailedRead: m.submissions.Obstacle(t.Id).GetRead(),

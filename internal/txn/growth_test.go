@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -30,6 +31,53 @@ func TestAtTwiceTheBoundOnlyTheOldestAttemptGrows(t *testing.T) {
 		}
 		if w.callWith("young", "e", 1) == bounded || (w.machine.log.Kept() < 1<<20) != bounded {
 			t.Errorf("at level %s the replicas keep %d KiB after a younger attempt's call", level, w.machine.log.Kept()>>10)
+		}
+	}
+}
+
+// beginWide begins an attempt with the largest scope, and reports whether it is open.
+func (w *world) beginWide(attempt string) (open bool) {
+	line := attempt + ": begin"
+	for i := range 256 {
+		line += fmt.Sprintf(" stock/%s%d", attempt, i)
+	}
+	w.playSeam(line)
+	return w.machine.attempts.Get(w.flow(attempt).id) != nil
+}
+
+func TestScopesCountTowardsWhatIsKept(t *testing.T) {
+	for level, want := range map[string]int{"4": 10, "5": 4} {
+		w := newWorld(t)
+		w.settings.MaxKeptMib = 1
+		w.playSeam("limit", "start-at-level "+level)
+		open := 0
+		for open < 10 && w.beginWide(fmt.Sprint("w", open)) {
+			open++
+		}
+		if open != want {
+			t.Errorf("at level %s, %d attempts with large scopes fit in a MiB, and not %d", level, open, want)
+		}
+		if w.playSeam("w0: abort"); !w.beginWide("next") {
+			t.Errorf("at level %s, the end of a scope makes no room", level)
+		}
+	}
+}
+
+func TestAtTwiceTheBoundOnlyTheOldestAttemptClaimsMuch(t *testing.T) {
+	w := newWorld(t)
+	w.settings.MaxKeptMib = 1
+	w.playSeam("limit", "embed", "fill 20 1", "grant w", "take w", "old: keep-alive", "report: keep-alive", "small: keep-alive",
+		"submit granted", "granted: runs-on w", "old: find limit=30", "report: find limit=30", "small: get stock/1",
+		"x: put kept/new 1", "x: put stock/1 1", "x: seal")
+	w.callWith("old", "a", 2100)
+	if w.beginWide("granted") {
+		t.Error("a workflow that was let in by its grant has claimed a large scope")
+	}
+	w.playSeam("drain", "report: seal", "small: seal", "old: seal")
+	for attempt, want := range map[string]int{"report": 0, "small": 1, "old": 21} {
+		open := w.machine.attempts.Get(w.flow(attempt).id)
+		if got := len(w.machine.claims.Of(open)); got != want || open.Repairs != 1 {
+			t.Errorf("after %d repairs, %s has %d claims, and not %d", open.Repairs, attempt, got, want)
 		}
 	}
 }

@@ -4,9 +4,10 @@ import (
 	"sync"
 
 	"sluice/api"
+	"sluice/internal/gateway/run"
 )
 
-// An open attempt keeps the arguments and the answers of its run and of the run before, which may be 100 MiB. max_open
+// An open attempt keeps the arguments of its run and of the run before, and the facts that answer them, which may be 100 MiB. max_open
 // bounds only the number of attempts. So a token's attempts may together keep a quarter of the gateway's memory:
 //
 //   - From three quarters of that, its new workflows are refused, which leaves room for those that have begun.
@@ -21,7 +22,8 @@ const keptPerCall = 512
 // kept is what one attempt has been counted for.
 type kept struct {
 	mu          sync.Mutex
-	run, before int64
+	run, before int64 // for arguments
+	facts       int64
 	ended       bool
 	shed        bool // it is being aborted, and takes in nothing more
 }
@@ -61,19 +63,37 @@ func sizeOfCalls(made []*api.MadeCall) (size int) {
 	return size
 }
 
-// add reports false if the attempt must be aborted instead. Small attempts can add at most half of the bound to it.
+// add counts arguments. It reports false if the attempt must be aborted instead.
 func (k *kept) add(c *caller, bytes int) (fits bool) {
-	limit := c.keptLimit()
-	if limit == 0 {
+	if c.keptLimit() == 0 {
 		return true
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.ended || k.shed || bytes == 0 {
+	return k.changeLocked(c, &k.run, int64(bytes))
+}
+
+// measure is add for what an attempt has learned since it was last measured.
+func (k *kept) measure(c *caller, t *run.Attempt) (fits bool) {
+	if c.keptLimit() == 0 {
+		return true
+	}
+	facts := int64(t.FactBytes())
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.changeLocked(c, &k.facts, facts-k.facts)
+}
+
+// changeLocked adds to one of the attempt's counts. Small attempts can add at most half of the bound to it.
+func (k *kept) changeLocked(c *caller, count *int64, bytes int64) (fits bool) {
+	if k.ended || k.shed {
 		return !k.shed
 	}
-	k.run += int64(bytes)
-	all, own := c.keep(int64(bytes)), k.run+k.before
+	*count += bytes
+	all, own, limit := c.keep(bytes), k.run+k.before+k.facts, c.keptLimit()
+	if bytes <= 0 {
+		return true
+	}
 	share, total := limit, c.keptByAll.Load()
 	switch {
 	case total > c.memory/16*11:
@@ -103,8 +123,8 @@ func (k *kept) release(c *caller) {
 }
 
 func (k *kept) releaseLocked(c *caller) {
-	c.keep(-k.run - k.before)
-	k.run, k.before, k.ended = 0, 0, true
+	c.keep(-k.run - k.before - k.facts)
+	k.run, k.before, k.facts, k.ended = 0, 0, 0, true
 }
 
 // shed aborts an attempt for which its token has no room. It blocks, and may be called again.

@@ -263,7 +263,7 @@ func (d *session) answer(key attemptKey, t *openAttempt, call *run.Call, respond
 		t.seen.Call(call.Call, response, asked)
 		if response.GetOutcome() != nil {
 			d.remove(key, t)
-		} else if !t.kept.add(d.caller, len(response.GetAnswer().GetValueJson())) {
+		} else if !t.kept.measure(d.caller, t.Attempt) {
 			d.shedSoon(key, t) // of which its next request is told
 		}
 		respond(response, err)
@@ -324,6 +324,9 @@ func (d *session) commit(r *api.CommitRequest) (*api.CommitResponse, error) {
 	response, err := t.Commit(d.ctx, r)
 	if response.GetRepair() != nil {
 		t.kept.nextRun(d.caller)
+		if !t.kept.measure(d.caller, t.Attempt) {
+			d.shedSoon(key, t)
+		}
 	}
 	if response != nil && t.Asked() {
 		t.seen.Discount(asked)

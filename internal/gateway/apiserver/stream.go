@@ -11,9 +11,6 @@ import (
 	"sluice/internal/transport/workstream"
 )
 
-// maxUnanswered bounds a stream's requests that are being served or whose responses are not written yet.
-const maxUnanswered = 1 << 16
-
 // maxHeartbeats bounds a stream's unanswered heartbeats. They share a command with those of all other workers.
 const maxHeartbeats = 256
 
@@ -41,12 +38,14 @@ type stream struct {
 	conn    transport
 	maxWait time.Duration // for one write
 	hangUp  context.CancelFunc
-	room    chan struct{} // a token for each unanswered request
+	room    chan struct{} // a token for each request whose response is not written yet
 
 	hosting hosting
 	old     oldWorker
 	// These count requests that are not answered yet.
-	takes, heartbeats atomic.Int32
+	takes, heartbeats, waits atomic.Int32
+	// answered counts the responses that are not written yet.
+	answered atomic.Int32
 	// hurries counts the empty batches with which the worker has asked for the responses that wait for company.
 	hurries atomic.Uint64
 	// replaceTake ends the wait of the latest Take for admission control.
@@ -166,6 +165,10 @@ func (st *stream) serve(request *api.Request) {
 		st.respond(&api.Response{Id: request.Id}, api.Errorf(api.Error_INVALID, "%v", why))
 		return
 	}
+	if err := st.checkRoom(request); err != nil {
+		st.buffer(&api.Response{Id: request.Id, Body: &api.Response_Error{Error: err}})
+		return
+	}
 	st.translate(request)
 	id := request.Id
 	switch body := request.Body.(type) {
@@ -210,14 +213,19 @@ func (st *stream) serve(request *api.Request) {
 // serveLater has another goroutine serve a request that waits.
 func (st *stream) serveLater(request *api.Request, serve func(*stream, *api.Request) (*api.Response, error)) {
 	if release, ok := st.hold(request); ok {
+		waits := onlyWaits(request)
 		task := func() {
 			response, err := serve(st, request)
 			release()
+			if waits {
+				st.waits.Add(-1)
+			}
 			st.respond(response, err)
 		}
-		if request.GetSubmission().GetWaitMs() == 0 {
+		if !waits {
 			st.sched.Go(task)
 		} else { // Go would shrink the stack of a reused goroutine meanwhile, and its next task would grow it again
+			st.waits.Add(1)
 			st.sched.Go(func() { go task() })
 		}
 	}
@@ -320,6 +328,7 @@ func (st *stream) hurry() {
 // enqueue is called with st.out held. It hangs up on a worker that asks for far more than it reads.
 func (st *stream) enqueue(response *api.Response) {
 	st.ready = append(st.ready, response)
+	st.answered.Add(1)
 	if st.unwritten.caller != nil && st.unwritten.overdraw(response.SizeVT()) {
 		st.hangUp()
 	}
@@ -348,6 +357,7 @@ func (st *stream) flushLocked() {
 		for range st.batch.Responses {
 			<-st.room
 		}
+		st.answered.Add(-int32(len(st.batch.Responses)))
 		written := 0
 		if st.unwritten.caller != nil {
 			written = st.batch.SizeVT()

@@ -49,7 +49,7 @@ func (s *server) serveStream(w http.ResponseWriter, r *http.Request) {
 	defer screened.batch.release()
 	st := &stream{
 		session: s.newSession(ctx, caller), conn: screened, hangUp: hangUp,
-		maxWait: 2 * s.gateway.Catalog().Runtime.Lease, room: make(chan struct{}, maxUnanswered),
+		maxWait: 2 * s.gateway.Catalog().Runtime.Lease, room: make(chan struct{}, streamRoom),
 	}
 	if !caller.Anyone() {
 		st.unwritten.caller = caller

@@ -73,6 +73,7 @@ func copyInto(room, n *int64) *int64 {
 func (a *Table) indexCall(t *Attempt, c *Call) {
 	c.Attempt, t.PendingCalls = t, append(t.PendingCalls, c)
 	a.log.CountKept(t.Id.Workflow, c.keptBytes())
+	a.log.CountOverhead(t.Id.Workflow, c.overhead())
 	c.locks = slices.Grow(c.lockRoom[:0], len(c.Resources))[:len(c.Resources)]
 	for i, name := range c.Resources {
 		c.locks[i].Call = c.Number()
@@ -89,6 +90,16 @@ func (a *Table) indexCall(t *Attempt, c *Call) {
 }
 
 func (c *Call) keptBytes() int { return len(c.Payload) + len(c.Result.GetValue()) }
+
+// overhead is what a call's row takes, with a lock and a row for each of its resources.
+func (c *Call) overhead() int {
+	const row, perResource = 1024, 512
+	bytes := row
+	for _, resource := range c.Resources {
+		bytes += perResource + len(resource)
+	}
+	return bytes
+}
 
 // kindOf returns a call that stands for all of a tool's calls that are not exclusive.
 func (a *Table) kindOf(tool string) *wire.PendingCall {
@@ -145,6 +156,7 @@ func (a *Table) DropCall(c *Call) {
 	c.Attempt.PendingCalls = slices.Delete(c.Attempt.PendingCalls, i, i+1)
 	a.calls.Remove(c)
 	a.log.CountKept(c.Attempt.Id.Workflow, -c.keptBytes())
+	a.log.CountOverhead(c.Attempt.Id.Workflow, -c.overhead())
 	for i := range c.locks {
 		c.locks[i].Unlock()
 	}

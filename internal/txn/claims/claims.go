@@ -65,11 +65,13 @@ func Load(set *table.Set, log *cluster.State, open *attempts.Table, resources *r
 		h.attempt = open.BornAt(h.Attempt)
 		c.byTimestamp[h.attempt.Age()], h.attempt.Claimant = h, true
 		for _, claim := range slices.Concat(h.Scope, h.Claims) {
-			c.frontier.Add(h.claim(claim))
+			c.enter(h, claim)
 		}
 		for _, record := range h.Advisory {
 			c.readQueue(record).holders.ReplaceOrInsert(Waiter{Attempt: h.attempt})
+			c.countMemory(h, frontier.Bytes(record))
 		}
+		c.countMemory(h, h.horizonBytes())
 		if h.ClaimsUntilUs != 0 {
 			c.budgets.ReplaceOrInsert(h)
 		}
@@ -122,9 +124,19 @@ func (c *Table) add(h *claimant, list *[]*wire.Claim, resource string, mode fron
 		if index := h.indexes[list]; index != nil {
 			index[use{claim.Resource, mode}] = claim
 		}
-		c.frontier.Add(h.claim(claim))
+		c.enter(h, claim)
 	}
 	return claim
+}
+
+func (c *Table) enter(h *claimant, claim *wire.Claim) {
+	c.frontier.Add(h.claim(claim))
+	c.countMemory(h, frontier.Bytes(claim.Resource))
+}
+
+// countMemory adds to what the replicas keep for a claimant (W9).
+func (c *Table) countMemory(h *claimant, bytes int) {
+	c.log.CountOverhead(h.attempt.Id.Workflow, bytes)
 }
 
 // find returns a claim of one of the claimant's lists, or nil.
@@ -161,6 +173,7 @@ func (c *Table) remove(h *claimant, list *[]*wire.Claim) {
 	}
 	for _, claim := range *list {
 		c.frontier.Remove(h.claim(claim))
+		c.countMemory(h, -frontier.Bytes(claim.Resource))
 	}
 	*list = nil
 	delete(h.indexes, list)
@@ -262,6 +275,8 @@ func (c *Table) End(t *attempts.Attempt) {
 	c.Release(t)
 	c.ReleaseScope(t)
 	c.ReleaseAdvisory(t, nil)
+	h := c.rows.Get(t.Born)
+	c.countMemory(h, -h.horizonBytes())
 	delete(c.byTimestamp, t.Age())
 	c.rows.Delete(t.Born)
 	t.Claimant = false

@@ -41,7 +41,17 @@ func (c *Table) KeepHorizons(t *attempts.Attempt, resources []string) {
 		horizons = append(horizons, h.Horizons...)
 	}
 	slices.SortStableFunc(horizons, func(a, b *wire.Unchanged) int { return byResource(a, b.Resource) })
+	before := h.horizonBytes()
 	h.Horizons = slices.CompactFunc(horizons, func(a, b *wire.Unchanged) bool { return a.Resource == b.Resource })
+	c.countMemory(h, h.horizonBytes()-before)
+}
+
+func (h *claimant) horizonBytes() (bytes int) {
+	const each = 96
+	for _, u := range h.Horizons {
+		bytes += each + len(u.Resource)
+	}
+	return bytes
 }
 
 func byResource(u *wire.Unchanged, resource string) int { return strings.Compare(u.Resource, resource) }

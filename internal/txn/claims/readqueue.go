@@ -8,6 +8,7 @@ import (
 
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
+	"sluice/internal/txn/frontier"
 	"sluice/internal/txn/record"
 )
 
@@ -62,6 +63,7 @@ func (c *Table) QueueRead(t *attempts.Attempt, record string, untilUs int64) *Bl
 	h := c.claimant(t)
 	h.Advisory = append(h.Advisory, strings.Clone(record))
 	q.holders.ReplaceOrInsert(Waiter{Attempt: t})
+	c.countMemory(h, frontier.Bytes(record))
 	return nil
 }
 
@@ -104,6 +106,7 @@ func (c *Table) ReleaseAdvisory(t *attempts.Attempt, seal *wire.Seal) {
 			row.Readers = 0
 		}
 		c.readQueues[name].holders.Delete(Waiter{Attempt: t})
+		c.countMemory(h, -frontier.Bytes(name))
 		c.movedReads = append(c.movedReads, name)
 	}
 	h.Advisory = nil

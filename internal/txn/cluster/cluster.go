@@ -29,7 +29,7 @@ func Load(set *table.Set) *State {
 		row.Row.Settings = &wire.Settings{}
 	}
 	wire.RequireLevel(row.Row.Settings.Level)
-	return &State{ClusterRow: row.Row, row: row, kept: kept{owners: wire.Shares{}}}
+	return &State{ClusterRow: row.Row, row: row, kept: kept{all: tally{owners: wire.Shares{}}, logged: tally{owners: wire.Shares{}}}}
 }
 
 // StartEntry must be called before anything changes during an entry of the log.

@@ -55,6 +55,9 @@ type Claim struct {
 	Mode      Mode
 }
 
+// Bytes is about the most that a claim on a resource takes, here and in its owner's list.
+func Bytes(resource string) int { return 1024 + 2*len(resource) }
+
 // Table holds the live claims. Its zero value is empty.
 type Table struct {
 	root  node

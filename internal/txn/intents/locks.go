@@ -172,6 +172,7 @@ func (in *Table) lock(t *attempts.Attempt, seal *wire.Seal) {
 	for u := range usesOf(t, seal) {
 		if u.locks != frontier.LogCall {
 			in.locks.Add(frontier.Claim{Timestamp: t.Age(), Resource: u.resource, Mode: u.locks})
+			in.log.CountOverhead(t.Id.Workflow, frontier.Bytes(u.resource))
 		}
 	}
 	for _, a := range seal.Records {
@@ -208,6 +209,7 @@ func (in *Table) unlock(t *attempts.Attempt, seal *wire.Seal) {
 	for u := range usesOf(t, seal) {
 		if u.locks != frontier.LogCall {
 			in.locks.Remove(frontier.Claim{Timestamp: t.Age(), Resource: u.resource, Mode: u.locks})
+			in.log.CountOverhead(t.Id.Workflow, -frontier.Bytes(u.resource))
 		}
 	}
 	for _, a := range seal.Records {

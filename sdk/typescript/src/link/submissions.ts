@@ -9,6 +9,7 @@ import type { Link } from "./link.js";
 
 const watchMs = 30_000; // how long one request waits
 const pollMs = 500; // how often a workflow that waits for a person is looked at
+const watchAgainMs = 5_000; // the pause after a gateway has had no room for one more wait
 const priorities = new Map([[undefined, pb.Priority.PRIORITY_UNSPECIFIED], ["high", pb.Priority.HIGH], ["normal", pb.Priority.NORMAL], ["low", pb.Priority.LOW]]);
 
 /** For `after`: the stage waits for a signal to its id. */
@@ -102,7 +103,7 @@ export async function submit(link: Link, name: string, input: unknown, options: 
 
 export async function result<T>(link: Link, id: string, signal?: AbortSignal): Promise<T> {
   for (; ; await sleep(pollMs, undefined, { signal })) {
-    const { state, outcome, reason } = await watch(link, id, watchMs, signal);
+    const { state, outcome, reason } = await watchInTurn(link, id, signal);
     if (state === pb.Submission_State.COMMITTED) return decodeReturned(outcome?.resultJson);
     if (state === pb.Submission_State.FAILED) throw new FailedError(id, fromWire(outcome?.error));
     if (state === pb.Submission_State.PARKED) throw new ParkedError(id, reason);
@@ -139,6 +140,16 @@ export async function sendSignal(link: Link, id: string, given: unknown = null):
 export async function cancel(link: Link, workflow: string, reason: string): Promise<boolean> {
   const value = { workflow, action: pb.SteerRequest_Action.CANCEL, reason };
   return ((await link.ask("Steer", () => ({ case: "steer", value }))) as pb.Submission).state === pb.Submission_State.FAILED;
+}
+
+async function watchInTurn(link: Link, workflow: string, signal?: AbortSignal): Promise<pb.Submission> {
+  for (; ; await sleep(watchAgainMs, undefined, { signal })) {
+    try {
+      return await watch(link, workflow, watchMs, signal);
+    } catch (error) {
+      if (!(error instanceof SluiceError && error.code === "OVERLOADED")) throw error;
+    }
+  }
 }
 
 async function watch(link: Link, workflow: string, waitMs: number, signal?: AbortSignal): Promise<pb.Submission> {

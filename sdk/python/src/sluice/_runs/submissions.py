@@ -30,6 +30,7 @@ State = Literal["WAITING", "RUNNING", "AWAITING_APPROVAL", "APPROVED", "PAUSED",
 
 WATCH_SECONDS = 30  # how long one request waits
 POLL_SECONDS = 0.5  # how often a workflow that waits for a person is looked at
+WATCH_AGAIN_SECONDS = 5.0  # the pause after a gateway has had no room for one more wait
 
 
 class After(enum.Enum):
@@ -153,10 +154,13 @@ class Submissions:
         deadline = time.monotonic() + (math.inf if timeout is None else timeout)
         while True:
             wait = max(min(deadline - time.monotonic(), WATCH_SECONDS), 0)
+            pause = POLL_SECONDS
             try:
                 submission = await self._watch(id, wait, None if timeout is None else wait + 2 * POLL_SECONDS)
             except SluiceError as error:
-                if error.code != Code.UNAVAILABLE:
+                if error.code == Code.OVERLOADED:
+                    pause = WATCH_AGAIN_SECONDS
+                elif error.code != Code.UNAVAILABLE:
                     raise
                 submission = pb.Submission()
             if submission.state == pb.Submission.COMMITTED:
@@ -168,7 +172,7 @@ class Submissions:
             if time.monotonic() >= deadline:
                 state = _state(submission) if submission.state else f"out of reach ({self._link.last_error})"
                 raise TimeoutError(f"workflow {id!r} has not ended in {timeout} s: it is {state}")
-            await self._style.wait(Event(), min(POLL_SECONDS, deadline - time.monotonic()))
+            await self._style.wait(Event(), min(pause, deadline - time.monotonic()))
 
     async def status(self, id: str, wait: float) -> Status:
         s = await self._watch(id, wait, None)
