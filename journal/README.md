@@ -128,3 +128,4 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [typescript-sdk](typescript-sdk.md) | the contract in TypeScript: an agent whose end cannot be seen, what it costs in CPU, and the tests that changed |
 | [sdk-contract](sdk-contract.md) | six rules in place of the SDKs' guesses, the 27 bugs that they close, and the Go SDK |
 | [mixed-seeds](mixed-seeds.md) | a range of seeds in which any two features meet, and invariants after each entry |
+| [proving-a-history](proving-a-history.md) | floors, exact replays and the wait for standbys, in place of guesses from counts and start times |

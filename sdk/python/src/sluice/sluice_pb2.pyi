@@ -1583,7 +1583,7 @@ class Parked(_message.Message):
     def __init__(self, effect: _Optional[int] = ..., workflow: _Optional[str] = ..., service: _Optional[str] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., compensation: bool = ..., in_doubt: bool = ..., lost: bool = ..., reason: _Optional[str] = ..., followers: _Optional[_Iterable[int]] = ..., round: _Optional[int] = ..., key: _Optional[str] = ..., call_result_json: _Optional[str] = ..., has_followers_in_run: bool = ...) -> None: ...
 
 class ResolveRequest(_message.Message):
-    __slots__ = ("service", "effect", "action", "result_json", "round", "by")
+    __slots__ = ("service", "effect", "action", "result_json", "round", "by", "inexact")
     class Action(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ACTION_UNSPECIFIED: _ClassVar[ResolveRequest.Action]
@@ -1608,25 +1608,29 @@ class ResolveRequest(_message.Message):
     RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
     ROUND_FIELD_NUMBER: _ClassVar[int]
     BY_FIELD_NUMBER: _ClassVar[int]
+    INEXACT_FIELD_NUMBER: _ClassVar[int]
     service: str
     effect: int
     action: ResolveRequest.Action
     result_json: str
     round: int
     by: str
-    def __init__(self, service: _Optional[str] = ..., effect: _Optional[int] = ..., action: _Optional[_Union[ResolveRequest.Action, str]] = ..., result_json: _Optional[str] = ..., round: _Optional[int] = ..., by: _Optional[str] = ...) -> None: ...
+    inexact: bool
+    def __init__(self, service: _Optional[str] = ..., effect: _Optional[int] = ..., action: _Optional[_Union[ResolveRequest.Action, str]] = ..., result_json: _Optional[str] = ..., round: _Optional[int] = ..., by: _Optional[str] = ..., inexact: bool = ...) -> None: ...
 
 class ResolveResponse(_message.Message):
-    __slots__ = ("replayed", "found", "kept", "in_doubt")
+    __slots__ = ("replayed", "found", "kept", "in_doubt", "stopped")
     REPLAYED_FIELD_NUMBER: _ClassVar[int]
     FOUND_FIELD_NUMBER: _ClassVar[int]
     KEPT_FIELD_NUMBER: _ClassVar[int]
     IN_DOUBT_FIELD_NUMBER: _ClassVar[int]
+    STOPPED_FIELD_NUMBER: _ClassVar[int]
     replayed: int
     found: int
     kept: int
     in_doubt: int
-    def __init__(self, replayed: _Optional[int] = ..., found: _Optional[int] = ..., kept: _Optional[int] = ..., in_doubt: _Optional[int] = ...) -> None: ...
+    stopped: str
+    def __init__(self, replayed: _Optional[int] = ..., found: _Optional[int] = ..., kept: _Optional[int] = ..., in_doubt: _Optional[int] = ..., stopped: _Optional[str] = ...) -> None: ...
 
 class GetConfigurationRequest(_message.Message):
     __slots__ = ()
