@@ -259,7 +259,7 @@ func TestWhatAnAttemptHasLearnedCountsAgainstItsToken(t *testing.T) {
 		call(workers[0], "fill", "small.put", fmt.Sprintf(`{"key":"%d","value":1}`, i))
 	}
 	call(workers[0], "fill", "large.put", fmt.Sprintf(`{"key":"k","value":{"n":0,"text":%q}}`, strings.Repeat("x", 256<<10)))
-	_, err = workers[0].Commit(ctx, &api.CommitRequest{Workflow: "fill", Attempt: 1})
+	_, err = workers[0].Commit(ctx, &api.CommitRequest{Workflow: "fill", Attempt: 1, Calls: new(uint32(401))})
 	must(t, err)
 
 	for i, use := range []struct{ tool, arguments string }{{"small.find", "{}"}, {"count", `{"key":"k","n":1}`}} {
