@@ -275,6 +275,7 @@ func (t *attempt) sendCommit() {
 		ResultJson: t.commit.result, Made: t.run.unseenBy(t.stream), SlowestStepMs: milliseconds(t.slowestStep),
 		Decline: t.commit.decline, Submissions: t.run.layer.submissions, ReliedOn: t.run.reliedOn(), Steps: t.stepsForHistory(),
 		Covered: t.covered, Unseen: t.run.unseen, Skipped: t.run.skipped,
+		SawRefusal: t.run.sawRefusal,
 	}
 	t.send(&api.Request{Body: &api.Request_Commit{Commit: request}}, t.handleCommit)
 }

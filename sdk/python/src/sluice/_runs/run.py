@@ -110,6 +110,7 @@ class Run:
         self.noted_steps: list[NotedStep] = []  # for the history
         self.question_counts: Counter[str] = Counter()
         self.submissions: list[pb.SubmitRequest] = []  # which its commit makes
+        self.saw_refusal = False  # as in CommitRequest
         self.documents: dict[RecordId, Seen] = {}  # each record that it has read or sent
         self.unseen: set[str] = set()  # as in CommitRequest
         self.skipped: list[pb.SkippedRepeat] = []  # likewise
@@ -122,6 +123,9 @@ class Run:
         self._guessing = guessing
         self._unmatched = {i: entry.made.identity() for i, entry in enumerate(last)}
         self._diverged = False  # some call so far differs from the last run's at its index
+
+    def note_refusal_seen(self) -> None:
+        self.saw_refusal = True
 
     def next(self, repair: pb.Repair) -> "Run":
         """Returns the run that follows. After one wrong guess, the attempt's blind calls are sent.
