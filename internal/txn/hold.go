@@ -29,6 +29,7 @@ func (m *Machine) dateHold(c *attempts.Call, givenWallMs int64, result *wire.Res
 	if c.FreshForMs == 0 || result.UnsentMs <= 0 {
 		return
 	}
+	c.Edit()
 	laterMs := max(0, min(givenWallMs+result.UnsentMs, m.log.WallMs)-c.MadeWallMs)
 	c.MadeWallMs += laterMs
 	c.MadeClockUs = min(c.MadeClockUs+laterMs*1000, m.log.ClockUs)

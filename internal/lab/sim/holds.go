@@ -94,6 +94,8 @@ type seat struct {
 }
 
 type option struct {
+	givenUp bool // see options.refused
+
 	*seat
 	id           string
 	until        time.Duration
@@ -143,12 +145,19 @@ func (o *options) sending(sent *driver.Call) {
 	}
 }
 
+// refused takes a held call that its service has refused. If a stage waits for that effect, it is given up, and its option is undone.
+func (o *options) refused(sent *driver.Call) {
+	if needsOption(sent.Tool) && o.world.plan.Stages.Effects {
+		o.named(sent.Hold).givenUp = true
+	}
+}
+
 // perform makes an option, or undoes one.
 func (o *options) perform(c *call, sent *driver.Call) (value string, ok bool) {
 	w := o.world
 	if sent.Undo {
 		option := o.named(sent.Result)
-		if option.committed || option.undone {
+		if option.committed && !(option.givenUp && !option.used) || option.undone {
 			w.fail("the option %s is undone after its commit, or twice", option.id)
 		}
 		option.undone = true

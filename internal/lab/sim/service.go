@@ -206,6 +206,9 @@ func (c caller) Send(ctx context.Context, deadline time.Time, sent *driver.Call)
 		}
 		return answer
 	})
+	if answer.Kind == driver.Refused {
+		w.options.refused(sent)
+	}
 	if sent.Tool.Decides && answer.Kind == driver.Refused {
 		var deciding call
 		must(json.Unmarshal(sent.Arguments, &deciding))
