@@ -192,3 +192,16 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRunWritesToADatabaseThroughOneServiceAndUsesItThroughAnother(t *testing.T) {
+	_, c := startWithWallets(t, `
+count = { service = "twin", tier = "read", resources = ["count/{id}"], request.sql = "SELECT count(*) FROM wallets" }
+[services.twin]
+driver = "postgres"
+timeout = "2m"
+url = "$URL"`)
+	w := c.begin("w")
+	w.call("get_wallet", "{'id':'bob'}").has("answer.kind", "OK")
+	w.call("count", "{'id':'all'}").has("answer.kind", "OK")
+	w.call("pay_in", "{'id':'bob','n':1}").fails(400, "INVALID", "are the same database")
+}

@@ -142,6 +142,32 @@ type Change struct {
 	Params []int  // are these of the statement's, from 0
 }
 
+// Fits reports whether a statement with so many parameters has all those of the change.
+func (c *Change) Fits(params int) bool {
+	return !slices.ContainsFunc(c.Params, func(i int) bool { return i < 0 || i >= params })
+}
+
+// Changes returns the statement's own change, and those in its WITH clause.
+func (t Text) Changes() (changes []*Change) {
+	for i, first := range t {
+		if !first.is("update", "delete") || i > 0 && !t[i-1].is("(", ")") {
+			continue
+		}
+		var part Text
+		for _, token := range t[i:] {
+			if token.depth < first.depth {
+				break
+			}
+			token.depth -= first.depth
+			part = append(part, token)
+		}
+		if change := part.Change(); change != nil {
+			changes = append(changes, change)
+		}
+	}
+	return changes
+}
+
 // Change returns nil for any other statement.
 func (t Text) Change() *Change {
 	rest, _ := t.cut("returning")

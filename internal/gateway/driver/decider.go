@@ -183,3 +183,9 @@ func (s *Step) Service() *catalog.Service {
 	}
 	return s.Records.Service
 }
+
+// Locator is a Decider whose database other services may lead to as well.
+type Locator interface {
+	// Locate answers with a Value that is the same for all drivers of that database, and of no other, until its server restarts.
+	Locate(ctx context.Context, deadline time.Time) Answer
+}

@@ -62,6 +62,8 @@ type Relay struct {
 	promotions     *atomic.Uint64
 	lastStatements *atomic.Value // a []*wire.Reach
 	floors         *atomic.Value // a []*wire.Floor
+
+	sameDatabase sync.Map // by a pair of URLs
 }
 
 // New returns a Relay.

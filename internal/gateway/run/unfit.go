@@ -23,6 +23,9 @@ func unfit(err *api.Error) *api.Answer {
 
 // resolveAndVet is resolve that also fails a write which its decider's types rule out, while the model can still correct it.
 func (t *Attempt) resolveAndVet(ctx context.Context, c *Call, mayLogCall bool) (*api.Answer, error) {
+	if failure, err := t.checkDatabasesDiffer(ctx, c); failure != nil || err != nil {
+		return failure, err
+	}
 	for range loops.MaxFactRounds {
 		answer, err := t.resolve(ctx, c, mayLogCall)
 		if err != nil || answer == nil || answer.Error != nil || !t.needsVetting(c) {

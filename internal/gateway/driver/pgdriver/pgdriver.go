@@ -53,6 +53,7 @@ type Driver struct {
 	tables     sync.Map      // *catalog.Records to *table
 	loaders    sync.Map      // *catalog.Records to *loader
 	parameters sync.Map      // a statement's SQL to *parameterTypes
+	targets    sync.Map      // a statement's SQL to *targets
 	planDoubts atomic.Uint64 // counts the errors that an aged plan may have caused (plans.go)
 
 	settingReaders settingReaders

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 )
 
@@ -59,4 +60,48 @@ func TestAReplacedRowIsNotTakenForOneThatAPolicyKeepsFromBeingLocked(t *testing.
 		})
 		l.one("busy", l.atLeast("stock/a", 0))
 	}})
+}
+
+// replaceDuring has another program replace all rows of stock while a statement that takes one from each is held up in its condition.
+func replaceDuring(l *lab, tier, sql string) {
+	l.start(stockSchema+gateSchema+`CREATE FUNCTION passes(text) RETURNS bool STABLE LANGUAGE plpgsql AS $$ BEGIN PERFORM wait(); RETURN true; END $$;
+		CREATE FUNCTION take(int) RETURNS void LANGUAGE sql AS $$ UPDATE stock SET n = n - $1 WHERE passes(k) $$`,
+		statement("take", tier, sql, "params = ['{n}']"))
+	take := func(n string) {
+		step := l.call("take", `{"n":`+n+`}`)
+		step.Call.Key = n
+		for done := false; !done; {
+			if tier == "bufferable" {
+				done = l.finish(l.batch(steps{step}))[0].Kind != wire.Verdict_BUSY
+			} else {
+				done = l.driver.Send(l.Context(), soon(), step.Call).Kind != driver.Retry
+			}
+		}
+	}
+	l.openGate()
+	take("0") // after which a script can hold the statement
+	l.db.Run(l, "DELETE FROM gate")
+	var other sync.WaitGroup
+	other.Go(func() {
+		if _, err := l.db.Exec(l.Context(), `DO $$ BEGIN
+				WHILE NOT EXISTS (SELECT FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'PgSleep') LOOP
+					PERFORM pg_sleep(0.002), pg_stat_clear_snapshot(); END LOOP; END $$;
+			WITH gone AS (DELETE FROM stock RETURNING *) INSERT INTO stock TABLE gone; INSERT INTO gate DEFAULT VALUES`); err != nil {
+			l.Error(err)
+		}
+	})
+	take("1")
+	other.Wait()
+	l.want("SELECT n FROM stock", "99;99")
+}
+
+func TestAStatementMissesNoRowThatIsDeletedAndInsertedAgain(t *testing.T) {
+	const update = "UPDATE stock s SET n = n - $1 WHERE passes(s.k)"
+	runBothWays(t, map[string]func(*lab){
+		"in the lane": func(l *lab) { replaceDuring(l, "bufferable", update) },
+		"in a WITH clause": func(l *lab) {
+			replaceDuring(l, "bufferable", "WITH taken AS ("+update+" RETURNING k) SELECT count(*) FROM taken")
+		},
+		"by itself": func(l *lab) { replaceDuring(l, "irreversible", update) },
+	})
 }

@@ -356,9 +356,11 @@ func (w rowWrite) onlyAdds(op *wire.Op) bool {
 
 func (s *script) runCall(_ context.Context, call *driver.Call) error {
 	q, err := s.t.driver.callQuery(call, s.t.driver.knownTypes(call))
-	if err != nil || call.Request().Statement.MinRows > 0 {
+	known := s.t.driver.knownTargets(call.Request().Statement)
+	if err != nil || known == nil || call.Request().Statement.MinRows > 0 {
 		return errUnforeseen
 	}
+	s.queries = append(s.queries, known.scriptedLocks(q)...)
 	s.last().requests = append(s.last().requests, request{query: len(s.queries), writes: true})
 	s.appendWrite(q, true)
 	return nil

@@ -107,9 +107,14 @@ func (d *Driver) run(ctx context.Context, conn *pgconn.PgConn, call *driver.Call
 	if err := requote(ctx, conn, call, types, &q); err != nil {
 		return driver.Answer{}, err
 	}
+	if call.Tool.Tier != catalog.Read {
+		if err := d.lockTargets(ctx, sendOn(conn), call.Request().Statement, q); err != nil {
+			return driver.Answer{}, err
+		}
+	}
 	result := d.newResult(call)
 	q.onRow, q.count = result.add, &result.count
-	if err := q.receive(conn.ExecPrepared(ctx, "", q.params, nil, nil)); err != nil {
+	if err := q.receive(conn.ExecParams(ctx, q.sql, q.params, types.oids, nil, nil)); err != nil {
 		return driver.Answer{}, err
 	}
 	if err := checkCount(call, result.count); err != nil {

@@ -1,0 +1,17 @@
+# statement-misses-a-replaced-row: a committed UPDATE changes nothing
+
+**Fixed.** Found by a model that tested the databases from outside.
+
+Another program kept replacing a row by an equal one. About a sixth of 200 committed takes were lost.
+
+**Cause.** Under `READ COMMITTED` a statement skips a deleted version, and its snapshot lacks the new one.
+
+**Fix.** A query locks the rows of each `UPDATE` and `DELETE` first, and shows which versions it has skipped. It is repeated until it skips none, or the same ones, as under row security.
+It is made from the statement's text, so **it does not reach inside a function or a trigger,** nor a `MERGE`, a view, or a condition that is volatile or uses its `WITH` clause.
+
+Three other ways were weighed and not built. To repeat a statement that has waited misses a replacement that commits during its scan. `REPEATABLE READ` would fix one snapshot for a whole batch,
+so any outside write to a busy row would fail it. A lock on the table would stop all its other writers.
+
+**Test.** `TestAStatementMissesNoRowThatIsDeletedAndInsertedAgain`, in the lane and outside it.
+
+**Cost.** One more query for each such statement, which scans for its rows twice. COSTS
