@@ -205,3 +205,14 @@ url = "$URL"`)
 	w.call("count", "{'id':'all'}").has("answer.kind", "OK")
 	w.call("pay_in", "{'id':'bob','n':1}").fails(400, "INVALID", "are the same database")
 }
+
+func TestAStaleRunWhoseWritesNoLongerFitIsRepaired(t *testing.T) {
+	db, c := startWithWallets(t, `pay_out = { records = "wallets", op = "add", key = "{id}", field = "cents", amount = "n", negate = true, min = 0 }`)
+	db.Run(t, "ALTER TABLE wallets ADD CHECK (cents >= 0)")
+	w := c.begin("w")
+	w.call("get_wallet", "{'id':'bob'}").has("answer.value.cents", "100")
+	w.call("pay_in", "{'id':'bob','n':-99}").has("answer.kind", "OK")
+	w.call("pay_out", "{'id':'bob','n':1}").has("answer.kind", "OK")
+	c.once("rival", "pay_out", "{'id':'bob','n':100}")
+	w.commit().has("repair.answers.0.value.cents", "0")
+}

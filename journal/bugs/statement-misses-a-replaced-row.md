@@ -14,4 +14,4 @@ so any outside write to a busy row would fail it. A lock on the table would stop
 
 **Test.** `TestAStatementMissesNoRowThatIsDeletedAndInsertedAgain`, in the lane and outside it.
 
-**Cost.** One more query for each such statement, which scans for its rows twice. COSTS
+**Cost.** One more query for each such statement, which scans for its rows twice. In batches of 50 workflows with one `UPDATE` by key, on four shared cores, four alternating runs took 108 to 155 µs a workflow without it, and 215 to 244 µs with it.

@@ -45,6 +45,7 @@ type Call struct {
 	refusedByService bool
 	unfit            bool       // see unfit.go
 	vetted           *wire.Step // the write as its decider last let it pass
+	failsNow         bool       // its review could not get its answer again
 	// Only in an attempt with details: the answer that the workflow was told, and the last that it was reviewed with.
 	shown, latest *api.Answer
 }
@@ -380,7 +381,7 @@ func (t *Attempt) makeGood(ctx context.Context, c *Call) error {
 // awaitEarlierCalls waits for the earlier calls on which c's answer may depend. An invalid one may yet turn out to be valid.
 func (t *Attempt) awaitEarlierCalls(c *Call) {
 	for _, earlier := range slices.Clone(t.calls[:c.index]) {
-		if earlier.done != nil && (earlier.invalid != nil || c.overlaps(earlier)) {
+		if earlier.done != nil && (earlier.invalid != nil || c.overlaps(earlier) || c.mayShowIn(earlier)) {
 			t.awaitOtherCall(earlier.done)
 		}
 	}

@@ -92,3 +92,15 @@ func TestNoSnapshotShowsItsCallerATrace(t *testing.T) {
 		}
 	}
 }
+
+func TestAReversibleCallWaitsForAnEarlierCallThatIsASnapshot(t *testing.T) {
+	onRig(t, invoiceTools+glanceTool, func(r *rig) {
+		r.slow["glance all 0"] = make(chan struct{})
+		a := r.begin("a")
+		a.startCall("glance", "all", 0)
+		fee := a.startCall("add_fee", "ann", 1)
+		early := r.count("add_fee ann 1")
+		close(r.slow["glance all 0"])
+		r.want("fees during the read, and the answer after it", []any{early, fee.result()}, []any{0, "null"})
+	})
+}

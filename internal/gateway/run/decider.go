@@ -357,8 +357,15 @@ func (t *Attempt) takeStale(ctx context.Context, v *wire.Verdict, fresh []*wire.
 	if !wrote {
 		return nil // the record itself has changed, and its new value is in the reply
 	}
-	if known, changed := t.newsOf(c, fresh); !known || !changed {
+	known, changed := t.newsOf(c, fresh)
+	if !known || !changed {
 		t.verdicts.misguessed++
+	}
+	// What the decider made of another value must not be filed under this one, to which the record may return:
+	//
+	//	the run adds 1 to 50, and the decider finds 81     the record is 50 again, and a repair is told that 50 + 1 is 81
+	if (changed || !c.Tool.Service.HasLane) && !t.followsFromHistory(c, fresh) {
+		return nil
 	}
 	before := t.verdicts.findings[history]
 	found := finding{value: v.Found, proven: before.proven}

@@ -88,3 +88,20 @@ func TestOnlyAWaitForAShareOfTheLaneOutlastsTheRetryTimeout(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatADeciderFoundOnOneValueIsNotGivenForAnother(t *testing.T) {
+	onRig(t, `restock = { records = "item", key = "{key}", op = "add", amount = "n" }`, func(r *rig) {
+		r.gateway.Catalog().Services["company"].Decides = true
+		r.items["x"] = record.Integer(50)
+		a := r.begin("a")
+		for _, stored := range []int64{80, 70, 50} {
+			a.call("restock", "x", 1)
+			a.call("get", "x", 0)
+			rows := []*wire.Row{{Resource: "item/x", Value: record.Integer(stored)}}
+			r.verdict = &wire.Verdict{Kind: wire.Verdict_STALE, Step: 2, Found: record.Integer(stored + 1), Rows: rows}
+			r.want("the end", a.commit(), "REPAIR")
+		}
+		a.call("restock", "x", 1)
+		r.want("50 + 1", a.call("get", "x", 0), 51)
+	})
+}

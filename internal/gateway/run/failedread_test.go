@@ -160,3 +160,13 @@ func TestASearchThatHasFoundTooMuchIsValidated(t *testing.T) {
 		})
 	}
 }
+
+func TestAReadThatFailsOnlyInItsReviewHasItsRunRepaired(t *testing.T) {
+	onRig(t, "", func(r *rig) {
+		a := r.begin("a")
+		a.call("profile", "ann", 0)
+		r.committed("b", "open_order", "ann", 0)
+		r.raises = true
+		r.want("the end", a.commit(), "REPAIR")
+	})
+}

@@ -33,12 +33,20 @@ func (t *Attempt) withdrawLostCalls(seal *wire.Seal, stale *wire.Stale) (event, 
 // resolveAgain answers a call for the review, or returns nil if the next run must make the call.
 // unchanged says that all earlier calls still have the answers that the workflow was told.
 func (t *Attempt) resolveAgain(ctx context.Context, c *Call, unchanged bool) (*api.Answer, error) {
+	if c.failsNow {
+		return nil, nil
+	}
 	remake := unchanged && c.reversible != nil && (t.ending.phase == remaking || t.answerWasNotLogged(c))
 	answer, err := t.resolveAndVet(ctx, c, remake)
 	var failure *api.Error
 	if remake && t.outcome == nil && errors.As(err, &failure) && failure.Code != api.Error_UNAVAILABLE {
 		// A call that fails is the workflow's to handle, and need not cost the attempt its yes.
 		t.ending.phase = t.ending.phase.next(callFailed)
+		return nil, nil
+	}
+	// A stale run's call may fail where no serial order would have made it, as when it tracks a shipment that has been replaced.
+	if _, fromService := errors.AsType[readFailure](err); fromService || errors.As(err, &failure) && failure.Code == api.Error_TOO_LARGE {
+		c.failsNow = true
 		return nil, nil
 	}
 	return answer, err

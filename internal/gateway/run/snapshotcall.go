@@ -4,10 +4,16 @@ import (
 	"context"
 
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/overlap"
 )
 
 // A call of a tool with isolation = "snapshot" is a snapshot by itself. To its run it is a read with no resources,
 // so it is in no footprint, and a repair keeps its answer.
+
+// mayShowIn reports whether a reversible call must wait for such a call, or that could return the run's own later change.
+func (c *Call) mayShowIn(earlier *Call) bool {
+	return c.reversible != nil && earlier.apart != nil && overlap.Any(c.reversible.Resources, earlier.apart.Resources)
+}
 
 // readApart gets the answer of such a call.
 func (t *Attempt) readApart(ctx context.Context, c *Call) error {
