@@ -44,7 +44,7 @@ func (t *Attempt) resolveAgain(ctx context.Context, c *Call, unchanged bool) (*a
 		t.ending.phase = t.ending.phase.next(callFailed)
 		return nil, nil
 	}
-	// A stale run's call may fail where no serial order would have made it, as when it tracks a shipment that has been replaced.
+	// A stale run's call may fail where no serial order would have made it, as when it reads an order that has been replaced.
 	if _, fromService := errors.AsType[readFailure](err); fromService || errors.As(err, &failure) && failure.Code == api.Error_TOO_LARGE {
 		c.failsNow = true
 		return nil, nil
