@@ -206,6 +206,9 @@ func (c caller) Send(ctx context.Context, deadline time.Time, sent *driver.Call)
 		}
 		return answer
 	})
+	if answer.Kind == driver.Refused {
+		w.options.refused(sent)
+	}
 	if sent.Tool.Decides && answer.Kind == driver.Refused {
 		var deciding call
 		must(json.Unmarshal(sent.Arguments, &deciding))
@@ -261,5 +264,5 @@ func (s *service) perform(sent *driver.Call) driver.Answer {
 		}
 		answer.Balance, answer.Version = new(w.actual.funds[c.leaf()]), s.versions[c.leaf()]
 	}
-	return w.disturbScan(c, answer)
+	return w.disturbScan(c, w.boundSearch(&w.actual, c, answer))
 }
