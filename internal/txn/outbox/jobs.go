@@ -36,6 +36,9 @@ func (o *Outbox) enqueue(e *wire.Effect, first bool) {
 		e.InheritedSend = e.Sends // which a row that was stored at level 2 lacks. Nothing has been sent since
 	}
 	e.Links.Inherited = false
+	if o.awaitNewerUndo(e) {
+		return
+	}
 	if e.Links.Orphaned {
 		e.Links.Orphaned = false // a retry is the operator's word that it may go
 		unsent := &wire.Result{Kind: wire.Result_REFUSED, Reason: "it was not sent, since a write that it had to follow was given up"}
@@ -165,6 +168,8 @@ func (o *Outbox) grant(e *wire.Effect, gateway uint64, direct bool) (grant uint6
 	o.correctFirstSend(e)
 	if e.Links.JobSize == 0 {
 		e.Links.JobSize = o.measure(e)
+	} else if !o.resendsUnproved() {
+		o.leaveWithheldBehind(e)
 	}
 	s := o.service(e.Service)
 	s.Grants++

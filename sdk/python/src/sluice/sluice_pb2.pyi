@@ -827,28 +827,34 @@ class Question(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., value_json: _Optional[str] = ...) -> None: ...
 
 class SteerRequest(_message.Message):
-    __slots__ = ("workflow", "action", "key", "answer_json", "reason")
+    __slots__ = ("workflow", "action", "key", "answer_json", "reason", "result_json", "in_bulk")
     class Action(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ACTION_UNSPECIFIED: _ClassVar[SteerRequest.Action]
         ANSWER: _ClassVar[SteerRequest.Action]
         CANCEL: _ClassVar[SteerRequest.Action]
         RETRY: _ClassVar[SteerRequest.Action]
+        DONE: _ClassVar[SteerRequest.Action]
     ACTION_UNSPECIFIED: SteerRequest.Action
     ANSWER: SteerRequest.Action
     CANCEL: SteerRequest.Action
     RETRY: SteerRequest.Action
+    DONE: SteerRequest.Action
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     ACTION_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     ANSWER_JSON_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
+    RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
+    IN_BULK_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     action: SteerRequest.Action
     key: bytes
     answer_json: str
     reason: str
-    def __init__(self, workflow: _Optional[str] = ..., action: _Optional[_Union[SteerRequest.Action, str]] = ..., key: _Optional[bytes] = ..., answer_json: _Optional[str] = ..., reason: _Optional[str] = ...) -> None: ...
+    result_json: str
+    in_bulk: bool
+    def __init__(self, workflow: _Optional[str] = ..., action: _Optional[_Union[SteerRequest.Action, str]] = ..., key: _Optional[bytes] = ..., answer_json: _Optional[str] = ..., reason: _Optional[str] = ..., result_json: _Optional[str] = ..., in_bulk: bool = ...) -> None: ...
 
 class Take(_message.Message):
     __slots__ = ("lease", "names", "slots", "after", "reads_unset", "offers")
@@ -1591,7 +1597,7 @@ class Parked(_message.Message):
     def __init__(self, effect: _Optional[int] = ..., workflow: _Optional[str] = ..., service: _Optional[str] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., compensation: bool = ..., in_doubt: bool = ..., lost: bool = ..., reason: _Optional[str] = ..., followers: _Optional[_Iterable[int]] = ..., round: _Optional[int] = ..., key: _Optional[str] = ..., call_result_json: _Optional[str] = ..., has_followers_in_run: bool = ...) -> None: ...
 
 class ResolveRequest(_message.Message):
-    __slots__ = ("service", "effect", "action", "result_json", "round", "by", "inexact")
+    __slots__ = ("service", "without_hold", "effect", "action", "result_json", "round", "by", "inexact")
     class Action(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ACTION_UNSPECIFIED: _ClassVar[ResolveRequest.Action]
@@ -1611,6 +1617,7 @@ class ResolveRequest(_message.Message):
     RESEND: ResolveRequest.Action
     REPLAY: ResolveRequest.Action
     SERVICE_FIELD_NUMBER: _ClassVar[int]
+    WITHOUT_HOLD_FIELD_NUMBER: _ClassVar[int]
     EFFECT_FIELD_NUMBER: _ClassVar[int]
     ACTION_FIELD_NUMBER: _ClassVar[int]
     RESULT_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -1618,13 +1625,14 @@ class ResolveRequest(_message.Message):
     BY_FIELD_NUMBER: _ClassVar[int]
     INEXACT_FIELD_NUMBER: _ClassVar[int]
     service: str
+    without_hold: bool
     effect: int
     action: ResolveRequest.Action
     result_json: str
     round: int
     by: str
     inexact: bool
-    def __init__(self, service: _Optional[str] = ..., effect: _Optional[int] = ..., action: _Optional[_Union[ResolveRequest.Action, str]] = ..., result_json: _Optional[str] = ..., round: _Optional[int] = ..., by: _Optional[str] = ..., inexact: bool = ...) -> None: ...
+    def __init__(self, service: _Optional[str] = ..., without_hold: bool = ..., effect: _Optional[int] = ..., action: _Optional[_Union[ResolveRequest.Action, str]] = ..., result_json: _Optional[str] = ..., round: _Optional[int] = ..., by: _Optional[str] = ..., inexact: bool = ...) -> None: ...
 
 class ResolveResponse(_message.Message):
     __slots__ = ("replayed", "found", "kept", "in_doubt", "stopped")
