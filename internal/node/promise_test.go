@@ -286,20 +286,46 @@ func TestAStoppedLaneSaysThatAnApplyHasItsBooking(t *testing.T) {
 	c.want("7 0 1 0")
 }
 
-func TestARestoreReleasesTheLostHistorysReservations(t *testing.T) {
-	c := preparePromising(t, ownURL)
-	stopReplicas := c.launchForBackups()
-	answer := c.callOut("first", "7")
-	backup := c.backUp()
-	c.db.Run(t, "CREATE TABLE kept AS TABLE sluice_pins_counts")
-	(<-answer()).has("outcome.state", "COMMITTED")
-	stopAll(c.stops, stopReplicas)
-	c.db.Run(t, "INSERT INTO sluice_pins_counts SELECT cluster, promise + 1000, held, key1 FROM kept; UPDATE counts SET held = 3") // a later promise
+func TestARestoreKeepsReservationsUntilTheyAreResolved(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		backsUpFirst bool
+		reason       string
+	}{
+		"open at the backup":    {false, "may have been made at service shop, with or without its writes in db"},
+		"made after the backup": {true, "began after the backup, 1 in all"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := preparePromising(t, ownURL)
+			stopReplicas := c.launchForBackups()
+			backup := c.backUp()
+			answer := c.callOut("first", "7")
+			if !test.backsUpFirst {
+				backup = c.backUp()
+			}
+			c.db.Run(t, "CREATE TABLE kept AS TABLE sluice_pins_counts")
+			(<-answer()).has("outcome.state", "COMMITTED")
+			stopAll(c.stops, stopReplicas)
+			c.db.Run(t, "INSERT INTO sluice_pins_counts TABLE kept; UPDATE counts SET n = 10, held = 3; DELETE FROM parcels") // as if it had died during the call
 
-	c.launchRestored(backup)
-	c.awaitOneParked("may have been made at service shop, with or without its writes in db")
-	c.once("all that is left", "pick", "{'key':'a','n':7}")
-	c.want("0 0 1 0")
+			c.launchRestored(backup)
+			c.once("all that is free", "pick", "{'key':'a','n':7}")
+			parked := c.awaitOneParked(test.reason)
+			w, outcome := c.begin("the rest"), make(chan response, 1)
+			w.call("pick", "{'key':'a','n':3}")
+			go func() { outcome <- w.commit() }()
+			c.await("it has found its units held, twice", func() bool {
+				if len(outcome) > 0 {
+					t.Fatalf("the units were released: %s", (<-outcome).Raw)
+				}
+				return c.db.Text(t, "SELECT (count(*) > 1)::text FROM sluice_verdicts WHERE kind = 'BUSY'") == "true"
+			})
+			c.want("3 3 0 1")
+			c.resolveAfterTimeout("GIVE_UP", parked)
+			(<-outcome).has("outcome.state", "COMMITTED")
+			c.want("0 0 0 0")
+		})
+	}
 }
 
 func TestAPromiseWaitsForTheUpgrade(t *testing.T) {

@@ -66,7 +66,7 @@ func (m *Machine) Recover(certain uint64, takenMs, nowMs int64) {
 	// effect as a repeat. No cluster counts as fast as the microseconds since 1970.
 	restored := max(m.log.Position, uint64(nowMs)*1000)
 	m.log.Position = restored
-	m.intents.Discard()
+	m.intents.Discard(certain)
 	m.tail.Clear()
 	m.losses.Clear()
 	for _, t := range slices.SortedFunc(m.attempts.All(), attempts.ByBirth) {

@@ -21,12 +21,15 @@ type Pass struct {
 	Kind    wire.Pass_Kind
 	Cluster string
 	Promise uint64
+	Guarded bool // a database that reserves rows for it also keeps those that it only reads, and its own schema
 }
 
 // Promiser is a Decider whose lanes take passes.
 type Promiser interface {
 	// ReleaseOrphans ends the reservations of all a cluster's promises below a number. It needs no grant, and may run at any time.
 	ReleaseOrphans(ctx context.Context, deadline time.Time, cluster string, before uint64) Answer
+	// CountPromises says how many of a cluster's promises from first to below before have reservations.
+	CountPromises(ctx context.Context, deadline time.Time, cluster string, first, before uint64) (uint64, Answer)
 }
 
 // Reach is the tables that a write may change, or on which a SQL read may depend.

@@ -17,7 +17,7 @@ func (c *Relay) passOf(pass *wire.Pass) driver.Pass {
 	if pass == nil {
 		return driver.Pass{}
 	}
-	return driver.Pass{Kind: pass.Kind, Cluster: c.config.Cluster, Promise: pass.Promise}
+	return driver.Pass{Kind: pass.Kind, Cluster: c.config.Cluster, Promise: pass.Promise, Guarded: pass.Guarded}
 }
 
 // isOutdated reports whether an intent must be withdrawn because the configuration has changed since its seal. Its gateway then
@@ -56,14 +56,15 @@ func (p *Pool) sweepOrphans(l *lane, news *wire.Intents) {
 		return
 	}
 	for _, intent := range news.Intents {
-		p.sweepIfDue(l, l.service, news.OrphansBefore)
+		p.sweepIfDue(l, l.service, news)
 		for _, database := range intent.Databases {
-			p.sweepIfDue(l, database, news.OrphansBefore)
+			p.sweepIfDue(l, database, news)
 		}
 	}
 }
 
-func (p *Pool) sweepIfDue(l *lane, database string, before uint64) {
+func (p *Pool) sweepIfDue(l *lane, database string, news *wire.Intents) {
+	before, unsettled := news.Orphans(database)
 	config := &p.relay.latest.Load().config
 	now := config.Clock.Now()
 	if last := l.swept[database]; last.before == before && now.Sub(last.began) < sweepEvery {
@@ -71,9 +72,23 @@ func (p *Pool) sweepIfDue(l *lane, database string, before uint64) {
 	}
 	l.swept[database] = sweep{before, now}
 	service := config.Catalog.Services[database]
-	if promiser, ok := config.Drivers[database].(driver.Promiser); ok && service.MakesPromises() {
-		p.spawn(func() { promiser.ReleaseOrphans(l.life, now.Add(service.Timeout), config.Cluster, before) }) // if it fails, there is the next
+	promiser, ok := config.Drivers[database].(driver.Promiser)
+	if !ok || !service.MakesPromises() {
+		return
 	}
+	p.spawn(func() { // if a request fails, there is the next sweep
+		promiser.ReleaseOrphans(l.life, now.Add(service.Timeout), config.Cluster, before)
+		if unsettled == nil {
+			return
+		}
+		count, answer := promiser.CountPromises(l.life, now.Add(service.Timeout), config.Cluster, unsettled.First, unsettled.Before)
+		if answer.Kind == driver.Done {
+			config.Log.Send(&wire.Command{Body: &wire.Command_Verdicts{Verdicts: &wire.Verdicts{
+				Service: l.service, Incarnation: l.incarnation, Grant: l.grant,
+				Searched: &wire.ParticipantMark{Service: database, Number: unsettled.Before}, LostPromises: count,
+			}}})
+		}
+	})
 }
 
 // Reach is driver.Surveyor's. The steps of any other driver use only what they name.

@@ -14,9 +14,14 @@ import (
 // This file has what the databases need if the carrier decides: a held column, and tables of pins.
 
 func (t table) addHeld() []string {
-	const add = "ALTER TABLE %s ADD held bigint NOT NULL DEFAULT 0, ADD CHECK (held >= 0 AND %s >= held)"
 	room := pgdriver.Room{Table: t.name, Pins: "public.sluice_pins_" + t.name, Column: t.column, Limit: math.MaxInt64, IsOwnPin: "pin.key1 = new.key"}
-	return []string{fmt.Sprintf(add, t.name, t.column), room.Statements()}
+	return []string{"ALTER TABLE " + t.name + " ADD held bigint NOT NULL DEFAULT 0, ADD CHECK (" + t.column + " >= 0), " + pgdriver.HeldCheck(t.column, "held", 0),
+		room.Statements(), keep(t.name, "key", "held")}
+}
+
+// keep gives a table the guard's triggers.
+func keep(table, key, held string) string {
+	return pgdriver.KeptTable{Table: "public." + table, Key: []string{pgx.Identifier{key}.Sanitize()}, Held: held}.Statements()
 }
 
 // addPins is given the definition of a pin's column for the table's foreign key, or "".

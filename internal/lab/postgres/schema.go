@@ -9,6 +9,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"sluice/internal/gateway/driver/pgdriver"
 	"sluice/internal/lab/workload"
 )
 
@@ -86,10 +87,17 @@ func (s *Server) Lead(ctx context.Context, w *workload.Workload, service string)
 	if service == workload.Inventory && len(orders.keyspaces(w)) > 0 {
 		statements = append(append(statements, orders.create(w)...), "VACUUM ANALYZE orders")
 	}
+	if w.CarrierDecides() {
+		statements = append(statements, pgdriver.GuardStatements("CURRENT_USER"))
+		if service == workload.Inventory && len(orders.keyspaces(w)) > 0 {
+			statements = append(statements, keep(orders.name, "key", ""))
+		}
+	}
 	switch {
 	case !w.CarrierDecides():
 	case service == workload.Ledger:
 		statements = slices.Concat(statements, t.addHeld(), addPins(t.name, ""), addPins("entries", "ref1_account text REFERENCES accounts"))
+		statements = append(statements, keep("entries", "id", ""))
 	case t.hasSites(w):
 		statements = slices.Concat(statements, t.addHeld(), addPins(t.name, "ref1_site integer REFERENCES sites"))
 	default:

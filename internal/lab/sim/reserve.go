@@ -175,6 +175,20 @@ func (c caller) ReleaseOrphans(ctx context.Context, deadline time.Time, _ string
 	})
 }
 
+// CountPromises implements driver.Promiser.
+func (c caller) CountPromises(ctx context.Context, deadline time.Time, _ string, first, before uint64) (uint64, driver.Answer) {
+	found := map[uint64]bool{}
+	answer := c.request(ctx, deadline, true, func() driver.Answer {
+		for p := c.world.actual.pins; p != nil; p = p.next {
+			if first <= p.promise && p.promise < before {
+				found[p.promise] = true
+			}
+		}
+		return driver.Answer{Kind: driver.Done}
+	})
+	return uint64(len(found)), answer
+}
+
 // checkNoCallIsOut holds a commit to promise 4: no deciding call has left for a run that conflicts with it, and will get a later epoch.
 func (p *promises) checkNoCallIsOut(r *run) {
 	p.booked = slices.DeleteFunc(p.booked, func(t *attempt) bool { return t == r.attempt })

@@ -6403,6 +6403,7 @@ type Intents struct {
 	Issued        uint64                 `protobuf:"varint,6,opt,name=issued,proto3" json:"issued,omitempty"`                                       // the last number that has been given out
 	Awaited       []*ParticipantMark     `protobuf:"bytes,1100,rep,name=awaited,proto3" json:"awaited,omitempty"`                                   // the participants that the relay must ask until they answer
 	OrphansBefore uint64                 `protobuf:"varint,1320,opt,name=orphans_before,json=orphansBefore,proto3" json:"orphans_before,omitempty"` // as in LaneRow
+	LostPromises  []*LostPromises        `protobuf:"bytes,7200,rep,name=lost_promises,json=lostPromises,proto3" json:"lost_promises,omitempty"`     // which are no orphans until they are settled
 	Server        string                 `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`                                     // the one that gave the verdict on `decided`
 	Probe         bool                   `protobuf:"varint,1450,opt,name=probe,proto3" json:"probe,omitempty"`                                      // the relay must report whether the database answers
 	unknownFields protoimpl.UnknownFields
@@ -6493,6 +6494,13 @@ func (x *Intents) GetOrphansBefore() uint64 {
 		return x.OrphansBefore
 	}
 	return 0
+}
+
+func (x *Intents) GetLostPromises() []*LostPromises {
+	if x != nil {
+		return x.LostPromises
+	}
+	return nil
 }
 
 func (x *Intents) GetServer() string {
@@ -6758,16 +6766,19 @@ func (x *StoppedIntent) GetNumber() uint64 {
 
 // Verdicts is a lane's relay's report.
 type Verdicts struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Grant         uint64                 `protobuf:"varint,3,opt,name=grant,proto3" json:"grant,omitempty"`
-	Verdicts      []*Verdict             `protobuf:"bytes,4,rep,name=verdicts,proto3" json:"verdicts,omitempty"`    // consecutive; none if the request failed
-	Trouble       string                 `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`      // why it failed, or why the service is slow
-	Diverged      bool                   `protobuf:"varint,6,opt,name=diverged,proto3" json:"diverged,omitempty"`   // the service's history of the lane is not the log's
-	Finished      *ParticipantMark       `protobuf:"bytes,1100,opt,name=finished,proto3" json:"finished,omitempty"` // in place of verdicts: these have committed, or with `diverged` never will
-	Server        string                 `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`     // the one that gave the verdicts
-	Probed        bool                   `protobuf:"varint,1450,opt,name=probed,proto3" json:"probed,omitempty"`    // in place of verdicts: the database has answered a probe, unless there is `trouble`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Service     string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Grant       uint64                 `protobuf:"varint,3,opt,name=grant,proto3" json:"grant,omitempty"`
+	Verdicts    []*Verdict             `protobuf:"bytes,4,rep,name=verdicts,proto3" json:"verdicts,omitempty"`    // consecutive; none if the request failed
+	Trouble     string                 `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`      // why it failed, or why the service is slow
+	Diverged    bool                   `protobuf:"varint,6,opt,name=diverged,proto3" json:"diverged,omitempty"`   // the service's history of the lane is not the log's
+	Finished    *ParticipantMark       `protobuf:"bytes,1100,opt,name=finished,proto3" json:"finished,omitempty"` // in place of verdicts: these have committed, or with `diverged` never will
+	Server      string                 `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`     // the one that gave the verdicts
+	// In place of verdicts: this database has so many of the LostPromises whose `before` is its number.
+	Searched      *ParticipantMark `protobuf:"bytes,7200,opt,name=searched,proto3" json:"searched,omitempty"`
+	LostPromises  uint64           `protobuf:"varint,7201,opt,name=lost_promises,json=lostPromises,proto3" json:"lost_promises,omitempty"`
+	Probed        bool             `protobuf:"varint,1450,opt,name=probed,proto3" json:"probed,omitempty"` // in place of verdicts: the database has answered a probe, unless there is `trouble`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6856,6 +6867,20 @@ func (x *Verdicts) GetServer() string {
 		return x.Server
 	}
 	return ""
+}
+
+func (x *Verdicts) GetSearched() *ParticipantMark {
+	if x != nil {
+		return x.Searched
+	}
+	return nil
+}
+
+func (x *Verdicts) GetLostPromises() uint64 {
+	if x != nil {
+		return x.LostPromises
+	}
+	return 0
 }
 
 func (x *Verdicts) GetProbed() bool {
@@ -11954,7 +11979,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04Kind\x12\b\n" +
 	"\x04LANE\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +
-	"\x04CALL\x10\x02\"\xd6\x02\n" +
+	"\x04CALL\x10\x02\"\x97\x03\n" +
 	"\aIntents\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -11965,7 +11990,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06issued\x18\x06 \x01(\x04R\x06issued\x127\n" +
 	"\aawaited\x18\xcc\b \x03(\v2\x1c.sluice.wire.ParticipantMarkR\aawaited\x12&\n" +
 	"\x0eorphans_before\x18\xa8\n" +
-	" \x01(\x04R\rorphansBefore\x12\x17\n" +
+	" \x01(\x04R\rorphansBefore\x12?\n" +
+	"\rlost_promises\x18\xa08 \x03(\v2\x19.sluice.wire.LostPromisesR\flostPromises\x12\x17\n" +
 	"\x06server\x18\xe2\t \x01(\tR\x06server\x12\x15\n" +
 	"\x05probe\x18\xaa\v \x01(\bR\x05probe\"x\n" +
 	"\x0fParticipantMark\x12\x18\n" +
@@ -11989,7 +12015,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\adecided\x18\x03 \x01(\x04R\adecided\x12\x10\n" +
 	"\x03ids\x18\x04 \x03(\x06R\x03ids\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06number\"\xb1\x02\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\"\x92\x03\n" +
 	"\bVerdicts\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -11998,7 +12024,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\x12\x1a\n" +
 	"\bdiverged\x18\x06 \x01(\bR\bdiverged\x129\n" +
 	"\bfinished\x18\xcc\b \x01(\v2\x1c.sluice.wire.ParticipantMarkR\bfinished\x12\x17\n" +
-	"\x06server\x18\xe2\t \x01(\tR\x06server\x12\x17\n" +
+	"\x06server\x18\xe2\t \x01(\tR\x06server\x129\n" +
+	"\bsearched\x18\xa08 \x01(\v2\x1c.sluice.wire.ParticipantMarkR\bsearched\x12$\n" +
+	"\rlost_promises\x18\xa18 \x01(\x04R\flostPromises\x12\x17\n" +
 	"\x06probed\x18\xaa\v \x01(\bR\x06probed\"b\n" +
 	"\x05Steps\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.sluice.wire.StepR\x05steps\x120\n" +
@@ -12646,13 +12674,14 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Reservation)(0),                    // 156: sluice.wire.Reservation
 	(*api.SubmitRequest)(nil),           // 157: sluice.v1.SubmitRequest
 	(*api.Take)(nil),                    // 158: sluice.v1.Take
-	(*Pass)(nil),                        // 159: sluice.wire.Pass
-	(*api.ConfigureRequest)(nil),        // 160: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 161: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 162: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 163: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 164: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 165: sluice.v1.Return
+	(*LostPromises)(nil),                // 159: sluice.wire.LostPromises
+	(*Pass)(nil),                        // 160: sluice.wire.Pass
+	(*api.ConfigureRequest)(nil),        // 161: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 162: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 163: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 164: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 165: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 166: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	10,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -12817,78 +12846,80 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	3,   // 159: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
 	62,  // 160: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
 	61,  // 161: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	159, // 162: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	67,  // 163: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	61,  // 164: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	66,  // 165: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 166: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	45,  // 167: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	156, // 168: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	105, // 169: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 170: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	68,  // 171: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	81,  // 172: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	80,  // 173: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	160, // 174: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	81,  // 175: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	71,  // 176: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	78,  // 177: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	76,  // 178: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	72,  // 179: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	83,  // 180: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	161, // 181: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	77,  // 182: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	78,  // 183: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	76,  // 184: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	71,  // 185: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	73,  // 186: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	162, // 187: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	162, // 188: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	81,  // 189: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	76,  // 190: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	84,  // 191: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	83,  // 192: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	82,  // 193: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	52,  // 194: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	163, // 195: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	86,  // 196: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	107, // 197: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	108, // 198: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	87,  // 199: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	164, // 200: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	165, // 201: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	102, // 202: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	98,  // 203: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 204: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 205: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	94,  // 206: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	95,  // 207: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	105, // 208: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	104, // 209: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	93,  // 210: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	45,  // 211: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	121, // 212: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	36,  // 213: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 214: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	92,  // 215: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	60,  // 216: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	88,  // 217: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 218: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	100, // 219: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	105, // 220: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	103, // 221: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	104, // 222: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	105, // 223: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 224: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	67,  // 225: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 226: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 227: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	105, // 228: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	229, // [229:229] is the sub-list for method output_type
-	229, // [229:229] is the sub-list for method input_type
-	229, // [229:229] is the sub-list for extension type_name
-	229, // [229:229] is the sub-list for extension extendee
-	0,   // [0:229] is the sub-list for field type_name
+	159, // 162: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
+	160, // 163: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	67,  // 164: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	61,  // 165: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	61,  // 166: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
+	66,  // 167: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 168: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	45,  // 169: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	156, // 170: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	105, // 171: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 172: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	68,  // 173: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	81,  // 174: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	80,  // 175: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	161, // 176: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	81,  // 177: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	71,  // 178: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	78,  // 179: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	76,  // 180: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	72,  // 181: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	83,  // 182: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	162, // 183: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	77,  // 184: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	78,  // 185: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	76,  // 186: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	71,  // 187: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	73,  // 188: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	163, // 189: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	163, // 190: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	81,  // 191: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	76,  // 192: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	84,  // 193: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	83,  // 194: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	82,  // 195: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	52,  // 196: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	164, // 197: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	86,  // 198: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	107, // 199: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	108, // 200: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	87,  // 201: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	165, // 202: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	166, // 203: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	102, // 204: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	98,  // 205: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 206: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 207: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	94,  // 208: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	95,  // 209: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	105, // 210: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	104, // 211: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	93,  // 212: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	45,  // 213: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	121, // 214: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	36,  // 215: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 216: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	92,  // 217: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	60,  // 218: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	88,  // 219: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 220: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	100, // 221: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	105, // 222: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	103, // 223: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	104, // 224: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	105, // 225: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 226: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	67,  // 227: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 228: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 229: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	105, // 230: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	231, // [231:231] is the sub-list for method output_type
+	231, // [231:231] is the sub-list for method input_type
+	231, // [231:231] is the sub-list for extension type_name
+	231, // [231:231] is the sub-list for extension extendee
+	0,   // [0:231] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }

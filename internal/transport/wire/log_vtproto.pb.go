@@ -7043,6 +7043,22 @@ func (m *Intents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LostPromises) > 0 {
+		for iNdEx := len(m.LostPromises) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LostPromises[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xc2
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.Probe {
 		i--
 		if m.Probe {
@@ -7376,6 +7392,29 @@ func (m *Verdicts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostPromises != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostPromises))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc2
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.Searched != nil {
+		size, err := m.Searched.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc2
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.Probed {
 		i--
@@ -15079,6 +15118,12 @@ func (m *Intents) SizeVT() (n int) {
 	if m.Probe {
 		n += 3
 	}
+	if len(m.LostPromises) > 0 {
+		for _, e := range m.LostPromises {
+			l = e.SizeVT()
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -15211,6 +15256,13 @@ func (m *Verdicts) SizeVT() (n int) {
 	}
 	if m.Probed {
 		n += 3
+	}
+	if m.Searched != nil {
+		l = m.Searched.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LostPromises != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.LostPromises))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -33120,6 +33172,40 @@ func (m *Intents) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Probe = bool(v != 0)
+		case 7200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostPromises", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LostPromises = append(m.LostPromises, &LostPromises{})
+			if err := m.LostPromises[len(m.LostPromises)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -34000,6 +34086,61 @@ func (m *Verdicts) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Probed = bool(v != 0)
+		case 7200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Searched", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Searched == nil {
+				m.Searched = &ParticipantMark{}
+			}
+			if err := m.Searched.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostPromises", wireType)
+			}
+			m.LostPromises = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostPromises |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

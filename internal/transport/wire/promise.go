@@ -32,3 +32,19 @@ func TableResource(service, table string) string {
 	}
 	return "(tables)/" + service + "/" + url.PathEscape(table)
 }
+
+// Orphans returns the id below which a database's reservations may be released. It also returns lost promises that it has yet to settle, or nil.
+func (in *Intents) Orphans(database string) (before uint64, unsettled *LostPromises) {
+	before = in.OrphansBefore
+	for _, lost := range slices.Backward(in.LostPromises) {
+		if !slices.Contains(lost.Settled, database) {
+			before, unsettled = min(before, lost.First), lost
+		}
+		for _, parked := range lost.Parked {
+			if parked.Promise != 0 {
+				before = min(before, parked.Promise)
+			}
+		}
+	}
+	return before, unsettled
+}

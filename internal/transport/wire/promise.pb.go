@@ -129,7 +129,8 @@ func (Pass_Kind) EnumDescriptor() ([]byte, []int) {
 type Pass struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          Pass_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=sluice.wire.Pass_Kind" json:"kind,omitempty"`
-	Promise       uint64                 `protobuf:"varint,2,opt,name=promise,proto3" json:"promise,omitempty"` // a position
+	Promise       uint64                 `protobuf:"varint,2,opt,name=promise,proto3" json:"promise,omitempty"`    // a position
+	Guarded       bool                   `protobuf:"varint,7200,opt,name=guarded,proto3" json:"guarded,omitempty"` // as in Promise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -178,19 +179,166 @@ func (x *Pass) GetPromise() uint64 {
 	return 0
 }
 
+func (x *Pass) GetGuarded() bool {
+	if x != nil {
+		return x.Guarded
+	}
+	return false
+}
+
+// LostPromises is those that a restore has cut off. See txn/intents/restored.go.
+type LostPromises struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those that were made after the backup are known only to their databases. Their ids are from `first` to below `before`.
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Before        uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	Settled       []string               `protobuf:"bytes,3,rep,name=settled,proto3" json:"settled,omitempty"` // the databases that have none of those, or may release them
+	Parked        []*LostPromises_Parked `protobuf:"bytes,4,rep,name=parked,proto3" json:"parked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostPromises) Reset() {
+	*x = LostPromises{}
+	mi := &file_internal_transport_wire_promise_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostPromises) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostPromises) ProtoMessage() {}
+
+func (x *LostPromises) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_promise_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostPromises.ProtoReflect.Descriptor instead.
+func (*LostPromises) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_promise_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LostPromises) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *LostPromises) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *LostPromises) GetSettled() []string {
+	if x != nil {
+		return x.Settled
+	}
+	return nil
+}
+
+func (x *LostPromises) GetParked() []*LostPromises_Parked {
+	if x != nil {
+		return x.Parked
+	}
+	return nil
+}
+
+type LostPromises_Parked struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Effect        uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
+	Promise       uint64                 `protobuf:"varint,2,opt,name=promise,proto3" json:"promise,omitempty"`  // that was open at the backup, or else
+	Database      string                 `protobuf:"bytes,3,opt,name=database,proto3" json:"database,omitempty"` // that has later ones
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostPromises_Parked) Reset() {
+	*x = LostPromises_Parked{}
+	mi := &file_internal_transport_wire_promise_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostPromises_Parked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostPromises_Parked) ProtoMessage() {}
+
+func (x *LostPromises_Parked) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_promise_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostPromises_Parked.ProtoReflect.Descriptor instead.
+func (*LostPromises_Parked) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_promise_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *LostPromises_Parked) GetEffect() uint64 {
+	if x != nil {
+		return x.Effect
+	}
+	return 0
+}
+
+func (x *LostPromises_Parked) GetPromise() uint64 {
+	if x != nil {
+		return x.Promise
+	}
+	return 0
+}
+
+func (x *LostPromises_Parked) GetDatabase() string {
+	if x != nil {
+		return x.Database
+	}
+	return ""
+}
+
 var File_internal_transport_wire_promise_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_promise_proto_rawDesc = "" +
 	"\n" +
-	"%internal/transport/wire/promise.proto\x12\vsluice.wire\"\x87\x01\n" +
+	"%internal/transport/wire/promise.proto\x12\vsluice.wire\"\xa2\x01\n" +
 	"\x04Pass\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.sluice.wire.Pass.KindR\x04kind\x12\x18\n" +
-	"\apromise\x18\x02 \x01(\x04R\apromise\"9\n" +
+	"\apromise\x18\x02 \x01(\x04R\apromise\x12\x19\n" +
+	"\aguarded\x18\xa08 \x01(\bR\aguarded\"9\n" +
 	"\x04Kind\x12\f\n" +
 	"\bORDINARY\x10\x00\x12\v\n" +
 	"\aPROMISE\x10\x01\x12\t\n" +
 	"\x05APPLY\x10\x02\x12\v\n" +
-	"\aRELEASE\x10\x03*8\n" +
+	"\aRELEASE\x10\x03\"\xe8\x01\n" +
+	"\fLostPromises\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x18\n" +
+	"\asettled\x18\x03 \x03(\tR\asettled\x128\n" +
+	"\x06parked\x18\x04 \x03(\v2 .sluice.wire.LostPromises.ParkedR\x06parked\x1aV\n" +
+	"\x06Parked\x12\x16\n" +
+	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x18\n" +
+	"\apromise\x18\x02 \x01(\x04R\apromise\x12\x1a\n" +
+	"\bdatabase\x18\x03 \x01(\tR\bdatabase*8\n" +
 	"\vReservation\x12\x0e\n" +
 	"\n" +
 	"UNRESERVED\x10\x00\x12\n" +
@@ -211,19 +359,22 @@ func file_internal_transport_wire_promise_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_promise_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_transport_wire_promise_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_transport_wire_promise_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_transport_wire_promise_proto_goTypes = []any{
-	(Reservation)(0), // 0: sluice.wire.Reservation
-	(Pass_Kind)(0),   // 1: sluice.wire.Pass.Kind
-	(*Pass)(nil),     // 2: sluice.wire.Pass
+	(Reservation)(0),            // 0: sluice.wire.Reservation
+	(Pass_Kind)(0),              // 1: sluice.wire.Pass.Kind
+	(*Pass)(nil),                // 2: sluice.wire.Pass
+	(*LostPromises)(nil),        // 3: sluice.wire.LostPromises
+	(*LostPromises_Parked)(nil), // 4: sluice.wire.LostPromises.Parked
 }
 var file_internal_transport_wire_promise_proto_depIdxs = []int32{
 	1, // 0: sluice.wire.Pass.kind:type_name -> sluice.wire.Pass.Kind
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 1: sluice.wire.LostPromises.parked:type_name -> sluice.wire.LostPromises.Parked
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_promise_proto_init() }
@@ -237,7 +388,7 @@ func file_internal_transport_wire_promise_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_promise_proto_rawDesc), len(file_internal_transport_wire_promise_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   1,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

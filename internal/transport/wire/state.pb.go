@@ -154,6 +154,7 @@ type ClusterRow struct {
 	Repairs               uint64                 `protobuf:"varint,10,opt,name=repairs,proto3" json:"repairs,omitempty"`
 	Commands              uint64                 `protobuf:"varint,11,opt,name=commands,proto3" json:"commands,omitempty"`
 	Resolutions           []*api.Resolution      `protobuf:"bytes,12,rep,name=resolutions,proto3" json:"resolutions,omitempty"`                                                         // the latest, oldest first
+	LostPromises          []*LostPromises        `protobuf:"bytes,7200,rep,name=lost_promises,json=lostPromises,proto3" json:"lost_promises,omitempty"`                                 // one for each restore
 	ResolveCommands       []uint64               `protobuf:"fixed64,910,rep,packed,name=resolve_commands,json=resolveCommands,proto3" json:"resolve_commands,omitempty"`                // the gateway plus the id of each of the latest that took effect
 	OutcomeHorizon        uint64                 `protobuf:"varint,300,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"`                           // the last decision that has gone to a home, and that the orderer has forgotten
 	TracesArchivedUntilUs int64                  `protobuf:"varint,1000,opt,name=traces_archived_until_us,json=tracesArchivedUntilUs,proto3" json:"traces_archived_until_us,omitempty"` // when the last trace that is only on disk expires
@@ -310,6 +311,13 @@ func (x *ClusterRow) GetCommands() uint64 {
 func (x *ClusterRow) GetResolutions() []*api.Resolution {
 	if x != nil {
 		return x.Resolutions
+	}
+	return nil
+}
+
+func (x *ClusterRow) GetLostPromises() []*LostPromises {
+	if x != nil {
+		return x.LostPromises
 	}
 	return nil
 }
@@ -3169,6 +3177,7 @@ type Promise struct {
 	DueUs         int64                  `protobuf:"varint,4,opt,name=due_us,json=dueUs,proto3" json:"due_us,omitempty"`             // before this, its second pass does not join the lane
 	Result        []byte                 `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`                         // of its call
 	Verdict       *Verdict               `protobuf:"bytes,6,opt,name=verdict,proto3" json:"verdict,omitempty"`                       // with which it ends once it is released
+	Guarded       bool                   `protobuf:"varint,7200,opt,name=guarded,proto3" json:"guarded,omitempty"`                   // its databases list it in their guards, which keep its reads and their schemas
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3243,6 +3252,13 @@ func (x *Promise) GetVerdict() *Verdict {
 		return x.Verdict
 	}
 	return nil
+}
+
+func (x *Promise) GetGuarded() bool {
+	if x != nil {
+		return x.Guarded
+	}
+	return false
 }
 
 // PhaseRow is an attempt that has waited for promises, and that new ones wait for in turn: see txn/intents/phases.go.
@@ -6150,7 +6166,7 @@ var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\xe4\a\n" +
+	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a%internal/transport/wire/promise.proto\"\xa5\b\n" +
 	"\n" +
 	"ClusterRow\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12!\n" +
@@ -6177,7 +6193,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\arepairs\x18\n" +
 	" \x01(\x04R\arepairs\x12\x1a\n" +
 	"\bcommands\x18\v \x01(\x04R\bcommands\x127\n" +
-	"\vresolutions\x18\f \x03(\v2\x15.sluice.v1.ResolutionR\vresolutions\x12*\n" +
+	"\vresolutions\x18\f \x03(\v2\x15.sluice.v1.ResolutionR\vresolutions\x12?\n" +
+	"\rlost_promises\x18\xa08 \x03(\v2\x19.sluice.wire.LostPromisesR\flostPromises\x12*\n" +
 	"\x10resolve_commands\x18\x8e\a \x03(\x06R\x0fresolveCommands\x12(\n" +
 	"\x0foutcome_horizon\x18\xac\x02 \x01(\x04R\x0eoutcomeHorizon\x128\n" +
 	"\x18traces_archived_until_us\x18\xe8\a \x01(\x03R\x15tracesArchivedUntilUs\x12?\n" +
@@ -6472,7 +6489,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\fnever_passed\x18\xdc= \x01(\bR\vneverPassed\x12)\n" +
 	"\x04held\x18\xcd\b \x01(\v2\x14.sluice.wire.VerdictR\x04held\x12/\n" +
 	"\apromise\x18\xa8\n" +
-	" \x01(\v2\x14.sluice.wire.PromiseR\apromise\"\x97\x02\n" +
+	" \x01(\v2\x14.sluice.wire.PromiseR\apromise\"\xb2\x02\n" +
 	"\aPromise\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.sluice.wire.Promise.StageR\x05stage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -6480,7 +6497,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"overdue_us\x18\x03 \x01(\x03R\toverdueUs\x12\x15\n" +
 	"\x06due_us\x18\x04 \x01(\x03R\x05dueUs\x12\x16\n" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12.\n" +
-	"\averdict\x18\x06 \x01(\v2\x14.sluice.wire.VerdictR\averdict\"L\n" +
+	"\averdict\x18\x06 \x01(\v2\x14.sluice.wire.VerdictR\averdict\x12\x19\n" +
+	"\aguarded\x18\xa08 \x01(\bR\aguarded\"L\n" +
 	"\x05Stage\x12\r\n" +
 	"\tPROMISING\x10\x00\x12\v\n" +
 	"\aCALLING\x10\x01\x12\f\n" +
@@ -6874,33 +6892,34 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*Settings)(nil),             // 68: sluice.wire.Settings
 	(*Mark)(nil),                 // 69: sluice.wire.Mark
 	(*api.Resolution)(nil),       // 70: sluice.v1.Resolution
-	(*ErasingTools)(nil),         // 71: sluice.wire.ErasingTools
-	(*Digest)(nil),               // 72: sluice.wire.Digest
-	(*Attempt)(nil),              // 73: sluice.wire.Attempt
-	(*Standing)(nil),             // 74: sluice.wire.Standing
-	(api.Priority)(0),            // 75: sluice.v1.Priority
-	(api.Submission_State)(0),    // 76: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 77: sluice.v1.Question
-	(api.After)(0),               // 78: sluice.v1.After
-	(*Signal)(nil),               // 79: sluice.wire.Signal
-	(*api.Offer)(nil),            // 80: sluice.v1.Offer
-	(*Told)(nil),                 // 81: sluice.wire.Told
-	(*BuriedRead)(nil),           // 82: sluice.wire.BuriedRead
-	(*api.Ending)(nil),           // 83: sluice.v1.Ending
-	(*api.ApprovalDecision)(nil), // 84: sluice.v1.ApprovalDecision
-	(*Payload)(nil),              // 85: sluice.wire.Payload
-	(*Base)(nil),                 // 86: sluice.wire.Base
-	(*Watched)(nil),              // 87: sluice.wire.Watched
-	(*api.Error)(nil),            // 88: sluice.v1.Error
-	(*Verdict)(nil),              // 89: sluice.wire.Verdict
-	(*ParticipantMark)(nil),      // 90: sluice.wire.ParticipantMark
-	(*Ask)(nil),                  // 91: sluice.wire.Ask
-	(*Op)(nil),                   // 92: sluice.wire.Op
-	(*Command)(nil),              // 93: sluice.wire.Command
-	(*api.Outcome)(nil),          // 94: sluice.v1.Outcome
-	(*Effect)(nil),               // 95: sluice.wire.Effect
-	(Result_Kind)(0),             // 96: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 97: sluice.wire.Offers
+	(*LostPromises)(nil),         // 71: sluice.wire.LostPromises
+	(*ErasingTools)(nil),         // 72: sluice.wire.ErasingTools
+	(*Digest)(nil),               // 73: sluice.wire.Digest
+	(*Attempt)(nil),              // 74: sluice.wire.Attempt
+	(*Standing)(nil),             // 75: sluice.wire.Standing
+	(api.Priority)(0),            // 76: sluice.v1.Priority
+	(api.Submission_State)(0),    // 77: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 78: sluice.v1.Question
+	(api.After)(0),               // 79: sluice.v1.After
+	(*Signal)(nil),               // 80: sluice.wire.Signal
+	(*api.Offer)(nil),            // 81: sluice.v1.Offer
+	(*Told)(nil),                 // 82: sluice.wire.Told
+	(*BuriedRead)(nil),           // 83: sluice.wire.BuriedRead
+	(*api.Ending)(nil),           // 84: sluice.v1.Ending
+	(*api.ApprovalDecision)(nil), // 85: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 86: sluice.wire.Payload
+	(*Base)(nil),                 // 87: sluice.wire.Base
+	(*Watched)(nil),              // 88: sluice.wire.Watched
+	(*api.Error)(nil),            // 89: sluice.v1.Error
+	(*Verdict)(nil),              // 90: sluice.wire.Verdict
+	(*ParticipantMark)(nil),      // 91: sluice.wire.ParticipantMark
+	(*Ask)(nil),                  // 92: sluice.wire.Ask
+	(*Op)(nil),                   // 93: sluice.wire.Op
+	(*Command)(nil),              // 94: sluice.wire.Command
+	(*api.Outcome)(nil),          // 95: sluice.v1.Outcome
+	(*Effect)(nil),               // 96: sluice.wire.Effect
+	(Result_Kind)(0),             // 97: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 98: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	67, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
@@ -6908,69 +6927,70 @@ var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	68, // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
 	69, // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
 	70, // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	71, // 5: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
-	72, // 6: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
-	13, // 7: sluice.wire.ClusterRow.unclaimed:type_name -> sluice.wire.Unclaimed
-	4,  // 8: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
-	5,  // 9: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	73, // 10: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
-	42, // 11: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	74, // 12: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	75, // 13: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
-	76, // 14: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	29, // 15: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
-	77, // 16: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
-	15, // 17: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
-	11, // 18: sluice.wire.SubmissionRow.stage:type_name -> sluice.wire.Stage
-	14, // 19: sluice.wire.SubmissionRow.joins:type_name -> sluice.wire.Listener
-	78, // 20: sluice.wire.Stage.after:type_name -> sluice.v1.After
-	79, // 21: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
-	15, // 22: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	80, // 23: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
-	81, // 24: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
-	82, // 25: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	83, // 26: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
-	14, // 27: sluice.wire.BlobRow.listener:type_name -> sluice.wire.Listener
-	41, // 28: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	41, // 29: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	50, // 30: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	40, // 31: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	84, // 32: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	50, // 33: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	25, // 34: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
-	0,  // 35: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
-	28, // 36: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	84, // 37: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	85, // 38: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	84, // 39: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	51, // 40: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	86, // 41: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	87, // 42: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	88, // 43: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	42, // 44: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	89, // 45: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
-	34, // 46: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
-	1,  // 47: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
-	89, // 48: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
-	66, // 49: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
-	38, // 50: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	90, // 51: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
-	91, // 52: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	92, // 53: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	93, // 54: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	49, // 55: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	94, // 56: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	39, // 57: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	18, // 58: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	95, // 59: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	96, // 60: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	97, // 61: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	60, // 62: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	71, // 5: sluice.wire.ClusterRow.lost_promises:type_name -> sluice.wire.LostPromises
+	72, // 6: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
+	73, // 7: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	13, // 8: sluice.wire.ClusterRow.unclaimed:type_name -> sluice.wire.Unclaimed
+	4,  // 9: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
+	5,  // 10: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
+	74, // 11: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	42, // 12: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
+	75, // 13: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	76, // 14: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
+	77, // 15: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	29, // 16: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
+	78, // 17: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	15, // 18: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
+	11, // 19: sluice.wire.SubmissionRow.stage:type_name -> sluice.wire.Stage
+	14, // 20: sluice.wire.SubmissionRow.joins:type_name -> sluice.wire.Listener
+	79, // 21: sluice.wire.Stage.after:type_name -> sluice.v1.After
+	80, // 22: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
+	15, // 23: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
+	81, // 24: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	82, // 25: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	83, // 26: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	84, // 27: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
+	14, // 28: sluice.wire.BlobRow.listener:type_name -> sluice.wire.Listener
+	41, // 29: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	41, // 30: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	50, // 31: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	40, // 32: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	85, // 33: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	50, // 34: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	25, // 35: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
+	0,  // 36: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
+	28, // 37: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
+	85, // 38: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	86, // 39: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	85, // 40: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	51, // 41: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	87, // 42: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	88, // 43: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	89, // 44: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	42, // 45: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	90, // 46: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	34, // 47: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
+	1,  // 48: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
+	90, // 49: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
+	66, // 50: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
+	38, // 51: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
+	91, // 52: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
+	92, // 53: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	93, // 54: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	94, // 55: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	49, // 56: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	95, // 57: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	39, // 58: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	18, // 59: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
+	96, // 60: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	97, // 61: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	98, // 62: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	60, // 63: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }
@@ -6979,6 +6999,7 @@ func file_internal_transport_wire_state_proto_init() {
 		return
 	}
 	file_internal_transport_wire_log_proto_init()
+	file_internal_transport_wire_promise_proto_init()
 	file_internal_transport_wire_state_proto_msgTypes[40].OneofWrappers = []any{}
 	file_internal_transport_wire_state_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}

@@ -324,7 +324,8 @@ func (in *Table) Defer(t *attempts.Attempt, gateway uint64, command *wire.Comman
 func (in *Table) Answered(e *wire.Effect, result *wire.Result) {
 	t := in.attempts.BornAt(e.Links.Intent)
 	if t == nil || in.rows.Get(t.Born).GetEffect() != e.Id {
-		return // the attempt ended in a restore
+		in.settleLostPromises(e) // the attempt ended in a restore
+		return
 	}
 	v := result.Verdict
 	if v == nil {
@@ -341,7 +342,8 @@ func (in *Table) Answered(e *wire.Effect, result *wire.Result) {
 
 // Discard forgets every intent, so that a restore can abort its attempt. The lanes start afresh.
 // The decider may have applied an intent, and nothing else would show that, so each leaves a parked effect.
-func (in *Table) Discard() {
+func (in *Table) Discard(certain uint64) {
+	lost := in.noteLostPromises(certain)
 	for _, t := range in.unsealed {
 		in.discardUnsealed(t)
 	}
@@ -350,7 +352,11 @@ func (in *Table) Discard() {
 		intent := in.End(t)
 		in.Unpin(intent)
 		in.outbox.Cancel(intent.Effect)
-		in.parkInDoubt(in.newEffect(t, intent), t.Seal())
+		e := in.newEffect(t, intent)
+		in.parkInDoubt(e, t.Seal())
+		if lost != nil && intent.Promise != nil {
+			lost.Parked = append(lost.Parked, &wire.LostPromises_Parked{Effect: e.Id, Promise: intent.Promise.Id})
+		}
 	}
 	clear(in.returning)
 	for _, l := range in.allLanes() {

@@ -102,7 +102,7 @@ func (in *Table) pushIntents(l *lane, attempts ...*attempts.Attempt) {
 	}
 	intents := &wire.Intents{Service: l.Service, Incarnation: l.Incarnation, Decided: l.Decided, DecidedId: l.DecidedId, Server: l.Server}
 	intents.Issued, intents.Probe = l.Decided+uint64(len(l.intents)), l.ProbedUs != 0
-	intents.OrphansBefore = l.OrphansBefore
+	intents.OrphansBefore, intents.LostPromises = l.OrphansBefore, in.lostPromises()
 	for _, p := range l.Awaited {
 		intents.Awaited = append(intents.Awaited, &wire.ParticipantMark{Service: p.Service, Number: p.Number, ConfigurationVersion: p.ConfigurationVersion})
 	}
@@ -191,6 +191,10 @@ func (in *Table) TakeVerdicts(report *wire.Verdicts) {
 	defer in.returnToLanes()
 	if report.Finished != nil {
 		in.finishSubordinates(l, report)
+		return
+	}
+	if report.Searched != nil {
+		in.takeSearch(report)
 		return
 	}
 	if report.Probed {

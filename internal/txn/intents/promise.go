@@ -56,7 +56,7 @@ func passOf(intent *wire.PendingIntent) *wire.Pass {
 	if p == nil {
 		return nil
 	}
-	pass := &wire.Pass{Kind: wire.Pass_RELEASE, Promise: p.Id}
+	pass := &wire.Pass{Kind: wire.Pass_RELEASE, Promise: p.Id, Guarded: p.Guarded}
 	switch p.Stage {
 	case wire.Promise_PROMISING:
 		pass.Kind = wire.Pass_PROMISE
@@ -67,7 +67,7 @@ func passOf(intent *wire.PendingIntent) *wire.Pass {
 }
 
 func (in *Table) startPromise(t *attempts.Attempt, intent *wire.PendingIntent) {
-	intent.Promise = &wire.Promise{Id: in.log.Next(), OverdueUs: in.log.ClockUs + t.Seal().Decider.CallMs*1000 + passesUs}
+	intent.Promise = &wire.Promise{Id: in.log.Next(), OverdueUs: in.log.ClockUs + t.Seal().Decider.CallMs*1000 + passesUs, Guarded: in.guardsPromises()}
 	in.lockPromise(t, intent.Promise)
 	in.LeavePhase(t)
 	in.noteProbe(t.Seal())

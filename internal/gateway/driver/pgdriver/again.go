@@ -21,7 +21,7 @@ const firstPause, longestPause = 10 * time.Millisecond, 500 * time.Millisecond
 // asksAgain reports whether an application has raised an error in order to get another try.
 func asksAgain(err error) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && failure.Routine == raiseRoutine &&
+	return ok && failure.Routine == raiseRoutine && !keepsAPromise(failure) &&
 		slices.Contains([]string{serializationFailure, deadlockDetected, lockNotAvailable}, failure.Code)
 }
 

@@ -35,6 +35,15 @@ func (d *Driver) Check(ctx context.Context, c *catalog.Catalog) (mistakes []stri
 		return mistakes
 	}
 	check("services."+d.service.Name, d.checkCanceller)
+	if d.service.MakesPromises() {
+		check("services."+d.service.Name, func(ctx context.Context, conn *pgconn.PgConn) error {
+			missing, err := missingGuard(ctx, conn)
+			if missing != "" {
+				mistakes = append(mistakes, "services."+d.service.Name+": "+missing)
+			}
+			return err
+		})
+	}
 	for _, name := range slices.Sorted(maps.Keys(c.Records)) {
 		if records := c.Records[name]; records.Service == d.service && !records.Documents { // whose table may not be made yet
 			check("records."+name, func(ctx context.Context, conn *pgconn.PgConn) error { return d.checkTable(ctx, conn, c, records) })
@@ -88,7 +97,7 @@ func (d *Driver) checkTable(ctx context.Context, conn *pgconn.PgConn, c *catalog
 // checkPromising says nothing of a table that checkTable could not describe.
 func (d *Driver) checkPromising(ctx context.Context, records *catalog.Records) (mistakes []string) {
 	t := d.cachedTable(records)
-	if t == nil || !records.Promising.Declared() {
+	if t == nil || !d.service.MakesPromises() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, d.service.Timeout)

@@ -27,6 +27,7 @@ const (
 	undefinedTable         = "42P01"
 	undefinedObject        = "42704"
 	notInPrerequisiteState = "55000"
+	objectInUse            = "55006"
 	lockNotAvailable       = "55P03"
 	deadlockDetected       = "40P01"
 	queryCanceled          = "57014"
@@ -114,7 +115,7 @@ func causeOf(err error) cause {
 		return causeServer
 	case is("40", "53", "57", "XX"), failure.Routine == revalidateRoutine, failure.Routine == notifyRoutine:
 		return causeTransient
-	case is("08", "25P02", "26", "55006", "72", "HV") && (failure.Code != protocolViolation || failure.Routine != bindRoutine):
+	case is("08", "25P02", "26", objectInUse, "72", "HV") && (failure.Code != protocolViolation || failure.Routine != bindRoutine):
 		// A connection or a foreign server has failed, an object is in use, or a snapshot is too old.
 		return causeTransient
 	}
@@ -126,6 +127,8 @@ func keepsAPromise(failure *pgconn.PgError) bool {
 	switch failure.Code {
 	case checkViolation:
 		return failure.ConstraintName == heldCheck
+	case serializationFailure, objectInUse:
+		return failure.ConstraintName == guardName
 	case foreignKeyViolation, restrictViolation:
 		return strings.HasPrefix(failure.TableName, pinsPrefix)
 	}

@@ -75,7 +75,7 @@ const foldingSQL = `SELECT json_build_object(
 			'Indexed', EXISTS (SELECT ` + dependentsSQL + ` AND i.indexrelid IS NOT NULL),
 			'Free', has_column_privilege(c.oid, attnum, 'UPDATE') AND NOT EXISTS (SELECT ` + dependentsSQL + `
 				AND (k.contype IN ('c', 'n') OR NOT (i.indisunique OR i.indisexclusion) OR d.classid = ANY ('{pg_rewrite, pg_statistic_ext}'::regclass[])
-					OR (d.classid, d.objid) IN (SELECT tableoid, oid FROM pg_trigger WHERE tgrelid = c.oid AND ` + keepsRoomSQL + `)
+					OR (d.classid, d.objid) IN (SELECT tableoid, oid FROM pg_trigger WHERE tgrelid = c.oid AND ` + ownTriggerSQL + `)
 					OR (d.classid, d.objid) IN (SELECT tableoid, oid FROM pg_attrdef WHERE (adrelid, adnum) = (c.oid, attnum))) IS NOT TRUE)))
 		FROM pg_attribute a WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped))
 	FROM pg_class c WHERE c.oid = to_regclass($1)`

@@ -54,7 +54,7 @@ func logsOf(source string) (logs []string, ok bool) {
 // In these, $1 names a table and $2 has the names of its logs. Every schema's table of such a name counts, so no search path matters.
 const (
 	writeTriggersSQL = `FROM pg_trigger g JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = to_regclass($1)
-		AND NOT tgisinternal AND NOT ` + keepsRoomSQL + ` AND tgtype & 28 <> 0`
+		AND NOT tgisinternal AND NOT ` + ownTriggerSQL + ` AND tgtype & 28 <> 0`
 	logsSQL = `FROM pg_class c WHERE relname = ANY (string_to_array($2, ' ')::name[])`
 
 	// loggerOverloadsSQL is true if a logger's expressions might resolve to code of the user's that is not compiled.

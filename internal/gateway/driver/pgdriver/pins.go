@@ -1,16 +1,14 @@
 package pgdriver
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 
 	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
 )
 
 // This file has the statements on tables of pins. A held column changes only together with the pins that account for it (I47).
@@ -19,7 +17,7 @@ import (
 const noUnitsSQL = `SELECT (held || ' units are held, and their collection no longer declares held')::int FROM pins WHERE held > 0`
 
 // pinStatements are one table's.
-type pinStatements struct{ make, makeForParents, end, endOrphans string }
+type pinStatements struct{ make, makeForParents, keep, end, endOrphans string }
 
 func (p *promising) statements(t *table) (s pinStatements) {
 	var ownPins, isOwn, names, values []string
@@ -77,25 +75,50 @@ func (p *promising) presentParentsSQL(t *table) string {
 
 func quote(name string) string { return pgx.Identifier{name}.Sanitize() }
 
-// reservations collects the changes that some passes of one cluster make to the pins of one database.
-type reservations []*pinChanges
+// reservations collects the changes that some passes of one cluster make to the pins and the guard of one database.
+type reservations struct {
+	tables                 []*pinChanges
+	opened, closed         arrays // promises, in the guard
+	lastOpened, lastClosed driver.Pass
+}
 
 type pinChanges struct {
-	of                          *promising
-	made, madeForParents, ended arrays
-	last                        driver.Pass // that has ended
+	of                                *promising
+	made, madeForParents, kept, ended arrays
+	last                              driver.Pass // that has ended
 }
 
 func (r *reservations) in(p *promising) *pinChanges {
-	i := slices.IndexFunc(*r, func(c *pinChanges) bool { return c.of == p })
+	i := slices.IndexFunc(r.tables, func(c *pinChanges) bool { return c.of == p })
 	if i < 0 {
-		i, *r = len(*r), append(*r, &pinChanges{of: p})
+		i, r.tables = len(r.tables), append(r.tables, &pinChanges{of: p})
 	}
-	return (*r)[i]
+	return r.tables[i]
 }
 
-func (r *reservations) make(pass driver.Pass, pins ...pin) {
+// make takes a promise and its pins. rows has nothing for the steps of other databases.
+func (r *reservations) make(intent *driver.Intent, rows []promisedRow, pins []pin) {
+	pass := intent.Pass
+	for i, row := range rows {
+		if row.promising == nil {
+			continue
+		}
+		if pass.Guarded && row.GuardUsable != nil && intent.Steps[i].Reservation != wire.Reservation_UNRESERVED && r.lastOpened != pass {
+			r.lastOpened = pass
+			r.opened.promise(pass)
+		}
+		if keepsRow(intent, i) && i == row.firstStep {
+			kept := &r.in(row.promising).kept
+			kept.promise(pass)
+			for _, segment := range row.segments {
+				kept.text(segment)
+			}
+		}
+	}
 	for _, p := range pins {
+		if rows[p.step].promising == nil {
+			continue
+		}
 		made := &r.in(p.of).made
 		made.promise(pass)
 		made.integer(p.held)
@@ -120,55 +143,34 @@ func (a *arrays) promise(pass driver.Pass) {
 }
 
 func (r *reservations) end(p *promising, pass driver.Pass) {
+	if pass.Guarded && p.GuardUsable != nil && r.lastClosed != pass {
+		r.lastClosed = pass
+		r.closed.promise(pass)
+	}
 	if c := r.in(p); p.PinsExist && c.last != pass {
 		c.last, c.ended.next = pass, 0
 		c.ended.integer(int64(pass.Promise))
 	}
 }
 
-func (r reservations) makings() (queries []query) {
-	for _, c := range r {
+func (r *reservations) makings() (queries []query) {
+	for _, c := range r.tables {
 		queries = c.made.appendQuery(queries, query{sql: c.of.sql.make})
 		queries = c.madeForParents.appendQuery(queries, query{sql: c.of.sql.makeForParents})
 	}
-	return queries
+	for _, c := range r.tables {
+		queries = c.kept.appendQuery(queries, query{sql: c.of.sql.keep})
+	}
+	return r.opened.appendQuery(queries, query{sql: openPromisesSQL})
 }
 
-func (r reservations) endings() (queries []query) {
-	for _, c := range r {
+func (r *reservations) endings() (queries []query) {
+	queries = r.closed.appendQuery(nil, query{sql: endPromisesSQL})
+	for _, c := range r.tables {
 		for _, q := range c.ended.appendQuery(nil, query{sql: c.of.sql.end}) {
 			q.params = append(q.params, []byte(c.last.Cluster))
 			queries = append(queries, q)
 		}
 	}
 	return queries
-}
-
-var _ driver.Promiser = (*Driver)(nil)
-
-// ReleaseOrphans implements driver.Promiser.
-func (d *Driver) ReleaseOrphans(ctx context.Context, deadline time.Time, cluster string, before uint64) driver.Answer {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	answer := driver.Answer{Kind: driver.Done}
-	for _, records := range d.service.Postgres.Collections {
-		if !records.Promising.Declared() {
-			continue
-		}
-		err := d.borrow(ctx, func(conn *pgconn.PgConn) error {
-			t, err := d.table(ctx, conn, records)
-			if err != nil {
-				return err
-			}
-			p, err := promisingOf(ctx, sendOn(conn), t)
-			if err != nil || !p.PinsExist {
-				return err
-			}
-			return exchangeAndReset(ctx, conn, query{sql: p.sql.endOrphans, params: texts(number(before), cluster)})
-		})
-		if err != nil {
-			answer = d.failed(driver.Retry, err)
-		}
-	}
-	return answer
 }

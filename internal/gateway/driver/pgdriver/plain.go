@@ -27,7 +27,7 @@ const overloadsSQL = `(EXISTS (SELECT FROM pg_cast WHERE oid >= 16384 AND castso
 // own types and functions. So the functions are taken from the parsed expressions, where set_config and nextval would be.
 // A foreign key and a deferrable constraint both have triggers.
 const plainSQL = `(c.relkind = 'r' AND NOT c.relispartition AND NOT c.relrowsecurity AND NOT ` + overloadsSQL + `
-	AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid)
+	AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND NOT ` + ownTriggerSQL + `)
 	AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid)
 	AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attidentity <> '')
 	AND NOT EXISTS (SELECT FROM (SELECT classid, objid ` + partsSQL + `

@@ -24,11 +24,11 @@ const pinsUsableSQL = `(SELECT relpersistence = 'p' AND NOT relrowsecurity
 	AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = pins) AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = pins AND NOT tgisinternal)
 	FROM pg_class WHERE oid = pins)`
 
-// pinsStampSQL changes with all that a promise needs of the pins of c. Their keys to the parents of c do not depend on c.
-const pinsStampSQL = `(SELECT concat(` + pinsUsableSQL + `, ARRAY(SELECT oid FROM pg_constraint WHERE conrelid = pins ORDER BY 1),
-	ARRAY(SELECT xmin FROM pg_trigger WHERE ` + keepsRoomSQL + `
-		AND tgrelid = ANY (c.oid || CASE WHEN c.relkind = 'p' THEN ARRAY` + partitionsSQL + ` END) ORDER BY oid))
-	FROM to_regclass(` + pinsNameSQL + `) pins WHERE pins IS NOT NULL)`
+// pinsStampSQL changes with all that a promise needs of the pins of c, and of the guard. The pins' keys to the parents of c do not depend on c.
+const pinsStampSQL = `concat((SELECT concat(` + pinsUsableSQL + `, ARRAY(SELECT oid FROM pg_constraint WHERE conrelid = pins ORDER BY 1))
+		FROM to_regclass(` + pinsNameSQL + `) pins WHERE pins IS NOT NULL), ' ', ` + guardUsableSQL + `,
+	ARRAY(SELECT xmin FROM pg_trigger WHERE tgrelid = ANY (c.oid || CASE WHEN c.relkind = 'p' THEN ARRAY` + partitionsSQL + ` END)
+		AND (tgisinternal OR ` + ownTriggerSQL + `) ORDER BY oid))`
 
 // enforcedSQL is true unless the constraint k is NOT ENFORCED.
 const enforcedSQL = `to_json(k) ->> 'conenforced' IS DISTINCT FROM 'false'`
@@ -48,6 +48,7 @@ const foreignKeysSQL = `(SELECT json_agg(json_build_object('Parent', format('%s.
 // promisingSQL describes the table named $1, as a promising struct in JSON. $2 lists its key's columns, and $3 its configured ones.
 const promisingSQL = `SELECT json_build_object('Pins', ` + pinsNameSQL + `, 'PinsExist', pins IS NOT NULL,
 	'PinsUsable', ` + pinsUsableSQL + `,
+	'GuardUsable', ` + guardUsableSQL + `, 'Keepers', ` + keepersSQL + `,
 	'Roomy', ` + roomySQL + `,
 	'Parents', (SELECT ` + foreignKeysSQL + ` FROM (SELECT c.oid) one (source)),
 	'PinKeys', (SELECT ` + foreignKeysSQL + ` FROM (SELECT pins) one (source)),
@@ -58,7 +59,7 @@ const promisingSQL = `SELECT json_build_object('Pins', ` + pinsNameSQL + `, 'Pin
 	'Partitioning', ARRAY(SELECT attname FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (objid, objsubid) WHERE classid = c.tableoid
 		AND objid = ANY (parts || ARRAY(SELECT pg_partition_ancestors(c.oid)::oid)) AND (refclassid, refobjid, refobjsubid) = (classid, objid, 0)),
 	'BeforeUpdate', ARRAY(SELECT prosrc FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
-		WHERE tgrelid = ANY (parts) AND NOT tgisinternal AND NOT ` + keepsRoomSQL + ` AND tgtype & 18 = 18),
+		WHERE tgrelid = ANY (parts) AND NOT tgisinternal AND NOT ` + ownTriggerSQL + ` AND tgtype & 18 = 18),
 	'Unsteady', EXISTS (SELECT FROM (SELECT conbin::text FROM pg_constraint WHERE conrelid = ANY (parts) OR contypid IN (` + usersTypesSQL + `)) checks (tree)
 		WHERE tree ~ 'SQLVALUEFUNCTION' OR EXISTS (SELECT ` + callsSQL + ` WHERE provolatile <> 'i'))
 		OR EXISTS (SELECT FROM (SELECT adbin::text, adnum FROM pg_attrdef WHERE adrelid = c.oid) defaults (tree, n),
@@ -79,8 +80,10 @@ type promising struct {
 		Whole     bool // it is not one partition's
 	}
 	Parts        []tablePart
-	Partitioning []string // the columns of its partition keys, and of its parents'
-	Roomy        []string // see room.go
+	Partitioning []string        // the columns of its partition keys, and of its parents'
+	Roomy        map[string]bool // see room.go
+	GuardUsable  *bool           // or nil if there is none (guard.go)
+	Keepers      []string
 	BeforeUpdate []string // the code of the triggers that run before an update, and so have the last word on the row
 	Unsteady     bool     // a check or a default may give another result the next time
 
@@ -98,9 +101,9 @@ type promising struct {
 	outdated []string // what should be changed in the schema, though promises can be made without
 
 	// Each is why something cannot be promised, with the remedy.
-	unshared, unexclusive, unheld string
-	unadded, uncredited, roomless map[string]string // by column
-	limits                        map[string]int64  // the greatest value of each column's type
+	unshared, unexclusive, unheld, unkept string
+	unadded, uncredited, roomless         map[string]string // by column
+	limits                                map[string]int64  // the greatest value of each column's type
 }
 
 // pinnedKey is a foreign key.
@@ -141,6 +144,7 @@ func promisingOf(ctx context.Context, send sender, t *table) (*promising, error)
 	p.judgeTable(t)
 	p.judgeColumns(t)
 	p.sql = p.statements(t)
+	p.judgeGuard(t)
 	t.promises.Store(p)
 	return p, nil
 }
@@ -249,8 +253,10 @@ func (p *promising) judgeColumns(t *table) {
 		if p.unadded[c.Name] == "" && c.greatest()/2 < maxSharers {
 			p.uncredited[c.Name] = mayOverflow(c.Name)
 		}
-		if isInteger && !entangled && b.other == "" && p.uncredited[c.Name] == "" && !slices.Contains(p.Roomy, c.Name) {
-			p.roomless[c.Name] = p.missingRoom(t, c)
+		if isCurrent, exists := p.Roomy[c.Name]; exists && !isCurrent {
+			p.outdated = append(p.outdated, "the trigger that keeps room in the column "+c.quoted+" refuses more than it must; run: "+p.roomOf(t, c).Statements())
+		} else if !exists && isInteger && !entangled && b.other == "" && p.uncredited[c.Name] == "" {
+			p.roomless[c.Name] = "nothing keeps room for credits to the column " + c.quoted + "; run: " + p.roomOf(t, c).Statements()
 		}
 	}
 }
@@ -303,7 +309,7 @@ func (p *promising) refuse(reason string) error {
 
 // mistakes says what keeps a table from doing what its collection declares.
 func (p *promising) mistakes(t *table) (reasons []string) {
-	reasons = slices.Clone(p.outdated)
+	reasons = append([]string{p.unkept}, p.outdated...)
 	if p.Pinned {
 		reasons = append(reasons, p.unshared, p.unadded[p.HeldField])
 	}

@@ -73,8 +73,9 @@ type pin struct {
 	withPresentParents bool // see presentParentsSQL
 }
 
-// pinsOf returns what a promise whose steps have all held must insert, or else an error and its step. rows has nothing for an unreserved step.
-func pinsOf(steps []driver.Step, rows []promisedRow) (pins []pin, at int, err error) {
+// pinsOf returns what a promise whose steps have all held must insert, or else an error and its step. rows needs nothing for a row that is neither reserved nor kept.
+func pinsOf(intent *driver.Intent, rows []promisedRow) (pins []pin, at int, err error) {
+	steps := intent.Steps
 	for i, step := range steps {
 		var next pin
 		switch r := rows[i]; {
@@ -91,7 +92,8 @@ func pinsOf(steps []driver.Step, rows []promisedRow) (pins []pin, at int, err er
 			pins = append(pins, next)
 		}
 	}
-	return pins, 0, nil
+	at, err = checkGuard(intent, rows)
+	return pins, at, err
 }
 
 func (r promisedRow) ownPin() pin {

@@ -63,7 +63,7 @@ func pass(kind wire.Pass_Kind, promise uint64, all ...driver.Step) driver.Intent
 			all[i] = driver.Step{Records: step.Records, Key: step.Key, Op: &wire.Op{}, Reservation: step.Reservation}
 		}
 	}
-	return driver.Intent{Pass: driver.Pass{Kind: kind, Cluster: "c", Promise: promise}, Steps: all}
+	return driver.Intent{Pass: driver.Pass{Kind: kind, Cluster: "c", Promise: promise, Guarded: true}, Steps: all}
 }
 
 func (l *lab) passes(intents ...driver.Intent) []*wire.Verdict {

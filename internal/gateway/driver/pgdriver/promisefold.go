@@ -31,7 +31,7 @@ func leastFolded(intents []driver.Intent) int {
 func (f *fold) admitPass(ctx context.Context, in *foldedIntent) error {
 	for i, r := range in.rows {
 		t, reserved := r.in, in.Steps[i].Reservation != wire.Reservation_UNRESERVED
-		if !reserved && !r.mayBeHeld() {
+		if !reserved && !r.mayBeHeld() && !keepsRow(in.Intent, i) {
 			continue
 		}
 		if reserved && (!t.Writes || r.Triggers) {
@@ -62,7 +62,7 @@ func (t *foldedTable) findPromising(ctx context.Context) error {
 // forgetPasses starts a pass over the intents.
 func (f *fold) forgetPasses() {
 	for _, p := range f.parts {
-		p.reservations = nil
+		p.reservations = reservations{}
 		for _, t := range p.tables {
 			t.promised = arrays{}
 			for _, r := range t.rows {
@@ -96,7 +96,7 @@ func (f *fold) applyPass(in *foldedIntent, apply stepFunc, before []version) (st
 	if isForecast := in.rows[0].state == 0; isForecast {
 		return 0, nil
 	}
-	pins, step, err := pinsOf(in.Steps, rows)
+	pins, step, err := pinsOf(in.Intent, rows)
 	if err != nil {
 		return step, err
 	}
@@ -104,7 +104,15 @@ func (f *fold) applyPass(in *foldedIntent, apply stepFunc, before []version) (st
 	for _, p := range pins {
 		r := in.rows[p.step]
 		r.held += p.held
-		r.in.part.reservations.make(in.Pass, p)
+	}
+	for _, part := range f.parts {
+		own := slices.Clone(rows)
+		for i, r := range in.rows {
+			if r.in.part != part {
+				own[i] = promisedRow{}
+			}
+		}
+		part.reservations.make(in.Intent, own, pins)
 	}
 	return 0, nil
 }

@@ -23,7 +23,7 @@ func TestAnInsertThatWouldFailIsNotPromised(t *testing.T) {
 	for name, c := range map[string]struct{ schema, declared, grants, want string }{
 		"a generated column overflows": {schema: "ALTER TABLE t ADD total int GENERATED ALWAYS AS (n * m) STORED", want: "22003"},
 		"a sequence has run out":       {schema: "ALTER TABLE t ADD id smallserial; SELECT setval('t_id_seq', 32767)", want: "2200H"},
-		"a sequence is not granted":    {schema: "ALTER TABLE t ADD id serial", grants: "GRANT ALL ON t TO who", want: "42501"},
+		"a sequence is not granted":    {schema: "ALTER TABLE t ADD id serial", grants: "GRANT ALL ON t, sluice_guard.kept TO who", want: "42501"},
 		"the pins are not granted":     {declared: "pinned = true\n", grants: "GRANT ALL ON t TO who", want: "SELECT, INSERT and DELETE"},
 	} {
 		checks[name] = func(l *lab) {
@@ -60,9 +60,9 @@ func TestAPromiseIsKept(t *testing.T) {
 			l.startPromising(keptSchema, keptConfig+heldUnits)
 			take := shared(l.add("t/a", -2))
 			l.pass("accepted", wire.Pass_PROMISE, 1, take)
-			l.db.Run(l, "ALTER TABLE t ALTER held DROP DEFAULT; ALTER TABLE t RENAME held TO kept")
+			l.db.Run(l, forced+"ALTER TABLE t ALTER held DROP DEFAULT; ALTER TABLE t RENAME held TO kept")
 			l.pass("refused", wire.Pass_RELEASE, 1, take)
-			l.db.Run(l, "ALTER TABLE t RENAME kept TO held")
+			l.db.Run(l, forced+"ALTER TABLE t RENAME kept TO held")
 			l.pass("accepted", wire.Pass_RELEASE, 1, take)
 			l.want("SELECT held FROM t", "0")
 		},
@@ -120,9 +120,9 @@ func TestAPromiseGoesByTheConstraintsOfItsOwnMoment(t *testing.T) {
 	}
 	checks["a revoked DELETE on the pins"] = func(l *lab) {
 		l.startPromising(keptSchema, keptConfig+heldUnits)
-		l.asRole("GRANT ALL ON t, sluice_pins_t TO PUBLIC")
+		l.asRole("GRANT ALL ON t, sluice_pins_t, sluice_guard.kept TO PUBLIC")
 		l.pass("accepted", wire.Pass_PROMISE, 1, shared(l.add("t/a", -1)))
-		l.db.Run(l, "REVOKE DELETE ON sluice_pins_t FROM PUBLIC")
+		l.db.Run(l, forced+"REVOKE DELETE ON sluice_pins_t FROM PUBLIC")
 		l.wantIn(l.pass("refused", wire.Pass_PROMISE, 2, shared(l.add("t/a", -1))).Reason, "SELECT, INSERT and DELETE")
 	}
 	runAll(t, checks)
@@ -143,8 +143,13 @@ func TestAPromisedCreditKeepsItsRoom(t *testing.T) {
 			l.db.Run(l, "UPDATE t SET n = 2147483647 - 2 * 16383")
 			l.pass("accepted", wire.Pass_APPLY, 1, credit)
 			l.pass("accepted", wire.Pass_APPLY, 2, credit)
-			l.wantFailure("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; UPDATE t SET n = 2147483647", "no room")
-			l.db.Run(l, "UPDATE t SET n = 2147483647")
+			l.db.Run(l, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; UPDATE t SET n = 2147483647")
+		}
+		checks[name+", from a program with an older snapshot"] = func(l *lab) {
+			credit := start(l)
+			older := l.olderSnapshot()
+			l.pass("accepted", wire.Pass_PROMISE, 1, credit)
+			l.wantIn(older("UPDATE t SET n = 2147483647"), "no room")
 		}
 		checks[name+", from a role that cannot read the pins"] = func(l *lab) {
 			credit := start(l)
@@ -166,7 +171,7 @@ func TestAPromisedCreditKeepsItsRoom(t *testing.T) {
 		checks[name+", or is refused"] = func(l *lab) {
 			credit := start(l)
 			l.pass("accepted", wire.Pass_PROMISE, 1, credit)
-			l.db.Run(l, "ALTER TABLE t DISABLE TRIGGER USER")
+			l.db.Run(l, forced+"ALTER TABLE t DISABLE TRIGGER USER")
 			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 2, credit).Reason, "nothing keeps room")
 		}
 	}

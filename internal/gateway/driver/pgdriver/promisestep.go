@@ -20,7 +20,7 @@ func (s *stepper) applyPass(ctx context.Context) error {
 	rows := make([]promisedRow, len(s.Steps))
 	var changes reservations
 	for i, u := range s.uses {
-		if s.Steps[i].Reservation == wire.Reservation_UNRESERVED {
+		if s.Steps[i].Reservation == wire.Reservation_UNRESERVED && !keepsRow(&s.Intent, i) {
 			continue
 		}
 		p, err := promisingOf(ctx, s.send, u.table)
@@ -62,13 +62,13 @@ func (s *stepper) promise(ctx context.Context, rows []promisedRow, endings []que
 	if err := s.applyAll(ctx); err != nil {
 		return err
 	}
-	pins, step, err := pinsOf(s.Steps, rows)
+	pins, step, err := pinsOf(&s.Intent, rows)
 	if err != nil {
 		s.step, s.records[s.uses[step]].json = step, rows[step].before
 		return err
 	}
 	var changes reservations
-	changes.make(s.Pass, pins...)
+	changes.make(&s.Intent, rows, pins)
 	holds := slices.DeleteFunc(pins, func(p pin) bool { return p.held == 0 })
 	before, held, after := make([]int64, len(holds)), make([]int64, len(holds)), make([]int64, len(holds))
 	readHeld := func(into []int64) (reads []query) {

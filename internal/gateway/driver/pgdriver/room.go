@@ -20,8 +20,11 @@ import (
 // keepsRoomSQL is true for the row of such a trigger in pg_trigger.
 const keepsRoomSQL = `starts_with(tgname, 'sluice_room_')`
 
-// roomySQL lists the columns of the table c whose trigger is enabled in all its `parts`, and counts its present pins.
-const roomySQL = `ARRAY(SELECT attname FROM pg_trigger g JOIN pg_proc f ON f.oid = tgfoid JOIN pg_depend ON (classid, objid) = (g.tableoid, g.oid)
+// ownTriggerSQL is also true for those of the guard, which change nothing either.
+const ownTriggerSQL = `(` + keepsRoomSQL + ` OR starts_with(tgname, 'sluice_keep_'))`
+
+// roomySQL lists the columns of the table c whose trigger is enabled in all its `parts`, and counts its present pins. It says of each whether that asks the guard.
+const roomySQL = `(SELECT json_object_agg(attname, strpos(prosrc, 'sluice_guard') > 0) FROM pg_trigger g JOIN pg_proc f ON f.oid = tgfoid JOIN pg_depend ON (classid, objid) = (g.tableoid, g.oid)
 	JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
 	WHERE tgrelid = c.oid AND attrelid = c.oid AND ` + keepsRoomSQL + ` AND strpos(prosrc, ` + pinsNameSQL + ` || ' ') > 0
 	AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (parts) AND tgname = g.tgname AND tgenabled IN ('D', 'R')))`
@@ -34,28 +37,27 @@ type Room struct {
 	IsOwnPin      string // a condition on the rows `pin` and `new`
 }
 
-// Statements makes the column's trigger. A transaction with an older snapshot could miss a pin, so it must leave room for all that there can be.
+// Statements makes the column's trigger. A transaction with an older snapshot could miss a pin, so while any promise is open it must leave room for all that there can be.
 // The function has its owner's rights, since another program may have none on the pins.
 func (r Room) Statements() string {
 	name, half := fmt.Sprintf("sluice_room_%.8x", sha256.Sum256([]byte(r.Table+"."+r.Column))), r.Limit/2
-	pins := fmt.Sprintf("CASE current_setting('transaction_isolation') WHEN 'read committed' THEN (SELECT count(*) FROM %s pin WHERE %s) ELSE %d END",
-		r.Pins, r.IsOwnPin, maxSharers)
-	body := fmt.Sprintf("BEGIN IF new.%s > %d - %d * (%s) THEN RAISE restrict_violation USING TABLE = '%s' || tg_table_name, "+
+	count := fmt.Sprintf("DECLARE pins bigint := (SELECT count(*) FROM %s pin WHERE %s); BEGIN "+
+		"IF current_setting('transaction_isolation') <> 'read committed' THEN IF sluice_guard.is_kept(0) THEN pins := %d; END IF; END IF;", r.Pins, r.IsOwnPin, maxSharers)
+	body := fmt.Sprintf("%s IF new.%s > %d - %d * pins THEN RAISE restrict_violation USING TABLE = '%s' || tg_table_name, "+
 		"MESSAGE = 'this value may leave no room for the credits that Sluice has promised'; END IF; RETURN NULL; END",
-		r.Column, r.Limit, half/maxSharers, pins, pinsPrefix)
+		count, r.Column, r.Limit, half/maxSharers, pinsPrefix)
 	return fmt.Sprintf("CREATE OR REPLACE FUNCTION %[1]s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $%[1]s$ %[2]s $%[1]s$; "+
 		"REVOKE EXECUTE ON FUNCTION %[1]s() FROM PUBLIC; "+
 		"CREATE OR REPLACE TRIGGER %[1]s AFTER UPDATE ON %[3]s FOR EACH ROW WHEN (new.%[4]s > %[5]d AND new.%[4]s > old.%[4]s) EXECUTE FUNCTION %[1]s();",
 		name, body, r.Table, r.Column, half)
 }
 
-func (p *promising) missingRoom(t *table, c *column) string {
+func (p *promising) roomOf(t *table, c *column) Room {
 	var isOwn []string
 	for i, key := range t.key {
 		isOwn = append(isOwn, fmt.Sprintf("pin.%s %s new.%s", p.own.Pins[i], key.equals(), key.quoted))
 	}
-	room := Room{Table: t.Qualified, Pins: p.Pins, Column: c.quoted, Limit: c.greatest(), IsOwnPin: strings.Join(isOwn, " AND ")}
-	return "nothing keeps room for credits to the column " + c.quoted + "; run: " + room.Statements()
+	return Room{Table: t.Qualified, Pins: p.Pins, Column: c.quoted, Limit: c.greatest(), IsOwnPin: strings.Join(isOwn, " AND ")}
 }
 
 // mayTakeRoom reports whether an add leaves a value that the trigger would look at. A fold makes its pins too late for that. p may be nil.

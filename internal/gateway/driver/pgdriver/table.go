@@ -24,8 +24,8 @@ const unloggedSQL = `CASE WHEN c.relpersistence <> 'p' THEN c.oid::regclass::tex
 	(SELECT min(oid::regclass::text) FROM pg_class WHERE oid = ANY (ARRAY` + partitionsSQL + `) AND relkind = 'r' AND relpersistence <> 'p') END`
 
 // triggersSQL is true if the table c, or one of its partitions, has a trigger of the user's.
-const triggersSQL = `(EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal AND NOT ` + keepsRoomSQL + ` AND tgrelid = c.oid) OR c.relkind = 'p' AND
-	EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal AND NOT ` + keepsRoomSQL + ` AND tgrelid = ANY (ARRAY` + partitionsSQL + `)))`
+const triggersSQL = `(EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal AND NOT ` + ownTriggerSQL + ` AND tgrelid = c.oid) OR c.relkind = 'p' AND
+	EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal AND NOT ` + ownTriggerSQL + ` AND tgrelid = ANY (ARRAY` + partitionsSQL + `)))`
 
 // cascadesSQL is true if a foreign key passes on an update of the table c, in a column that is not among those of its key, $2.
 const cascadesSQL = `EXISTS (SELECT FROM pg_constraint JOIN pg_attribute ON attrelid = confrelid AND attnum = ANY (confkey)

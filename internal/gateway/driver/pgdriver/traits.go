@@ -29,7 +29,7 @@ var changingSession, handlingErrors = regexp.MustCompile(sessionPattern), regexp
 // A compiled function is trusted if it is not volatile, or if it comes from one of three extensions that make ids, hashes and times.
 const traitsSQL = `WITH functions AS (SELECT p.oid, lower(proname) AS name, provolatile = 'v' AS volatile, lanname, probin, proconfig,
 			concat_ws(';', prosrc, pg_get_function_arguments(p.oid), proconfig) AS source
-		FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384),
+		FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384 AND ` + outsideGuardSQL + `),
 	suspects AS (SELECT name, NOT volatile OR strpos((SELECT lower(string_agg(source, ';')) FROM functions WHERE lanname <> 'c'), name) > 0
 			OR EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid = f.oid) AS called
 		FROM functions f WHERE CASE WHEN lanname = 'c' THEN volatile AND probin !~ '/(uuid-ossp|pgcrypto|moddatetime)$'

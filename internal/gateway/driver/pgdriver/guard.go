@@ -1,0 +1,147 @@
+package pgdriver
+
+import (
+	"context"
+	"crypto/sha256"
+	_ "embed"
+	"encoding/binary"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
+)
+
+// A database's **guard** (guard.sql) lists its open promises, and the rows that they have only read. Triggers refuse a change to such a row,
+// and an event trigger refuses a migration that could rule out a promised write. Otherwise:
+//
+//	a promise reads that an account is open, and calls     another program closes the account, since it has no orders
+//	the apply inserts an order
+//
+// The guard is rows and triggers, and no lock, so it outlives any session. The driver does not install it: Check prints the SQL.
+
+//go:embed guard.sql
+var guardSQL string
+
+const (
+	guardName = "sluice_guard" // of its schema, and of the constraint that its errors name
+
+	// keptSQL is the guard's table, or NULL.
+	keptSQL = `(SELECT oid FROM pg_class WHERE relname = 'kept' AND relnamespace = to_regnamespace('sluice_guard'))`
+	// guardUsableSQL is NULL if there is no guard.
+	guardUsableSQL = `(SELECT has_table_privilege(kept, 'SELECT') AND has_table_privilege(kept, 'INSERT') AND has_table_privilege(kept, 'DELETE') FROM ` + keptSQL + ` one (kept))`
+	// outsideGuardSQL is true for a row of pg_proc that is not the guard's.
+	outsideGuardSQL = `pronamespace IS DISTINCT FROM to_regnamespace('sluice_guard')`
+
+	// keepersSQL lists the arguments of those of the guard's triggers that are enabled in all the `parts` of the table c.
+	keepersSQL = `ARRAY(SELECT encode(tgargs, 'hex') FROM pg_trigger g WHERE tgrelid = c.oid AND starts_with(tgname, 'sluice_keep_')
+		AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (parts) AND tgname = g.tgname AND tgenabled IN ('D', 'R')))`
+
+	// guardInstalledSQL also returns the role. It asks for the event triggers only if that could make them.
+	guardInstalledSQL = `SELECT ` + guardUsableSQL + ` AND (current_setting('is_superuser') = 'off'
+		OR (SELECT count(*) = 2 FROM pg_event_trigger WHERE starts_with(evtname, 'sluice_guard_') AND evtenabled IN ('O', 'A'))), quote_ident(current_user)`
+
+	openPromisesSQL = `INSERT INTO sluice_guard.kept SELECT unnest($1::text[]), unnest($2::int8[]), 0 WHERE (SELECT sluice_guard.admit_promise())`
+	endPromisesSQL  = `DELETE FROM sluice_guard.kept WHERE promise = ANY ($2::int8[]) AND cluster = ($1::text[])[1]`
+	endOrphansSQL   = `DELETE FROM sluice_guard.kept WHERE promise < $1 AND cluster = $2`
+)
+
+var sqlComment = regexp.MustCompile(`(?m)^\s*--.*$`)
+
+// GuardStatements installs a database's guard, for a role whose name is as it would stand in SQL.
+func GuardStatements(role string) string {
+	return strings.Join(strings.Fields(sqlComment.ReplaceAllString(guardSQL, "")), " ") + " GRANT SELECT, INSERT, DELETE ON sluice_guard.kept TO " + role + ";"
+}
+
+// missingGuard says what to run if the database's guard is missing or incomplete, or else returns "".
+func missingGuard(ctx context.Context, conn *pgconn.PgConn) (string, error) {
+	var installed, role string
+	if _, err := exchange(ctx, conn, query{sql: guardInstalledSQL, onRow: scan(&installed, &role)}); err != nil || installed == "t" {
+		return "", err
+	}
+	return "nothing guards its promises against migrations and other programs' writes; run: " + GuardStatements(role), nil
+}
+
+// KeptTable describes a table for the guard's triggers. Table and Key are as they would stand in SQL.
+type KeptTable struct {
+	Table string // with its schema
+	Key   []string
+	Held  string // its held column, or ""
+}
+
+// hash returns an expression that identifies a row, given the values of its key. It leaves room for the end of a range.
+func (k KeptTable) hash(values []string) string {
+	digest := sha256.Sum256([]byte(k.Table))
+	return fmt.Sprintf("hash_record_extended(ROW(%s), %d) >> 1", strings.Join(values, ", "), binary.BigEndian.Uint32(digest[:]))
+}
+
+// version is the triggers' first argument, which shows whether they were made for this description.
+func (k KeptTable) version() string { return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, k))) }
+
+var keptEvents = []string{"insert", "update", "delete", "truncate"}
+
+// Statements makes the triggers.
+func (k KeptTable) Statements() string {
+	var before, after, statements []string
+	for _, column := range k.Key {
+		before, after = append(before, "old."+column), append(after, "new."+column)
+	}
+	from, to := k.hash(before), k.hash(after)
+	when := map[string]string{
+		"insert":   "ROW WHEN (sluice_guard.is_kept(" + to + "))",
+		"update":   fmt.Sprintf("ROW WHEN (sluice_guard.is_kept(%s) OR %[1]s <> %s AND sluice_guard.is_kept(%[2]s))", from, to),
+		"delete":   "ROW WHEN (sluice_guard.is_kept(" + from + "))",
+		"truncate": "STATEMENT WHEN (sluice_guard.is_kept(0))",
+	}
+	for _, event := range keptEvents {
+		statements = append(statements, fmt.Sprintf("CREATE OR REPLACE TRIGGER sluice_keep_%s AFTER %s ON %s FOR EACH %s EXECUTE FUNCTION sluice_guard.keep_row('%s', '%s');",
+			event, strings.ToUpper(event), k.Table, when[event], k.version(), strings.ReplaceAll(k.Held, "'", "''")))
+	}
+	return strings.Join(statements, " ")
+}
+
+// judgeGuard notes whether the table has the guard's triggers.
+func (p *promising) judgeGuard(t *table) {
+	k := KeptTable{Table: t.Qualified, Held: p.HeldColumn}
+	inputs := []string{"cluster text", "promise int8"}
+	var values []string
+	for i, c := range t.key {
+		k.Key, inputs, values = append(k.Key, c.quoted), append(inputs, fmt.Sprintf("k%d text", i)), append(values, fmt.Sprintf("u.k%d::%s", i, c.Base))
+	}
+	p.sql.keep = "INSERT INTO sluice_guard.kept SELECT u.cluster, u.promise, " + k.hash(values) + " FROM " + unnest(inputs)
+	isOutdated := func(arguments string) bool { return !strings.HasPrefix(arguments, fmt.Sprintf("%x", k.version())) }
+	if len(p.Keepers) < len(keptEvents) || slices.ContainsFunc(p.Keepers, isOutdated) {
+		p.unkept = "nothing keeps the rows that a promise has read; run: " + k.Statements()
+	}
+}
+
+// keepsRow reports whether the guard keeps a step's row. No other program writes a collection of documents.
+// A database in which the promise reserves nothing has no second pass, which could end its entries.
+func keepsRow(intent *driver.Intent, i int) bool {
+	read := &intent.Steps[i]
+	if !intent.Pass.Guarded || read.Op == nil || read.Reservation != wire.Reservation_UNRESERVED || read.Records.Documents {
+		return false
+	}
+	return slices.ContainsFunc(intent.Steps, func(step driver.Step) bool {
+		return step.Reservation != wire.Reservation_UNRESERVED && step.Records.Service == read.Records.Service
+	})
+}
+
+// checkGuard says why a promise cannot be entered in the guard, and at which step.
+func checkGuard(intent *driver.Intent, rows []promisedRow) (at int, err error) {
+	const remedy = "; run the SQL that `sluice tools check` prints"
+	for i, r := range rows {
+		switch {
+		case r.promising == nil || !intent.Pass.Guarded:
+		case r.GuardUsable != nil && !*r.GuardUsable:
+			return i, r.refuse("the role needs SELECT, INSERT and DELETE on sluice_guard.kept" + remedy)
+		case r.unkept != "" && keepsRow(intent, i):
+			return i, misfitf("nothing would keep %s as the workflow has read it while the deciding call is out"+remedy, r.resource())
+		}
+	}
+	return 0, nil
+}

@@ -1,0 +1,138 @@
+//go:build integration
+
+package pgdriver_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"sluice/internal/transport/wire"
+)
+
+// forced starts a migration that the guard lets through.
+const forced = "SET LOCAL sluice_guard.force = on;"
+
+// olderSnapshot starts a transaction now, and returns a function that runs a statement in it and gives its error.
+func (l *lab) olderSnapshot() func(sql string) string {
+	tx := l.outsider("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SELECT 1")
+	return func(sql string) string {
+		_, err := tx.Exec(l.Context(), sql)
+		l.must(tx.Rollback(l.Context()))
+		return fmt.Sprint(err)
+	}
+}
+
+func TestWhatAPromiseHasReadIsKept(t *testing.T) {
+	order := func(l *lab) steps {
+		return steps{l.get("customers/bob"), l.get("customers/cy"), l.get("stock/b"), shared(l.add("stock/a", -1))}
+	}
+	changes := []string{"UPDATE customers SET name = 'x' WHERE k = 'bob'", "DELETE FROM customers WHERE k = 'bob'", "INSERT INTO customers VALUES ('cy')"}
+	checks := map[string]func(*lab){
+		"from a program with an older snapshot": func(l *lab) {
+			l.startPromising(shopSchema, shopConfig)
+			first, second := l.olderSnapshot(), l.olderSnapshot()
+			l.pass("accepted", wire.Pass_PROMISE, 1, order(l)...)
+			l.wantIn(first(changes[0]), "awaits the answer")
+			l.wantIn(second("UPDATE customers SET name = 'x' WHERE k = 'ann'"), "<nil>")
+		},
+		"but not from a hold on the row": func(l *lab) {
+			l.startPromising(shopSchema, shopConfig)
+			l.pass("accepted", wire.Pass_PROMISE, 1, order(l)...)
+			l.pass("accepted", wire.Pass_PROMISE, 2, shared(l.atLeast("stock/b", 1)))
+			l.one("busy", l.put("customers/bob", `{"name":"x"}`))
+		},
+		"or the promise is refused": func(l *lab) {
+			l.startPromising(shopSchema, shopConfig)
+			read := order(l)
+			l.db.Run(l, "ALTER TABLE customers DISABLE TRIGGER sluice_keep_delete")
+			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, read...).Reason, "tools check")
+			l.wantIn(l.unmet(), "nothing keeps the rows")
+		},
+	}
+	for name, end := range map[string]func(*lab){
+		"its apply":   func(l *lab) { l.pass("accepted", wire.Pass_APPLY, 1, order(l)[3]) },
+		"its release": func(l *lab) { l.pass("accepted", wire.Pass_RELEASE, 1, order(l)[3]) },
+		"a sweep":     func(l *lab) { l.driver.ReleaseOrphans(l.Context(), soon(), "c", 2) },
+	} {
+		checks["until "+name] = func(l *lab) {
+			l.startPromising(shopSchema, shopConfig)
+			l.pass("accepted", wire.Pass_PROMISE, 1, order(l)...)
+			for _, sql := range append([]string{"UPDATE customers SET k = 'cy' WHERE k = 'ann'", "TRUNCATE customers CASCADE"}, changes...) {
+				l.wantFailure(sql, "40001")
+			}
+			l.db.Run(l, "UPDATE customers SET name = 'x' WHERE k = 'ann'")
+			end(l)
+			l.db.Run(l, strings.Join(changes, ";"))
+			l.want("SELECT count(*) FROM sluice_guard.kept", "0")
+		}
+	}
+	runAll(t, checks)
+}
+
+func TestAMigrationCannotBreakAPromise(t *testing.T) {
+	schema := `CREATE DOMAIN small AS int; CREATE TABLE t (k text PRIMARY KEY, n small, id serial); CREATE TABLE log (k text); CREATE TABLE other (n int);
+		CREATE TYPE size AS ENUM ('s'); ALTER TABLE t ADD size size; GRANT ALL ON t TO PUBLIC;` + trigger("audit", "AFTER INSERT ON t", "INSERT INTO log VALUES (new.k)")
+	const migration = "ALTER TABLE t ADD CHECK (n < 9)"
+	start := func(l *lab) steps {
+		l.startPromising(schema, collection("t", "n")+"own_keys = true\n"+vouched)
+		return steps{exclusive(l.put("t/a", `{"n":6}`)), exclusive(l.put("t/b", `{"n":10}`))}
+	}
+	runAll(t, map[string]func(*lab){
+		"what could is refused, and nothing else": func(l *lab) {
+			puts := start(l)
+			older := l.olderSnapshot()
+			l.pass("accepted", wire.Pass_PROMISE, 1, puts[0])
+			l.wantIn(older(migration), "55006")
+			for _, sql := range []string{
+				migration, "ALTER TABLE t ADD x int NOT NULL", "ALTER TABLE t RENAME n TO m", "DROP TABLE t", "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
+				"CREATE UNIQUE INDEX ON t (n)", "CREATE UNIQUE INDEX CONCURRENTLY ON t (n)", "REVOKE INSERT ON t FROM PUBLIC", "ALTER SCHEMA public RENAME TO shop",
+				"ALTER DOMAIN small ADD CHECK (value < 5)", "ALTER SEQUENCE t_id_seq MAXVALUE 2", "ALTER TABLE log ADD CHECK (false)", "DROP TABLE log",
+				"CREATE OR REPLACE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no'; END $$", "CREATE TABLE child () INHERITS (t)",
+				"ALTER TYPE size RENAME VALUE 's' TO 'small'",
+			} {
+				l.wantFailure(sql, "55006")
+			}
+			for _, sql := range []string{
+				"ALTER TABLE other ADD CHECK (n > 0)", "CREATE INDEX CONCURRENTLY ON other (n)", "CREATE TEMP TABLE scratch ()", "CREATE VIEW v AS TABLE t",
+				"ALTER TABLE t ADD note text", "GRANT ALL ON log TO PUBLIC", "CREATE FUNCTION one() RETURNS int RETURN 1", "ALTER TYPE size ADD VALUE 'm'",
+			} {
+				l.db.Run(l, sql)
+			}
+			l.pass("accepted", wire.Pass_APPLY, 1, puts[0])
+			l.db.Run(l, migration)
+		},
+		"no promise starts while one is uncommitted": func(l *lab) {
+			puts := start(l)
+			l.outsider("REVOKE INSERT ON t FROM PUBLIC")
+			l.pass("busy", wire.Pass_PROMISE, 1, puts[0])
+		},
+		"a table's owner can drain the promises": func(l *lab) {
+			puts, owner := start(l), l.db.Text(l, "SELECT current_database()")
+			l.db.Run(l, "CREATE ROLE "+owner+"; ALTER TABLE t OWNER TO "+owner)
+			l.pass("accepted", wire.Pass_PROMISE, 1, puts[0])
+			migrated := make(chan error, 1)
+			go func() {
+				_, err := l.db.Exec(l.Context(), "SET LOCAL ROLE "+owner+"; SELECT sluice_guard.drain_promises();"+migration)
+				migrated <- err
+			}()
+			l.awaitGate()
+			l.pass("busy", wire.Pass_PROMISE, 2, puts[1])
+			l.pass("accepted", wire.Pass_APPLY, 1, puts[0])
+			l.must(<-migrated)
+			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 2, puts[1]).Reason, "23514")
+		},
+		"the guard can be installed with no superuser": func(l *lab) {
+			l.start(keptSchema, keptConfig+heldUnits)
+			l.asRole("GRANT CREATE ON DATABASE " + l.db.Text(l, "SELECT current_database()") + " TO who; GRANT CREATE ON SCHEMA public TO who; ALTER TABLE t OWNER TO who")
+			owner := l.db.Text(l, "SELECT tableowner::text FROM pg_tables WHERE tablename = 't'")
+			for _, mistake := range l.driver.Check(l.Context(), l.catalog) {
+				_, sql, _ := strings.Cut(mistake, "run: ")
+				l.db.Run(l, "SET LOCAL ROLE "+owner+";"+sql)
+			}
+			l.want("SELECT count(*) FROM pg_event_trigger", "0"+l.unmet())
+			l.pass("accepted", wire.Pass_PROMISE, 1, l.get("t/b"), shared(l.add("t/a", -1)))
+			l.wantFailure("INSERT INTO t VALUES ('b', 1)", "40001")
+		},
+	})
+}
