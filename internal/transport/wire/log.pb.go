@@ -332,7 +332,7 @@ func (x Payload_Strings) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Payload_Strings.Descriptor instead.
 func (Payload_Strings) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85, 0}
 }
 
 type Links_Followers int32
@@ -381,7 +381,7 @@ func (x Links_Followers) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Links_Followers.Descriptor instead.
 func (Links_Followers) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87, 0}
 }
 
 type AskPermit_Need int32
@@ -433,7 +433,7 @@ func (x AskPermit_Need) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AskPermit_Need.Descriptor instead.
 func (AskPermit_Need) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93, 0}
 }
 
 type Result_Kind int32
@@ -485,7 +485,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -673,6 +673,7 @@ type Command struct {
 	//	*Command_Chunks
 	//	*Command_AddHome
 	//	*Command_RaiseLevel
+	//	*Command_Callers
 	//	*Command_PauseReturns
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -1170,6 +1171,15 @@ func (x *Command) GetRaiseLevel() uint32 {
 	return 0
 }
 
+func (x *Command) GetCallers() *Callers {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Callers); ok {
+			return x.Callers
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetPauseReturns() *Pause {
 	if x != nil {
 		if x, ok := x.Body.(*Command_PauseReturns); ok {
@@ -1363,6 +1373,10 @@ type Command_RaiseLevel struct {
 	RaiseLevel uint32 `protobuf:"varint,700,opt,name=raise_level,json=raiseLevel,proto3,oneof"`
 }
 
+type Command_Callers struct {
+	Callers *Callers `protobuf:"bytes,7900,opt,name=callers,proto3,oneof"` // from level 5
+}
+
 type Command_PauseReturns struct {
 	PauseReturns *Pause `protobuf:"bytes,302,opt,name=pause_returns,json=pauseReturns,proto3,oneof"`
 }
@@ -1456,6 +1470,8 @@ func (*Command_Chunks) isCommand_Body() {}
 func (*Command_AddHome) isCommand_Body() {}
 
 func (*Command_RaiseLevel) isCommand_Body() {}
+
+func (*Command_Callers) isCommand_Body() {}
 
 func (*Command_PauseReturns) isCommand_Body() {}
 
@@ -3791,6 +3807,7 @@ type OpaqueRead struct {
 	Caller        *Attempt               `protobuf:"bytes,1300,opt,name=caller,proto3" json:"caller,omitempty"`                            // which waits for this snapshot, so the read must not wait for its pending calls
 	ClaimMs       uint32                 `protobuf:"varint,1301,opt,name=claim_ms,json=claimMs,proto3" json:"claim_ms,omitempty"`          // unless 0, the resources stay claimed for a read that may take this long
 	EndsClaims    bool                   `protobuf:"varint,1302,opt,name=ends_claims,json=endsClaims,proto3" json:"ends_claims,omitempty"` // as a logged query: that read is over
+	Covers        bool                   `protobuf:"varint,7000,opt,name=covers,proto3" json:"covers,omitempty"`                           // as a logged query: if the read is confirmed, it is a snapshot of its attempt's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3870,6 +3887,13 @@ func (x *OpaqueRead) GetClaimMs() uint32 {
 func (x *OpaqueRead) GetEndsClaims() bool {
 	if x != nil {
 		return x.EndsClaims
+	}
+	return false
+}
+
+func (x *OpaqueRead) GetCovers() bool {
+	if x != nil {
+		return x.Covers
 	}
 	return false
 }
@@ -4122,6 +4146,7 @@ type PendingCall struct {
 	Ceiling              *int64                 `protobuf:"zigzag64,230,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`                                              // for a credit, the balance above which the service refuses it
 	SharesWithOpposites  bool                   `protobuf:"varint,231,opt,name=shares_with_opposites,json=sharesWithOpposites,proto3" json:"shares_with_opposites,omitempty"` // since level 3, an entry without it waits for those of the other sign
 	HasNeighbours        bool                   `protobuf:"varint,950,opt,name=has_neighbours,json=hasNeighbours,proto3" json:"has_neighbours,omitempty"`                     // of a purchase's hold: another purchase may have a hold on its resources at the same time
+	UndoTarget           uint64                 `protobuf:"fixed64,7000,opt,name=undo_target,json=undoTarget,proto3" json:"undo_target,omitempty"`                            // with leaves_trace: see catalog.Undo. It is 0 below level 5
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -4345,6 +4370,13 @@ func (x *PendingCall) GetHasNeighbours() bool {
 	return false
 }
 
+func (x *PendingCall) GetUndoTarget() uint64 {
+	if x != nil {
+		return x.UndoTarget
+	}
+	return 0
+}
+
 // Undo compensates pending calls, and replies when that is delivered.
 type Undo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4425,9 +4457,13 @@ type Seal struct {
 	Unchecked    []string `protobuf:"bytes,1000,rep,name=unchecked,proto3" json:"unchecked,omitempty"` // of a decline: see Outcome.unchecked
 	Told         []*Told  `protobuf:"bytes,1001,rep,name=told,proto3" json:"told,omitempty"`           // the answers of its opaque reads and its refusals
 	// Accounts whose balances are not known to have been true together, so the seal is stale: see gateway/together.go.
-	Unsteady      []string `protobuf:"bytes,1220,rep,name=unsteady,proto3" json:"unsteady,omitempty"`
-	Snapshot      bool     `protobuf:"varint,1300,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                       // it only reads, and skips the gate
-	FoundStale    bool     `protobuf:"varint,1301,opt,name=found_stale,json=foundStale,proto3" json:"found_stale,omitempty"` // set by the log: its decider has found it stale, and it waits for a rest before it asks again
+	Unsteady   []string `protobuf:"bytes,1220,rep,name=unsteady,proto3" json:"unsteady,omitempty"`
+	Snapshot   bool     `protobuf:"varint,1300,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                       // it only reads, and skips the gate
+	FoundStale bool     `protobuf:"varint,1301,opt,name=found_stale,json=foundStale,proto3" json:"found_stale,omitempty"` // set by the log: its decider has found it stale, and it waits for a rest before it asks again
+	Caller     *Attempt `protobuf:"bytes,7000,opt,name=caller,proto3" json:"caller,omitempty"`                            // of a snapshot. `told` is then judged under that workflow's id
+	Covered    []string `protobuf:"bytes,7001,rep,name=covered,proto3" json:"covered,omitempty"`                          // in order: by this snapshot, or else by those of the run's that its gateway knows of
+	// The covered resources that its opaque calls change, and that it has not read. `since` is 0 unless the gateway knows when they were covered.
+	UnreadWrites  []*OpaqueRead `protobuf:"bytes,7002,rep,name=unread_writes,json=unreadWrites,proto3" json:"unread_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4684,6 +4720,27 @@ func (x *Seal) GetFoundStale() bool {
 		return x.FoundStale
 	}
 	return false
+}
+
+func (x *Seal) GetCaller() *Attempt {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+func (x *Seal) GetCovered() []string {
+	if x != nil {
+		return x.Covered
+	}
+	return nil
+}
+
+func (x *Seal) GetUnreadWrites() []*OpaqueRead {
+	if x != nil {
+		return x.UnreadWrites
+	}
+	return nil
 }
 
 // Told is the answer of an opaque read or a refused call, which may show the trace of an undo: see package txn/traces.
@@ -5454,6 +5511,8 @@ type Stale struct {
 	Yes              uint64                 `protobuf:"varint,230,opt,name=yes,proto3" json:"yes,omitempty"`                                                      // unless 0, the position of a yes after which the opaque reads must be made again, with
 	ReadDigests      [][]byte               `protobuf:"bytes,231,rep,name=read_digests,json=readDigests,proto3" json:"read_digests,omitempty"`                    // those of the seal that put its approval request
 	Changing         *Changing              `protobuf:"bytes,1130,opt,name=changing,proto3" json:"changing,omitempty"`
+	Covered          []string               `protobuf:"bytes,7000,rep,name=covered,proto3" json:"covered,omitempty"`     // by snapshots of the attempt's that the seal left out
+	Overtaken        []string               `protobuf:"bytes,7001,rep,name=overtaken,proto3" json:"overtaken,omitempty"` // the resources of its unread_writes on which another workflow may have committed
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -5582,6 +5641,20 @@ func (x *Stale) GetReadDigests() [][]byte {
 func (x *Stale) GetChanging() *Changing {
 	if x != nil {
 		return x.Changing
+	}
+	return nil
+}
+
+func (x *Stale) GetCovered() []string {
+	if x != nil {
+		return x.Covered
+	}
+	return nil
+}
+
+func (x *Stale) GetOvertaken() []string {
+	if x != nil {
+		return x.Overtaken
 	}
 	return nil
 }
@@ -6958,6 +7031,7 @@ type Step struct {
 	// The collection of a search that stands in its place among the writes. The value of its result
 	// is the search.Digest of what the run was told. An earlier step has the same search's committed records.
 	Searched      string `protobuf:"bytes,7,opt,name=searched,proto3" json:"searched,omitempty"`
+	InPlace       bool   `protobuf:"varint,7000,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"` // a SQL read that stands in its place among the writes. An earlier step has the same read
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7046,6 +7120,13 @@ func (x *Step) GetSearched() string {
 		return x.Searched
 	}
 	return ""
+}
+
+func (x *Step) GetInPlace() bool {
+	if x != nil {
+		return x.InPlace
+	}
+	return false
 }
 
 // Verdict is a deciding service's answer to one intent.
@@ -7565,6 +7646,8 @@ type Configuration struct {
 	KeepsStrings           bool                    `protobuf:"varint,1070,opt,name=keeps_strings,json=keepsStrings,proto3" json:"keeps_strings,omitempty"` // the text was applied at level 4 or later: see Payload.strings
 	Declarations           []*api.Declaration      `protobuf:"bytes,260,rep,name=declarations,proto3" json:"declarations,omitempty"`                       // what workers have added to the text
 	Owners                 []string                `protobuf:"bytes,870,rep,name=owners,proto3" json:"owners,omitempty"`                                   // who has last changed each of those, as in Grant. It is empty if no token has since level 3
+	Callers                *Callers                `protobuf:"bytes,7900,opt,name=callers,proto3" json:"callers,omitempty"`                                // whom the gateways have served. It is unset until one has said so at level 5
+	Original               *Original               `protobuf:"bytes,7901,opt,name=original,proto3" json:"original,omitempty"`                              // of the latest restore
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -7690,6 +7773,186 @@ func (x *Configuration) GetOwners() []string {
 	return nil
 }
 
+func (x *Configuration) GetCallers() *Callers {
+	if x != nil {
+		return x.Callers
+	}
+	return nil
+}
+
+func (x *Configuration) GetOriginal() *Original {
+	if x != nil {
+		return x.Original
+	}
+	return nil
+}
+
+// Callers says whom a gateway serves. The reply has the configuration, or an error if that would make the cluster's ids new or let anybody in.
+type Callers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Anyone        bool                   `protobuf:"varint,1,opt,name=anyone,proto3" json:"anyone,omitempty"`   // it has no tokens
+	Owners        []*TokenOwner          `protobuf:"bytes,2,rep,name=owners,proto3" json:"owners,omitempty"`    // of the workers' and signallers' tokens, the oldest first
+	Serving       bool                   `protobuf:"varint,3,opt,name=serving,proto3" json:"serving,omitempty"` // it has served them since before level 5
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Callers) Reset() {
+	*x = Callers{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Callers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Callers) ProtoMessage() {}
+
+func (x *Callers) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Callers.ProtoReflect.Descriptor instead.
+func (*Callers) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *Callers) GetAnyone() bool {
+	if x != nil {
+		return x.Anyone
+	}
+	return false
+}
+
+func (x *Callers) GetOwners() []*TokenOwner {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+func (x *Callers) GetServing() bool {
+	if x != nil {
+		return x.Serving
+	}
+	return false
+}
+
+type TokenOwner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fingerprint   string                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"` // the start of the token's hash
+	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`             // as in Grant
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenOwner) Reset() {
+	*x = TokenOwner{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenOwner) ProtoMessage() {}
+
+func (x *TokenOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenOwner.ProtoReflect.Descriptor instead.
+func (*TokenOwner) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *TokenOwner) GetFingerprint() string {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return ""
+}
+
+func (x *TokenOwner) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+// Original is the cluster whose backup was restored. Under another name, its configuration is not this cluster's to use.
+type Original struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"` // of the configuration in the backup
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Original) Reset() {
+	*x = Original{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Original) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Original) ProtoMessage() {}
+
+func (x *Original) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Original.ProtoReflect.Descriptor instead.
+func (*Original) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *Original) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Original) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // Declare replaces the configuration's declarations, and replies with the configuration.
 // If that is no longer at the version `replaces`, it changes nothing.
 type Declare struct {
@@ -7707,7 +7970,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7719,7 +7982,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7732,7 +7995,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Declare) GetReplaces() uint64 {
@@ -7802,7 +8065,7 @@ type DroppedTool struct {
 
 func (x *DroppedTool) Reset() {
 	*x = DroppedTool{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7814,7 +8077,7 @@ func (x *DroppedTool) String() string {
 func (*DroppedTool) ProtoMessage() {}
 
 func (x *DroppedTool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7827,7 +8090,7 @@ func (x *DroppedTool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedTool.ProtoReflect.Descriptor instead.
 func (*DroppedTool) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *DroppedTool) GetName() string {
@@ -7905,7 +8168,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7917,7 +8180,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7930,7 +8193,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -7966,7 +8229,7 @@ type LoweredLifetime struct {
 
 func (x *LoweredLifetime) Reset() {
 	*x = LoweredLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7978,7 +8241,7 @@ func (x *LoweredLifetime) String() string {
 func (*LoweredLifetime) ProtoMessage() {}
 
 func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7991,7 +8254,7 @@ func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoweredLifetime.ProtoReflect.Descriptor instead.
 func (*LoweredLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *LoweredLifetime) GetRoute() string {
@@ -8024,7 +8287,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8036,7 +8299,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8049,7 +8312,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 type Identity struct {
@@ -8063,7 +8326,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8075,7 +8338,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8088,7 +8351,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Identity) GetCluster() string {
@@ -8137,7 +8400,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8149,7 +8412,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8162,7 +8425,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -8295,7 +8558,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8307,7 +8570,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8320,7 +8583,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -8353,7 +8616,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8365,7 +8628,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8378,7 +8641,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Route) GetName() string {
@@ -8445,7 +8708,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8457,7 +8720,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8470,7 +8733,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -8543,7 +8806,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8555,7 +8818,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8568,7 +8831,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -8659,7 +8922,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8671,7 +8934,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8684,7 +8947,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -8711,7 +8974,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8723,7 +8986,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8736,7 +8999,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Offer) GetService() string {
@@ -8770,7 +9033,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8782,7 +9045,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8795,7 +9058,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -8858,7 +9121,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8870,7 +9133,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8883,7 +9146,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -8911,7 +9174,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8923,7 +9186,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8936,7 +9199,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Grant) GetWorker() string {
@@ -8967,7 +9230,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8979,7 +9242,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8992,7 +9255,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Payload) GetTool() string {
@@ -9076,7 +9339,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9088,7 +9351,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9101,7 +9364,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -9428,7 +9691,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9440,7 +9703,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9453,7 +9716,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Links) GetLost() *Confirmed {
@@ -9951,7 +10214,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9963,7 +10226,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9976,7 +10239,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Write) GetResource() string {
@@ -10012,7 +10275,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10024,7 +10287,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10037,7 +10300,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -10084,7 +10347,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10096,7 +10359,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10109,7 +10372,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -10166,7 +10429,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10178,7 +10441,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10191,7 +10454,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -10231,7 +10494,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10243,7 +10506,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10256,7 +10519,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -10318,7 +10581,7 @@ type AskPermit struct {
 
 func (x *AskPermit) Reset() {
 	*x = AskPermit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10330,7 +10593,7 @@ func (x *AskPermit) String() string {
 func (*AskPermit) ProtoMessage() {}
 
 func (x *AskPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10343,7 +10606,7 @@ func (x *AskPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskPermit.ProtoReflect.Descriptor instead.
 func (*AskPermit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *AskPermit) GetService() string {
@@ -10413,7 +10676,7 @@ type Throttled struct {
 
 func (x *Throttled) Reset() {
 	*x = Throttled{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10425,7 +10688,7 @@ func (x *Throttled) String() string {
 func (*Throttled) ProtoMessage() {}
 
 func (x *Throttled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10438,7 +10701,7 @@ func (x *Throttled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throttled.ProtoReflect.Descriptor instead.
 func (*Throttled) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Throttled) GetSlowedUs() int64 {
@@ -10469,7 +10732,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10481,7 +10744,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10494,7 +10757,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Permit) GetGranted() bool {
@@ -10549,7 +10812,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10561,7 +10824,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10574,7 +10837,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -10649,7 +10912,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10661,7 +10924,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10674,7 +10937,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -10746,7 +11009,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10758,7 +11021,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10771,7 +11034,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -10869,7 +11132,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10881,7 +11144,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10894,7 +11157,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -11016,7 +11279,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11028,7 +11291,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11041,7 +11304,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -11091,7 +11354,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11103,7 +11366,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11116,7 +11379,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{98}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -11151,7 +11414,7 @@ type ServiceError struct {
 
 func (x *ServiceError) Reset() {
 	*x = ServiceError{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11163,7 +11426,7 @@ func (x *ServiceError) String() string {
 func (*ServiceError) ProtoMessage() {}
 
 func (x *ServiceError) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11176,7 +11439,7 @@ func (x *ServiceError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceError.ProtoReflect.Descriptor instead.
 func (*ServiceError) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *ServiceError) GetService() string {
@@ -11205,7 +11468,7 @@ type OwedTo struct {
 
 func (x *OwedTo) Reset() {
 	*x = OwedTo{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11217,7 +11480,7 @@ func (x *OwedTo) String() string {
 func (*OwedTo) ProtoMessage() {}
 
 func (x *OwedTo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11230,7 +11493,7 @@ func (x *OwedTo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedTo.ProtoReflect.Descriptor instead.
 func (*OwedTo) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *OwedTo) GetWorkflow() string {
@@ -11265,7 +11528,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11277,7 +11540,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11290,7 +11553,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{101}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *Wake) GetAsleep() []uint64 {
@@ -11320,7 +11583,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11332,7 +11595,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11398,7 +11661,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xf3\x15\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xa6\x16\n" +
 	"\aCommand\x12 \n" +
 	"\vstops_clock\x18\x94\n" +
 	" \x01(\bR\n" +
@@ -11463,7 +11726,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06chunks\x18\xac\x02 \x01(\v2\x13.sluice.wire.ChunksH\x00R\x06chunks\x12/\n" +
 	"\badd_home\x18\xad\x02 \x01(\v2\x11.sluice.wire.HomeH\x00R\aaddHome\x12\"\n" +
 	"\vraise_level\x18\xbc\x05 \x01(\rH\x00R\n" +
-	"raiseLevel\x12:\n" +
+	"raiseLevel\x121\n" +
+	"\acallers\x18\xdc= \x01(\v2\x14.sluice.wire.CallersH\x00R\acallers\x12:\n" +
 	"\rpause_returns\x18\xae\x02 \x01(\v2\x12.sluice.wire.PauseH\x00R\fpauseReturns\x1a=\n" +
 	"\x0fTimeoutsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -11695,7 +11959,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aWatched\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12+\n" +
 	"\x06bounds\x18\x02 \x01(\v2\x13.sluice.wire.AccessR\x06bounds\x12+\n" +
-	"\x06search\x18\x03 \x01(\v2\x13.sluice.wire.SearchR\x06search\"\xfc\x01\n" +
+	"\x06search\x18\x03 \x01(\v2\x13.sluice.wire.SearchR\x06search\"\x95\x02\n" +
 	"\n" +
 	"OpaqueRead\x12\x1c\n" +
 	"\tresources\x18\x01 \x03(\tR\tresources\x12\x14\n" +
@@ -11708,7 +11972,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\rR\aclaimMs\x12 \n" +
 	"\vends_claims\x18\x96\n" +
 	" \x01(\bR\n" +
-	"endsClaims\"\xa0\x02\n" +
+	"endsClaims\x12\x17\n" +
+	"\x06covers\x18\xd86 \x01(\bR\x06covers\"\xa0\x02\n" +
 	"\tLaneState\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -11724,7 +11989,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\binformed\x18x \x01(\bR\binformed\x12,\n" +
 	"\abeneath\x18\xe8\a \x03(\v2\x11.sluice.wire.ToldR\abeneath\"&\n" +
 	"\fErasingTools\x12\x16\n" +
-	"\x06routes\x18\x01 \x03(\tR\x06routes\"\x87\a\n" +
+	"\x06routes\x18\x01 \x03(\tR\x06routes\"\xa9\a\n" +
 	"\vPendingCall\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
 	"\rmade_clock_us\x18\xc8\x06 \x01(\x03R\vmadeClockUs\x12\x17\n" +
@@ -11759,12 +12024,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05floor\x18> \x01(\x12H\x00R\x05floor\x88\x01\x01\x12\x1e\n" +
 	"\aceiling\x18\xe6\x01 \x01(\x12H\x01R\aceiling\x88\x01\x01\x123\n" +
 	"\x15shares_with_opposites\x18\xe7\x01 \x01(\bR\x13sharesWithOpposites\x12&\n" +
-	"\x0ehas_neighbours\x18\xb6\a \x01(\bR\rhasNeighboursB\b\n" +
+	"\x0ehas_neighbours\x18\xb6\a \x01(\bR\rhasNeighbours\x12 \n" +
+	"\vundo_target\x18\xd86 \x01(\x06R\n" +
+	"undoTargetB\b\n" +
 	"\x06_floorB\n" +
 	"\n" +
 	"\b_ceiling\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xd9\t\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xe2\n" +
+	"\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -11802,7 +12070,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\bR\bsnapshot\x12 \n" +
 	"\vfound_stale\x18\x95\n" +
 	" \x01(\bR\n" +
-	"foundStaleB\x0f\n" +
+	"foundStale\x12-\n" +
+	"\x06caller\x18\xd86 \x01(\v2\x14.sluice.wire.AttemptR\x06caller\x12\x19\n" +
+	"\acovered\x18\xd96 \x03(\tR\acovered\x12=\n" +
+	"\runread_writes\x18\xda6 \x03(\v2\x17.sluice.wire.OpaqueReadR\funreadWritesB\x0f\n" +
 	"\r_reread_after\"h\n" +
 	"\x04Told\x12\x14\n" +
 	"\x05route\x18\x01 \x01(\tR\x05route\x12\x1c\n" +
@@ -11892,7 +12163,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"request_ms\x18\xfc\a \x01(\x03R\trequestMs\x12\x18\n" +
 	"\alead_ms\x18\xfd\a \x01(\x03R\x06leadMs\x12%\n" +
 	"\x0eclock_error_ms\x18\xfe\a \x01(\x03R\fclockErrorMs\x12\x1a\n" +
-	"\brate_key\x18\xc2\f \x01(\x06R\arateKey\"\xdf\x03\n" +
+	"\brate_key\x18\xc2\f \x01(\x06R\arateKey\"\x99\x04\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"had_claims\x18\xf0\x01 \x01(\bR\thadClaims\x12-\n" +
@@ -11909,7 +12180,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\x12\x11\n" +
 	"\x03yes\x18\xe6\x01 \x01(\x04R\x03yes\x12\"\n" +
 	"\fread_digests\x18\xe7\x01 \x03(\fR\vreadDigests\x122\n" +
-	"\bchanging\x18\xea\b \x01(\v2\x15.sluice.wire.ChangingR\bchanging\"h\n" +
+	"\bchanging\x18\xea\b \x01(\v2\x15.sluice.wire.ChangingR\bchanging\x12\x19\n" +
+	"\acovered\x18\xd86 \x03(\tR\acovered\x12\x1d\n" +
+	"\tovertaken\x18\xd96 \x03(\tR\tovertaken\"h\n" +
 	"\bChanging\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x1b\n" +
@@ -12030,7 +12303,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06probed\x18\xaa\v \x01(\bR\x06probed\"b\n" +
 	"\x05Steps\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.sluice.wire.StepR\x05steps\x120\n" +
-	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\"\x91\x02\n" +
+	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\"\xad\x02\n" +
 	"\x04Step\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x1f\n" +
 	"\x02op\x18\x02 \x01(\v2\x0f.sluice.wire.OpR\x02op\x12\x16\n" +
@@ -12040,7 +12313,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\x0e2\x18.sluice.wire.ReservationR\vreservation\x12\x18\n" +
 	"\apayload\x18\x05 \x01(\fR\apayload\x12+\n" +
 	"\x06result\x18\x06 \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1a\n" +
-	"\bsearched\x18\a \x01(\tR\bsearched\"\x87\x03\n" +
+	"\bsearched\x18\a \x01(\tR\bsearched\x12\x1a\n" +
+	"\bin_place\x18\xd86 \x01(\bR\ainPlace\"\x87\x03\n" +
 	"\aVerdict\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Verdict.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
@@ -12086,7 +12360,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04undo\x18\x02 \x03(\tR\x04undo\"L\n" +
 	"\x14EarlierOutcomeMemory\x12$\n" +
 	"\x0eraised_wall_ms\x18\x01 \x01(\x03R\fraisedWallMs\x12\x0e\n" +
-	"\x02us\x18\x02 \x01(\x03R\x02us\"\xaa\x05\n" +
+	"\x02us\x18\x02 \x01(\x03R\x02us\"\x8f\x06\n" +
 	"\rConfiguration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12*\n" +
@@ -12100,7 +12374,20 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x18earlier_outcome_memories\x18\x8f\a \x03(\v2!.sluice.wire.EarlierOutcomeMemoryR\x16earlierOutcomeMemories\x12$\n" +
 	"\rkeeps_strings\x18\xae\b \x01(\bR\fkeepsStrings\x12;\n" +
 	"\fdeclarations\x18\x84\x02 \x03(\v2\x16.sluice.v1.DeclarationR\fdeclarations\x12\x17\n" +
-	"\x06owners\x18\xe6\x06 \x03(\tR\x06owners\"\x97\x02\n" +
+	"\x06owners\x18\xe6\x06 \x03(\tR\x06owners\x12/\n" +
+	"\acallers\x18\xdc= \x01(\v2\x14.sluice.wire.CallersR\acallers\x122\n" +
+	"\boriginal\x18\xdd= \x01(\v2\x15.sluice.wire.OriginalR\boriginal\"l\n" +
+	"\aCallers\x12\x16\n" +
+	"\x06anyone\x18\x01 \x01(\bR\x06anyone\x12/\n" +
+	"\x06owners\x18\x02 \x03(\v2\x17.sluice.wire.TokenOwnerR\x06owners\x12\x18\n" +
+	"\aserving\x18\x03 \x01(\bR\aserving\"D\n" +
+	"\n" +
+	"TokenOwner\x12 \n" +
+	"\vfingerprint\x18\x01 \x01(\tR\vfingerprint\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\"8\n" +
+	"\bOriginal\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\x97\x02\n" +
 	"\aDeclare\x12\x1a\n" +
 	"\breplaces\x18\x01 \x01(\x04R\breplaces\x12:\n" +
 	"\fdeclarations\x18\x02 \x03(\v2\x16.sluice.v1.DeclarationR\fdeclarations\x121\n" +
@@ -12513,7 +12800,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 105)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 108)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(KeyForm)(0),                        // 0: sluice.wire.KeyForm
 	(Base_State)(0),                     // 1: sluice.wire.Base.State
@@ -12590,106 +12877,109 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*EarlierRequests)(nil),             // 72: sluice.wire.EarlierRequests
 	(*EarlierOutcomeMemory)(nil),        // 73: sluice.wire.EarlierOutcomeMemory
 	(*Configuration)(nil),               // 74: sluice.wire.Configuration
-	(*Declare)(nil),                     // 75: sluice.wire.Declare
-	(*DroppedTool)(nil),                 // 76: sluice.wire.DroppedTool
-	(*EarlierLifetime)(nil),             // 77: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 78: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 79: sluice.wire.Leave
-	(*Identity)(nil),                    // 80: sluice.wire.Identity
-	(*Settings)(nil),                    // 81: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 82: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 83: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 84: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 85: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 86: sluice.wire.Offers
-	(*Offer)(nil),                       // 87: sluice.wire.Offer
-	(*Forward)(nil),                     // 88: sluice.wire.Forward
-	(*Ticket)(nil),                      // 89: sluice.wire.Ticket
-	(*Grant)(nil),                       // 90: sluice.wire.Grant
-	(*Payload)(nil),                     // 91: sluice.wire.Payload
-	(*Effect)(nil),                      // 92: sluice.wire.Effect
-	(*Links)(nil),                       // 93: sluice.wire.Links
-	(*Write)(nil),                       // 94: sluice.wire.Write
-	(*Reference)(nil),                   // 95: sluice.wire.Reference
-	(*Job)(nil),                         // 96: sluice.wire.Job
-	(*Assigned)(nil),                    // 97: sluice.wire.Assigned
-	(*Send)(nil),                        // 98: sluice.wire.Send
-	(*AskPermit)(nil),                   // 99: sluice.wire.AskPermit
-	(*Throttled)(nil),                   // 100: sluice.wire.Throttled
-	(*Permit)(nil),                      // 101: sluice.wire.Permit
-	(*Report)(nil),                      // 102: sluice.wire.Report
-	(*Postponement)(nil),                // 103: sluice.wire.Postponement
-	(*Failing)(nil),                     // 104: sluice.wire.Failing
-	(*Result)(nil),                      // 105: sluice.wire.Result
-	(*Receipt)(nil),                     // 106: sluice.wire.Receipt
-	(*Digest)(nil),                      // 107: sluice.wire.Digest
-	(*ServiceError)(nil),                // 108: sluice.wire.ServiceError
-	(*OwedTo)(nil),                      // 109: sluice.wire.OwedTo
-	(*Wake)(nil),                        // 110: sluice.wire.Wake
-	nil,                                 // 111: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 112: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 113: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 114: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 115: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 116: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 117: sluice.v1.Release
-	(*Tick)(nil),                        // 118: sluice.wire.Tick
-	(*api.ResolveRequest)(nil),          // 119: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 120: sluice.v1.ApprovalDecision
-	(*Confirmed)(nil),                   // 121: sluice.wire.Confirmed
-	(*Lacking)(nil),                     // 122: sluice.wire.Lacking
-	(*Reached)(nil),                     // 123: sluice.wire.Reached
-	(*Replay)(nil),                      // 124: sluice.wire.Replay
-	(*api.GetOutcomeRequest)(nil),       // 125: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 126: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 127: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 128: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 129: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 130: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 131: sluice.v1.ListSubmissionsRequest
-	(*api.ListSchedulesRequest)(nil),    // 132: sluice.v1.ListSchedulesRequest
-	(*api.ListResolutionsRequest)(nil),  // 133: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 134: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 135: sluice.v1.ListApprovalsRequest
-	(*Audit)(nil),                       // 136: sluice.wire.Audit
-	(*api.Error)(nil),                   // 137: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 138: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 139: sluice.v1.Status
-	(*api.HotResource)(nil),             // 140: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 141: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 142: sluice.v1.ListWorkflowsResponse
-	(*AuditReply)(nil),                  // 143: sluice.wire.AuditReply
-	(*Timeline)(nil),                    // 144: sluice.wire.Timeline
-	(*Reach)(nil),                       // 145: sluice.wire.Reach
-	(*ReplayReply)(nil),                 // 146: sluice.wire.ReplayReply
-	(*api.Submission)(nil),              // 147: sluice.v1.Submission
-	(*api.ListSchedulesResponse)(nil),   // 148: sluice.v1.ListSchedulesResponse
-	(*DueSchedules)(nil),                // 149: sluice.wire.DueSchedules
-	(*Skip)(nil),                        // 150: sluice.wire.Skip
-	(*api.Assignment)(nil),              // 151: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 152: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 153: sluice.v1.ListApprovalsResponse
-	(*api.Owed)(nil),                    // 154: sluice.v1.Owed
-	(*api.Preview)(nil),                 // 155: sluice.v1.Preview
-	(Reservation)(0),                    // 156: sluice.wire.Reservation
-	(*api.SubmitRequest)(nil),           // 157: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 158: sluice.v1.Take
-	(*LostPromises)(nil),                // 159: sluice.wire.LostPromises
-	(*Pass)(nil),                        // 160: sluice.wire.Pass
-	(*api.ConfigureRequest)(nil),        // 161: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 162: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 163: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 164: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 165: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 166: sluice.v1.Return
+	(*Callers)(nil),                     // 75: sluice.wire.Callers
+	(*TokenOwner)(nil),                  // 76: sluice.wire.TokenOwner
+	(*Original)(nil),                    // 77: sluice.wire.Original
+	(*Declare)(nil),                     // 78: sluice.wire.Declare
+	(*DroppedTool)(nil),                 // 79: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 80: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 81: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 82: sluice.wire.Leave
+	(*Identity)(nil),                    // 83: sluice.wire.Identity
+	(*Settings)(nil),                    // 84: sluice.wire.Settings
+	(*EmbeddedCollection)(nil),          // 85: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 86: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 87: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 88: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 89: sluice.wire.Offers
+	(*Offer)(nil),                       // 90: sluice.wire.Offer
+	(*Forward)(nil),                     // 91: sluice.wire.Forward
+	(*Ticket)(nil),                      // 92: sluice.wire.Ticket
+	(*Grant)(nil),                       // 93: sluice.wire.Grant
+	(*Payload)(nil),                     // 94: sluice.wire.Payload
+	(*Effect)(nil),                      // 95: sluice.wire.Effect
+	(*Links)(nil),                       // 96: sluice.wire.Links
+	(*Write)(nil),                       // 97: sluice.wire.Write
+	(*Reference)(nil),                   // 98: sluice.wire.Reference
+	(*Job)(nil),                         // 99: sluice.wire.Job
+	(*Assigned)(nil),                    // 100: sluice.wire.Assigned
+	(*Send)(nil),                        // 101: sluice.wire.Send
+	(*AskPermit)(nil),                   // 102: sluice.wire.AskPermit
+	(*Throttled)(nil),                   // 103: sluice.wire.Throttled
+	(*Permit)(nil),                      // 104: sluice.wire.Permit
+	(*Report)(nil),                      // 105: sluice.wire.Report
+	(*Postponement)(nil),                // 106: sluice.wire.Postponement
+	(*Failing)(nil),                     // 107: sluice.wire.Failing
+	(*Result)(nil),                      // 108: sluice.wire.Result
+	(*Receipt)(nil),                     // 109: sluice.wire.Receipt
+	(*Digest)(nil),                      // 110: sluice.wire.Digest
+	(*ServiceError)(nil),                // 111: sluice.wire.ServiceError
+	(*OwedTo)(nil),                      // 112: sluice.wire.OwedTo
+	(*Wake)(nil),                        // 113: sluice.wire.Wake
+	nil,                                 // 114: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 115: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 116: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 117: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 118: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 119: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 120: sluice.v1.Release
+	(*Tick)(nil),                        // 121: sluice.wire.Tick
+	(*api.ResolveRequest)(nil),          // 122: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 123: sluice.v1.ApprovalDecision
+	(*Confirmed)(nil),                   // 124: sluice.wire.Confirmed
+	(*Lacking)(nil),                     // 125: sluice.wire.Lacking
+	(*Reached)(nil),                     // 126: sluice.wire.Reached
+	(*Replay)(nil),                      // 127: sluice.wire.Replay
+	(*api.GetOutcomeRequest)(nil),       // 128: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 129: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 130: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 131: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 132: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 133: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 134: sluice.v1.ListSubmissionsRequest
+	(*api.ListSchedulesRequest)(nil),    // 135: sluice.v1.ListSchedulesRequest
+	(*api.ListResolutionsRequest)(nil),  // 136: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 137: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 138: sluice.v1.ListApprovalsRequest
+	(*Audit)(nil),                       // 139: sluice.wire.Audit
+	(*api.Error)(nil),                   // 140: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 141: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 142: sluice.v1.Status
+	(*api.HotResource)(nil),             // 143: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 144: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 145: sluice.v1.ListWorkflowsResponse
+	(*AuditReply)(nil),                  // 146: sluice.wire.AuditReply
+	(*Timeline)(nil),                    // 147: sluice.wire.Timeline
+	(*Reach)(nil),                       // 148: sluice.wire.Reach
+	(*ReplayReply)(nil),                 // 149: sluice.wire.ReplayReply
+	(*api.Submission)(nil),              // 150: sluice.v1.Submission
+	(*api.ListSchedulesResponse)(nil),   // 151: sluice.v1.ListSchedulesResponse
+	(*DueSchedules)(nil),                // 152: sluice.wire.DueSchedules
+	(*Skip)(nil),                        // 153: sluice.wire.Skip
+	(*api.Assignment)(nil),              // 154: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 155: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 156: sluice.v1.ListApprovalsResponse
+	(*api.Owed)(nil),                    // 157: sluice.v1.Owed
+	(*api.Preview)(nil),                 // 158: sluice.v1.Preview
+	(Reservation)(0),                    // 159: sluice.wire.Reservation
+	(*api.SubmitRequest)(nil),           // 160: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 161: sluice.v1.Take
+	(*LostPromises)(nil),                // 162: sluice.wire.LostPromises
+	(*Pass)(nil),                        // 163: sluice.wire.Pass
+	(*api.ConfigureRequest)(nil),        // 164: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 165: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 166: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 167: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 168: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 169: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	10,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	11,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	24,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	15,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	111, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	112, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	114, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	115, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
 	35,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
 	25,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
 	28,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
@@ -12700,226 +12990,232 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	50,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
 	51,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
 	53,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	114, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	115, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	117, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	118, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
 	54,  // 18: sluice.wire.Command.signal:type_name -> sluice.wire.Signal
 	58,  // 19: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	116, // 20: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	119, // 20: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
 	30,  // 21: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
-	117, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	120, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
 	56,  // 23: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
 	55,  // 24: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	118, // 25: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
-	110, // 26: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
+	121, // 25: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
+	113, // 26: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
 	69,  // 27: sluice.wire.Command.join:type_name -> sluice.wire.Join
 	70,  // 28: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	75,  // 29: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	88,  // 30: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	85,  // 31: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	90,  // 32: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	98,  // 33: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	99,  // 34: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
-	102, // 35: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	119, // 36: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	78,  // 29: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	91,  // 30: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	88,  // 31: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	93,  // 32: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	101, // 33: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	102, // 34: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
+	105, // 35: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	122, // 36: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
 	12,  // 37: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	79,  // 38: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	82,  // 38: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
 	49,  // 39: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	120, // 40: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	123, // 40: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
 	64,  // 41: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	121, // 42: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
-	122, // 43: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
-	123, // 44: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
-	124, // 45: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
+	124, // 42: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
+	125, // 43: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
+	126, // 44: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
+	127, // 45: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
 	23,  // 46: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
 	16,  // 47: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	17,  // 48: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	24,  // 49: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	15,  // 50: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	22,  // 51: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	24,  // 52: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	27,  // 53: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	44,  // 54: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	32,  // 55: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	97,  // 56: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	109, // 57: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
-	125, // 58: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	126, // 59: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	127, // 60: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	128, // 61: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	129, // 62: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	130, // 63: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	131, // 64: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	132, // 65: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
-	133, // 66: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	134, // 67: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	135, // 68: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	136, // 69: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
-	40,  // 70: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	14,  // 71: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	137, // 72: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	138, // 73: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	26,  // 74: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	36,  // 75: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	96,  // 76: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	47,  // 77: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	91,  // 78: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	57,  // 79: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	41,  // 80: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	80,  // 81: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	74,  // 82: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	139, // 83: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	140, // 84: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	141, // 85: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	142, // 86: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	92,  // 87: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	143, // 88: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
-	144, // 89: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
-	145, // 90: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
-	146, // 91: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
-	63,  // 92: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	147, // 93: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	147, // 94: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	148, // 95: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
-	149, // 96: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
-	150, // 97: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
-	151, // 98: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	152, // 99: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	153, // 100: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	15,  // 101: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	19,  // 102: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	23,  // 103: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	20,  // 104: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	107, // 105: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	101, // 106: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	154, // 107: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
-	33,  // 108: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
-	18,  // 109: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	16,  // 110: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	21,  // 111: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	20,  // 112: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	20,  // 113: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	1,   // 114: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	26,  // 115: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	26,  // 116: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	26,  // 117: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	29,  // 118: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	31,  // 119: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	116, // 120: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	43,  // 121: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	44,  // 122: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	24,  // 123: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	24,  // 124: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
-	61,  // 125: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
-	36,  // 126: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	39,  // 127: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	105, // 128: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	43,  // 129: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	32,  // 130: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	44,  // 131: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	46,  // 132: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	53,  // 133: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	137, // 134: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	42,  // 135: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	59,  // 136: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	57,  // 137: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	41,  // 138: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	39,  // 139: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	39,  // 140: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	113, // 141: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	155, // 142: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	26,  // 143: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	45,  // 144: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	156, // 145: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
-	2,   // 146: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	67,  // 147: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	48,  // 148: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	137, // 149: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	91,  // 150: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	137, // 151: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	57,  // 152: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	157, // 153: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	117, // 154: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	57,  // 155: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	32,  // 156: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	105, // 157: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	158, // 158: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	3,   // 159: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	62,  // 160: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	61,  // 161: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	159, // 162: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
-	160, // 163: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	67,  // 164: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	61,  // 165: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	61,  // 166: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
-	66,  // 167: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 168: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	45,  // 169: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	156, // 170: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	105, // 171: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 172: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	68,  // 173: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	81,  // 174: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	80,  // 175: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	161, // 176: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	81,  // 177: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	71,  // 178: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	78,  // 179: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	76,  // 180: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	72,  // 181: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	83,  // 182: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	162, // 183: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	77,  // 184: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	78,  // 185: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	76,  // 186: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	71,  // 187: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	73,  // 188: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	163, // 189: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	163, // 190: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	81,  // 191: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	76,  // 192: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	84,  // 193: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	83,  // 194: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	82,  // 195: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	52,  // 196: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	164, // 197: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	86,  // 198: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	107, // 199: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	108, // 200: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	87,  // 201: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	165, // 202: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	166, // 203: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	102, // 204: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	98,  // 205: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 206: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 207: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	94,  // 208: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	95,  // 209: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	105, // 210: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	104, // 211: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	93,  // 212: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	45,  // 213: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	121, // 214: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	36,  // 215: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 216: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	92,  // 217: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	60,  // 218: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	88,  // 219: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 220: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	100, // 221: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	105, // 222: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	103, // 223: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	104, // 224: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	105, // 225: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 226: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	67,  // 227: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 228: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 229: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	105, // 230: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	231, // [231:231] is the sub-list for method output_type
-	231, // [231:231] is the sub-list for method input_type
-	231, // [231:231] is the sub-list for extension type_name
-	231, // [231:231] is the sub-list for extension extendee
-	0,   // [0:231] is the sub-list for field type_name
+	75,  // 48: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
+	17,  // 49: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	24,  // 50: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	15,  // 51: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	22,  // 52: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	24,  // 53: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	27,  // 54: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	44,  // 55: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	32,  // 56: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	100, // 57: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	112, // 58: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
+	128, // 59: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	129, // 60: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	130, // 61: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	131, // 62: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	132, // 63: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	133, // 64: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	134, // 65: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	135, // 66: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
+	136, // 67: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	137, // 68: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	138, // 69: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	139, // 70: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	40,  // 71: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	14,  // 72: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	140, // 73: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	141, // 74: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	26,  // 75: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	36,  // 76: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	99,  // 77: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	47,  // 78: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	94,  // 79: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	57,  // 80: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	41,  // 81: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	83,  // 82: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	74,  // 83: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	142, // 84: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	143, // 85: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	144, // 86: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	145, // 87: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	95,  // 88: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	146, // 89: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	147, // 90: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
+	148, // 91: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
+	149, // 92: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	63,  // 93: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	150, // 94: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	150, // 95: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	151, // 96: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
+	152, // 97: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
+	153, // 98: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
+	154, // 99: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	155, // 100: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	156, // 101: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	15,  // 102: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	19,  // 103: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	23,  // 104: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	20,  // 105: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	110, // 106: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	104, // 107: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	157, // 108: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	33,  // 109: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
+	18,  // 110: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	16,  // 111: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	21,  // 112: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	20,  // 113: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	20,  // 114: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	1,   // 115: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	26,  // 116: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	26,  // 117: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	26,  // 118: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	29,  // 119: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	31,  // 120: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	119, // 121: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	43,  // 122: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	44,  // 123: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	24,  // 124: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	24,  // 125: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
+	61,  // 126: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
+	36,  // 127: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	39,  // 128: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	108, // 129: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	43,  // 130: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	32,  // 131: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	44,  // 132: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	46,  // 133: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	53,  // 134: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	140, // 135: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	42,  // 136: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	59,  // 137: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	57,  // 138: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	41,  // 139: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	39,  // 140: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	24,  // 141: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
+	32,  // 142: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
+	39,  // 143: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	116, // 144: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	158, // 145: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	26,  // 146: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	45,  // 147: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	159, // 148: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	2,   // 149: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	67,  // 150: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	48,  // 151: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	140, // 152: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	94,  // 153: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	140, // 154: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	57,  // 155: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	160, // 156: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	120, // 157: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	57,  // 158: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	32,  // 159: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	108, // 160: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	161, // 161: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	3,   // 162: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	62,  // 163: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	61,  // 164: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	162, // 165: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
+	163, // 166: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	67,  // 167: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	61,  // 168: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	61,  // 169: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
+	66,  // 170: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 171: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	45,  // 172: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	159, // 173: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	108, // 174: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 175: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	68,  // 176: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	84,  // 177: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	83,  // 178: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	164, // 179: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	84,  // 180: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	71,  // 181: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	81,  // 182: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 183: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	72,  // 184: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	86,  // 185: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	165, // 186: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	80,  // 187: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	81,  // 188: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 189: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	71,  // 190: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	73,  // 191: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	166, // 192: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	75,  // 193: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
+	77,  // 194: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
+	76,  // 195: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
+	166, // 196: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	84,  // 197: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	79,  // 198: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	87,  // 199: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	86,  // 200: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	85,  // 201: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	52,  // 202: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	167, // 203: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	89,  // 204: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	110, // 205: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	111, // 206: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	90,  // 207: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	168, // 208: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	169, // 209: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	105, // 210: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	101, // 211: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 212: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 213: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	97,  // 214: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	98,  // 215: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	108, // 216: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	107, // 217: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	96,  // 218: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	45,  // 219: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	124, // 220: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	36,  // 221: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 222: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	95,  // 223: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	60,  // 224: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	91,  // 225: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 226: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	103, // 227: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	108, // 228: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	106, // 229: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	107, // 230: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	108, // 231: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 232: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	67,  // 233: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 234: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 235: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	108, // 236: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	237, // [237:237] is the sub-list for method output_type
+	237, // [237:237] is the sub-list for method input_type
+	237, // [237:237] is the sub-list for extension type_name
+	237, // [237:237] is the sub-list for extension extendee
+	0,   // [0:237] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -12976,6 +13272,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Command_Chunks)(nil),
 		(*Command_AddHome)(nil),
 		(*Command_RaiseLevel)(nil),
+		(*Command_Callers)(nil),
 		(*Command_PauseReturns)(nil),
 	}
 	file_internal_transport_wire_log_proto_msgTypes[3].OneofWrappers = []any{
@@ -13010,17 +13307,17 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[27].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[29].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[36].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[83].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[84].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[93].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[86].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[87].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[96].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[99].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   105,
+			NumMessages:   108,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -77,7 +77,7 @@ func (x Turn_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Turn_Phase.Descriptor instead.
 func (Turn_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type Promise_Stage int32
@@ -132,7 +132,7 @@ func (x Promise_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Promise_Stage.Descriptor instead.
 func (Promise_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32, 0}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35, 0}
 }
 
 type ClusterRow struct {
@@ -1948,6 +1948,7 @@ type TraceRow struct {
 	Resources     []string               `protobuf:"bytes,1001,rep,name=resources,proto3" json:"resources,omitempty"`             // their resources, and
 	Undos         []uint64               `protobuf:"fixed64,1002,rep,packed,name=undos,proto3" json:"undos,omitempty"`            // digests of their undos
 	Known         []*Told                `protobuf:"bytes,1003,rep,name=known,proto3" json:"known,omitempty"`
+	Undone        []*UndoneCall          `protobuf:"bytes,7000,rep,name=undone,proto3" json:"undone,omitempty"` // in place of undos, for the calls that have an undo_target
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2031,6 +2032,235 @@ func (x *TraceRow) GetKnown() []*Told {
 	return nil
 }
 
+func (x *TraceRow) GetUndone() []*UndoneCall {
+	if x != nil {
+		return x.Undone
+	}
+	return nil
+}
+
+// UndoneCall has what tells an undone call from others, as in its PendingCall.
+type UndoneCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Effect        uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
+	Target        uint64                 `protobuf:"fixed64,2,opt,name=target,proto3" json:"target,omitempty"`
+	Rest          uint64                 `protobuf:"fixed64,3,opt,name=rest,proto3" json:"rest,omitempty"`
+	Resources     []string               `protobuf:"bytes,4,rep,name=resources,proto3" json:"resources,omitempty"`
+	Paths         []string               `protobuf:"bytes,5,rep,name=paths,proto3" json:"paths,omitempty"`
+	Result        uint64                 `protobuf:"fixed64,6,opt,name=result,proto3" json:"result,omitempty"` // a digest of what its result has at those paths, or 0 while that is not known
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndoneCall) Reset() {
+	*x = UndoneCall{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndoneCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndoneCall) ProtoMessage() {}
+
+func (x *UndoneCall) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndoneCall.ProtoReflect.Descriptor instead.
+func (*UndoneCall) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *UndoneCall) GetEffect() uint64 {
+	if x != nil {
+		return x.Effect
+	}
+	return 0
+}
+
+func (x *UndoneCall) GetTarget() uint64 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
+func (x *UndoneCall) GetRest() uint64 {
+	if x != nil {
+		return x.Rest
+	}
+	return 0
+}
+
+func (x *UndoneCall) GetResources() []string {
+	if x != nil {
+		return x.Resources
+	}
+	return nil
+}
+
+func (x *UndoneCall) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *UndoneCall) GetResult() uint64 {
+	if x != nil {
+		return x.Result
+	}
+	return 0
+}
+
+// CoverRow is what the snapshots of one workflow id have read: see package txn/covers.
+type CoverRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Covers        []*Cover               `protobuf:"bytes,2,rep,name=covers,proto3" json:"covers,omitempty"`
+	Changes       []*Cover               `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`        // by other workflows, since
+	Overflowed    bool                   `protobuf:"varint,4,opt,name=overflowed,proto3" json:"overflowed,omitempty"` // those were too many to keep
+	UntilUs       int64                  `protobuf:"varint,5,opt,name=until_us,json=untilUs,proto3" json:"until_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CoverRow) Reset() {
+	*x = CoverRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CoverRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CoverRow) ProtoMessage() {}
+
+func (x *CoverRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CoverRow.ProtoReflect.Descriptor instead.
+func (*CoverRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CoverRow) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *CoverRow) GetCovers() []*Cover {
+	if x != nil {
+		return x.Covers
+	}
+	return nil
+}
+
+func (x *CoverRow) GetChanges() []*Cover {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *CoverRow) GetOverflowed() bool {
+	if x != nil {
+		return x.Overflowed
+	}
+	return false
+}
+
+func (x *CoverRow) GetUntilUs() int64 {
+	if x != nil {
+		return x.UntilUs
+	}
+	return 0
+}
+
+type Cover struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
+	Position      uint64                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	Attempt       uint32                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"` // whose snapshot it was, or 0 for a call that is one by itself
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cover) Reset() {
+	*x = Cover{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cover) ProtoMessage() {}
+
+func (x *Cover) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cover.ProtoReflect.Descriptor instead.
+func (*Cover) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Cover) GetResource() string {
+	if x != nil {
+		return x.Resource
+	}
+	return ""
+}
+
+func (x *Cover) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Cover) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
 // UndoCountRow counts the compensations that one workflow has in the outbox for one service.
 type UndoCountRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2042,7 +2272,7 @@ type UndoCountRow struct {
 
 func (x *UndoCountRow) Reset() {
 	*x = UndoCountRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2284,7 @@ func (x *UndoCountRow) String() string {
 func (*UndoCountRow) ProtoMessage() {}
 
 func (x *UndoCountRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2297,7 @@ func (x *UndoCountRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoCountRow.ProtoReflect.Descriptor instead.
 func (*UndoCountRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UndoCountRow) GetCount() uint32 {
@@ -2096,7 +2326,7 @@ type BlobRow struct {
 
 func (x *BlobRow) Reset() {
 	*x = BlobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2338,7 @@ func (x *BlobRow) String() string {
 func (*BlobRow) ProtoMessage() {}
 
 func (x *BlobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2351,7 @@ func (x *BlobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobRow.ProtoReflect.Descriptor instead.
 func (*BlobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BlobRow) GetText() string {
@@ -2174,7 +2404,7 @@ type ClaimsRow struct {
 
 func (x *ClaimsRow) Reset() {
 	*x = ClaimsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2416,7 @@ func (x *ClaimsRow) String() string {
 func (*ClaimsRow) ProtoMessage() {}
 
 func (x *ClaimsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2429,7 @@ func (x *ClaimsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimsRow.ProtoReflect.Descriptor instead.
 func (*ClaimsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ClaimsRow) GetAttempt() uint64 {
@@ -2306,7 +2536,7 @@ type WideRestRow struct {
 
 func (x *WideRestRow) Reset() {
 	*x = WideRestRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2548,7 @@ func (x *WideRestRow) String() string {
 func (*WideRestRow) ProtoMessage() {}
 
 func (x *WideRestRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2561,7 @@ func (x *WideRestRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WideRestRow.ProtoReflect.Descriptor instead.
 func (*WideRestRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WideRestRow) GetResource() string {
@@ -2372,7 +2602,7 @@ type ReadQueueRow struct {
 
 func (x *ReadQueueRow) Reset() {
 	*x = ReadQueueRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2614,7 @@ func (x *ReadQueueRow) String() string {
 func (*ReadQueueRow) ProtoMessage() {}
 
 func (x *ReadQueueRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2627,7 @@ func (x *ReadQueueRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadQueueRow.ProtoReflect.Descriptor instead.
 func (*ReadQueueRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadQueueRow) GetReaders() uint32 {
@@ -2426,7 +2656,7 @@ type ApprovalRow struct {
 
 func (x *ApprovalRow) Reset() {
 	*x = ApprovalRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2668,7 @@ func (x *ApprovalRow) String() string {
 func (*ApprovalRow) ProtoMessage() {}
 
 func (x *ApprovalRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2681,7 @@ func (x *ApprovalRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRow.ProtoReflect.Descriptor instead.
 func (*ApprovalRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ApprovalRow) GetAttempt() uint64 {
@@ -2537,7 +2767,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2779,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2792,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Turn) GetPhase() Turn_Phase {
@@ -2605,7 +2835,7 @@ type RestRow struct {
 
 func (x *RestRow) Reset() {
 	*x = RestRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2847,7 @@ func (x *RestRow) String() string {
 func (*RestRow) ProtoMessage() {}
 
 func (x *RestRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2860,7 @@ func (x *RestRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestRow.ProtoReflect.Descriptor instead.
 func (*RestRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RestRow) GetResource() string {
@@ -2665,7 +2895,7 @@ type ExpiredRow struct {
 
 func (x *ExpiredRow) Reset() {
 	*x = ExpiredRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2907,7 @@ func (x *ExpiredRow) String() string {
 func (*ExpiredRow) ProtoMessage() {}
 
 func (x *ExpiredRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2920,7 @@ func (x *ExpiredRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredRow.ProtoReflect.Descriptor instead.
 func (*ExpiredRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExpiredRow) GetWorkflow() string {
@@ -2720,7 +2950,7 @@ type ExpiredRequest struct {
 
 func (x *ExpiredRequest) Reset() {
 	*x = ExpiredRequest{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2962,7 @@ func (x *ExpiredRequest) String() string {
 func (*ExpiredRequest) ProtoMessage() {}
 
 func (x *ExpiredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2975,7 @@ func (x *ExpiredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredRequest.ProtoReflect.Descriptor instead.
 func (*ExpiredRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExpiredRequest) GetDigest() string {
@@ -2795,7 +3025,7 @@ type Obstacle struct {
 
 func (x *Obstacle) Reset() {
 	*x = Obstacle{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2807,7 +3037,7 @@ func (x *Obstacle) String() string {
 func (*Obstacle) ProtoMessage() {}
 
 func (x *Obstacle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2820,7 +3050,7 @@ func (x *Obstacle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obstacle.ProtoReflect.Descriptor instead.
 func (*Obstacle) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Obstacle) GetRead() *Payload {
@@ -2856,7 +3086,7 @@ type DecisionsRow struct {
 
 func (x *DecisionsRow) Reset() {
 	*x = DecisionsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +3098,7 @@ func (x *DecisionsRow) String() string {
 func (*DecisionsRow) ProtoMessage() {}
 
 func (x *DecisionsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +3111,7 @@ func (x *DecisionsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionsRow.ProtoReflect.Descriptor instead.
 func (*DecisionsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DecisionsRow) GetDecisions() []*api.ApprovalDecision {
@@ -2920,7 +3150,7 @@ type BalanceUseRow struct {
 
 func (x *BalanceUseRow) Reset() {
 	*x = BalanceUseRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +3162,7 @@ func (x *BalanceUseRow) String() string {
 func (*BalanceUseRow) ProtoMessage() {}
 
 func (x *BalanceUseRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +3175,7 @@ func (x *BalanceUseRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceUseRow.ProtoReflect.Descriptor instead.
 func (*BalanceUseRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BalanceUseRow) GetReadings() []*Reading {
@@ -3001,7 +3231,7 @@ type ContradictionsRow struct {
 
 func (x *ContradictionsRow) Reset() {
 	*x = ContradictionsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3243,7 @@ func (x *ContradictionsRow) String() string {
 func (*ContradictionsRow) ProtoMessage() {}
 
 func (x *ContradictionsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3256,7 @@ func (x *ContradictionsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContradictionsRow.ProtoReflect.Descriptor instead.
 func (*ContradictionsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ContradictionsRow) GetOtherWriters() []string {
@@ -3063,7 +3293,7 @@ type PendingIntent struct {
 
 func (x *PendingIntent) Reset() {
 	*x = PendingIntent{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3075,7 +3305,7 @@ func (x *PendingIntent) String() string {
 func (*PendingIntent) ProtoMessage() {}
 
 func (x *PendingIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3088,7 +3318,7 @@ func (x *PendingIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingIntent.ProtoReflect.Descriptor instead.
 func (*PendingIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PendingIntent) GetAttempt() uint64 {
@@ -3184,7 +3414,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3426,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3439,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Promise) GetStage() Promise_Stage {
@@ -3275,7 +3505,7 @@ type PhaseRow struct {
 
 func (x *PhaseRow) Reset() {
 	*x = PhaseRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3287,7 +3517,7 @@ func (x *PhaseRow) String() string {
 func (*PhaseRow) ProtoMessage() {}
 
 func (x *PhaseRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3300,7 +3530,7 @@ func (x *PhaseRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseRow.ProtoReflect.Descriptor instead.
 func (*PhaseRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PhaseRow) GetAttempt() uint64 {
@@ -3350,7 +3580,7 @@ type CalleeRow struct {
 
 func (x *CalleeRow) Reset() {
 	*x = CalleeRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3362,7 +3592,7 @@ func (x *CalleeRow) String() string {
 func (*CalleeRow) ProtoMessage() {}
 
 func (x *CalleeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3375,7 +3605,7 @@ func (x *CalleeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalleeRow.ProtoReflect.Descriptor instead.
 func (*CalleeRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CalleeRow) GetService() string {
@@ -3440,7 +3670,7 @@ type LaneRow struct {
 
 func (x *LaneRow) Reset() {
 	*x = LaneRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3452,7 +3682,7 @@ func (x *LaneRow) String() string {
 func (*LaneRow) ProtoMessage() {}
 
 func (x *LaneRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3465,7 +3695,7 @@ func (x *LaneRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneRow.ProtoReflect.Descriptor instead.
 func (*LaneRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LaneRow) GetService() string {
@@ -3699,7 +3929,7 @@ type AwaitedParticipant struct {
 
 func (x *AwaitedParticipant) Reset() {
 	*x = AwaitedParticipant{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3711,7 +3941,7 @@ func (x *AwaitedParticipant) String() string {
 func (*AwaitedParticipant) ProtoMessage() {}
 
 func (x *AwaitedParticipant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3724,7 +3954,7 @@ func (x *AwaitedParticipant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedParticipant.ProtoReflect.Descriptor instead.
 func (*AwaitedParticipant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AwaitedParticipant) GetService() string {
@@ -3777,7 +4007,7 @@ type RetryState struct {
 
 func (x *RetryState) Reset() {
 	*x = RetryState{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3789,7 +4019,7 @@ func (x *RetryState) String() string {
 func (*RetryState) ProtoMessage() {}
 
 func (x *RetryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3802,7 +4032,7 @@ func (x *RetryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryState.ProtoReflect.Descriptor instead.
 func (*RetryState) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RetryState) GetSince() uint64 {
@@ -3846,7 +4076,7 @@ type ApprovalRequest struct {
 
 func (x *ApprovalRequest) Reset() {
 	*x = ApprovalRequest{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3858,7 +4088,7 @@ func (x *ApprovalRequest) String() string {
 func (*ApprovalRequest) ProtoMessage() {}
 
 func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3871,7 +4101,7 @@ func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRequest.ProtoReflect.Descriptor instead.
 func (*ApprovalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ApprovalRequest) GetAsk() *Ask {
@@ -3913,7 +4143,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3925,7 +4155,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3938,7 +4168,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Claim) GetResource() string {
@@ -3987,7 +4217,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3999,7 +4229,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4012,7 +4242,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Wait) GetGateway() uint64 {
@@ -4152,7 +4382,7 @@ type ResourceRow struct {
 
 func (x *ResourceRow) Reset() {
 	*x = ResourceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4164,7 +4394,7 @@ func (x *ResourceRow) String() string {
 func (*ResourceRow) ProtoMessage() {}
 
 func (x *ResourceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4177,7 +4407,7 @@ func (x *ResourceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceRow.ProtoReflect.Descriptor instead.
 func (*ResourceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ResourceRow) GetName() string {
@@ -4312,7 +4542,7 @@ type ResourcesRow struct {
 
 func (x *ResourcesRow) Reset() {
 	*x = ResourcesRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4324,7 +4554,7 @@ func (x *ResourcesRow) String() string {
 func (*ResourcesRow) ProtoMessage() {}
 
 func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4337,7 +4567,7 @@ func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourcesRow.ProtoReflect.Descriptor instead.
 func (*ResourcesRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ResourcesRow) GetHorizon() uint64 {
@@ -4378,7 +4608,7 @@ type NarrowedRow struct {
 
 func (x *NarrowedRow) Reset() {
 	*x = NarrowedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4390,7 +4620,7 @@ func (x *NarrowedRow) String() string {
 func (*NarrowedRow) ProtoMessage() {}
 
 func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4403,7 +4633,7 @@ func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NarrowedRow.ProtoReflect.Descriptor instead.
 func (*NarrowedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *NarrowedRow) GetResources() []string {
@@ -4426,7 +4656,7 @@ type IndexRow struct {
 
 func (x *IndexRow) Reset() {
 	*x = IndexRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4438,7 +4668,7 @@ func (x *IndexRow) String() string {
 func (*IndexRow) ProtoMessage() {}
 
 func (x *IndexRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4451,7 +4681,7 @@ func (x *IndexRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRow.ProtoReflect.Descriptor instead.
 func (*IndexRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *IndexRow) GetCollection() string {
@@ -4495,7 +4725,7 @@ type OrderingKeyRow struct {
 
 func (x *OrderingKeyRow) Reset() {
 	*x = OrderingKeyRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4507,7 +4737,7 @@ func (x *OrderingKeyRow) String() string {
 func (*OrderingKeyRow) ProtoMessage() {}
 
 func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4520,7 +4750,7 @@ func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderingKeyRow.ProtoReflect.Descriptor instead.
 func (*OrderingKeyRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *OrderingKeyRow) GetKey() string {
@@ -4583,7 +4813,7 @@ type BalanceTracker struct {
 
 func (x *BalanceTracker) Reset() {
 	*x = BalanceTracker{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4595,7 +4825,7 @@ func (x *BalanceTracker) String() string {
 func (*BalanceTracker) ProtoMessage() {}
 
 func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4608,7 +4838,7 @@ func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceTracker.ProtoReflect.Descriptor instead.
 func (*BalanceTracker) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BalanceTracker) GetUncommitted() int64 {
@@ -4779,7 +5009,7 @@ type Reconciliation struct {
 
 func (x *Reconciliation) Reset() {
 	*x = Reconciliation{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4791,7 +5021,7 @@ func (x *Reconciliation) String() string {
 func (*Reconciliation) ProtoMessage() {}
 
 func (x *Reconciliation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4804,7 +5034,7 @@ func (x *Reconciliation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconciliation.ProtoReflect.Descriptor instead.
 func (*Reconciliation) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Reconciliation) GetStartedAt() uint64 {
@@ -4854,7 +5084,7 @@ type Unchanged struct {
 
 func (x *Unchanged) Reset() {
 	*x = Unchanged{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4866,7 +5096,7 @@ func (x *Unchanged) String() string {
 func (*Unchanged) ProtoMessage() {}
 
 func (x *Unchanged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4879,7 +5109,7 @@ func (x *Unchanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unchanged.ProtoReflect.Descriptor instead.
 func (*Unchanged) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Unchanged) GetResource() string {
@@ -4915,7 +5145,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4927,7 +5157,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4940,7 +5170,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Reading) GetAccount() string {
@@ -4984,7 +5214,7 @@ type OutcomeRow struct {
 
 func (x *OutcomeRow) Reset() {
 	*x = OutcomeRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4996,7 +5226,7 @@ func (x *OutcomeRow) String() string {
 func (*OutcomeRow) ProtoMessage() {}
 
 func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5009,7 +5239,7 @@ func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRow.ProtoReflect.Descriptor instead.
 func (*OutcomeRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *OutcomeRow) GetOutcome() *api.Outcome {
@@ -5100,7 +5330,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5112,7 +5342,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5125,7 +5355,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Pointer) GetEffect() uint64 {
@@ -5163,7 +5393,7 @@ type ServiceRow struct {
 
 func (x *ServiceRow) Reset() {
 	*x = ServiceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5175,7 +5405,7 @@ func (x *ServiceRow) String() string {
 func (*ServiceRow) ProtoMessage() {}
 
 func (x *ServiceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5188,7 +5418,7 @@ func (x *ServiceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRow.ProtoReflect.Descriptor instead.
 func (*ServiceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ServiceRow) GetWithholding() bool {
@@ -5297,7 +5527,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5309,7 +5539,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5322,7 +5552,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *JobRow) GetEffect() uint64 {
@@ -5385,7 +5615,7 @@ type PostponedRow struct {
 
 func (x *PostponedRow) Reset() {
 	*x = PostponedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5397,7 +5627,7 @@ func (x *PostponedRow) String() string {
 func (*PostponedRow) ProtoMessage() {}
 
 func (x *PostponedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5410,7 +5640,7 @@ func (x *PostponedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostponedRow.ProtoReflect.Descriptor instead.
 func (*PostponedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PostponedRow) GetEffect() uint64 {
@@ -5445,7 +5675,7 @@ type LingeringRow struct {
 
 func (x *LingeringRow) Reset() {
 	*x = LingeringRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5457,7 +5687,7 @@ func (x *LingeringRow) String() string {
 func (*LingeringRow) ProtoMessage() {}
 
 func (x *LingeringRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5470,7 +5700,7 @@ func (x *LingeringRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LingeringRow.ProtoReflect.Descriptor instead.
 func (*LingeringRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *LingeringRow) GetPurchase() *Effect {
@@ -5499,7 +5729,7 @@ type SpanRow struct {
 
 func (x *SpanRow) Reset() {
 	*x = SpanRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5511,7 +5741,7 @@ func (x *SpanRow) String() string {
 func (*SpanRow) ProtoMessage() {}
 
 func (x *SpanRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5524,7 +5754,7 @@ func (x *SpanRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRow.ProtoReflect.Descriptor instead.
 func (*SpanRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SpanRow) GetSpan() uint64 {
@@ -5562,7 +5792,7 @@ type RelayRow struct {
 
 func (x *RelayRow) Reset() {
 	*x = RelayRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5574,7 +5804,7 @@ func (x *RelayRow) String() string {
 func (*RelayRow) ProtoMessage() {}
 
 func (x *RelayRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5587,7 +5817,7 @@ func (x *RelayRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRow.ProtoReflect.Descriptor instead.
 func (*RelayRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RelayRow) GetGateway() uint64 {
@@ -5643,7 +5873,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5655,7 +5885,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5668,7 +5898,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Detour) GetService() string {
@@ -5697,7 +5927,7 @@ type GivenUpRow struct {
 
 func (x *GivenUpRow) Reset() {
 	*x = GivenUpRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5709,7 +5939,7 @@ func (x *GivenUpRow) String() string {
 func (*GivenUpRow) ProtoMessage() {}
 
 func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5722,7 +5952,7 @@ func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUpRow.ProtoReflect.Descriptor instead.
 func (*GivenUpRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GivenUpRow) GetWorkflow() string {
@@ -5771,7 +6001,7 @@ type RateRow struct {
 
 func (x *RateRow) Reset() {
 	*x = RateRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5783,7 +6013,7 @@ func (x *RateRow) String() string {
 func (*RateRow) ProtoMessage() {}
 
 func (x *RateRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5796,7 +6026,7 @@ func (x *RateRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateRow.ProtoReflect.Descriptor instead.
 func (*RateRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *RateRow) GetService() string {
@@ -5925,7 +6155,7 @@ type ShelfRow struct {
 
 func (x *ShelfRow) Reset() {
 	*x = ShelfRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5937,7 +6167,7 @@ func (x *ShelfRow) String() string {
 func (*ShelfRow) ProtoMessage() {}
 
 func (x *ShelfRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5950,7 +6180,7 @@ func (x *ShelfRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShelfRow.ProtoReflect.Descriptor instead.
 func (*ShelfRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ShelfRow) GetName() string {
@@ -5999,7 +6229,7 @@ type ShelfPlaceRow struct {
 
 func (x *ShelfPlaceRow) Reset() {
 	*x = ShelfPlaceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6011,7 +6241,7 @@ func (x *ShelfPlaceRow) String() string {
 func (*ShelfPlaceRow) ProtoMessage() {}
 
 func (x *ShelfPlaceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6024,7 +6254,7 @@ func (x *ShelfPlaceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShelfPlaceRow.ProtoReflect.Descriptor instead.
 func (*ShelfPlaceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ShelfPlaceRow) GetState() int32 {
@@ -6054,7 +6284,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6066,7 +6296,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6079,7 +6309,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Watermark) GetPosition() uint64 {
@@ -6120,7 +6350,7 @@ type PhaseRow_Use struct {
 
 func (x *PhaseRow_Use) Reset() {
 	*x = PhaseRow_Use{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6132,7 +6362,7 @@ func (x *PhaseRow_Use) String() string {
 func (*PhaseRow_Use) ProtoMessage() {}
 
 func (x *PhaseRow_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6145,7 +6375,7 @@ func (x *PhaseRow_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseRow_Use.ProtoReflect.Descriptor instead.
 func (*PhaseRow_Use) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33, 0}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36, 0}
 }
 
 func (x *PhaseRow_Use) GetResource() string {
@@ -6375,7 +6605,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x04most\x18\xf9\b \x01(\rR\x04most\x12)\n" +
 	"\x06offers\x18\x90\b \x03(\v2\x10.sluice.v1.OfferR\x06offers\"%\n" +
 	"\x0fWorkflowNameRow\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xd0\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x82\x02\n" +
 	"\bTraceRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
 	"\x04tool\x18\x02 \x01(\tR\x04tool\x12\x1b\n" +
@@ -6383,7 +6613,28 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06routes\x18\xe8\a \x03(\tR\x06routes\x12\x1d\n" +
 	"\tresources\x18\xe9\a \x03(\tR\tresources\x12\x15\n" +
 	"\x05undos\x18\xea\a \x03(\x06R\x05undos\x12(\n" +
-	"\x05known\x18\xeb\a \x03(\v2\x11.sluice.wire.ToldR\x05known\"<\n" +
+	"\x05known\x18\xeb\a \x03(\v2\x11.sluice.wire.ToldR\x05known\x120\n" +
+	"\x06undone\x18\xd86 \x03(\v2\x17.sluice.wire.UndoneCallR\x06undone\"\x9c\x01\n" +
+	"\n" +
+	"UndoneCall\x12\x16\n" +
+	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x16\n" +
+	"\x06target\x18\x02 \x01(\x06R\x06target\x12\x12\n" +
+	"\x04rest\x18\x03 \x01(\x06R\x04rest\x12\x1c\n" +
+	"\tresources\x18\x04 \x03(\tR\tresources\x12\x14\n" +
+	"\x05paths\x18\x05 \x03(\tR\x05paths\x12\x16\n" +
+	"\x06result\x18\x06 \x01(\x06R\x06result\"\xbb\x01\n" +
+	"\bCoverRow\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12*\n" +
+	"\x06covers\x18\x02 \x03(\v2\x12.sluice.wire.CoverR\x06covers\x12,\n" +
+	"\achanges\x18\x03 \x03(\v2\x12.sluice.wire.CoverR\achanges\x12\x1e\n" +
+	"\n" +
+	"overflowed\x18\x04 \x01(\bR\n" +
+	"overflowed\x12\x19\n" +
+	"\buntil_us\x18\x05 \x01(\x03R\auntilUs\"Y\n" +
+	"\x05Cover\x12\x1a\n" +
+	"\bresource\x18\x01 \x01(\tR\bresource\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x18\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"<\n" +
 	"\fUndoCountRow\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x16\n" +
 	"\x06parked\x18\x02 \x03(\x04R\x06parked\"\xba\x01\n" +
@@ -6819,7 +7070,7 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 65)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_internal_transport_wire_state_proto_goTypes = []any{
 	(Turn_Phase)(0),              // 0: sluice.wire.Turn.Phase
 	(Promise_Stage)(0),           // 1: sluice.wire.Promise.Stage
@@ -6840,157 +7091,163 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*TakerRow)(nil),             // 16: sluice.wire.TakerRow
 	(*WorkflowNameRow)(nil),      // 17: sluice.wire.WorkflowNameRow
 	(*TraceRow)(nil),             // 18: sluice.wire.TraceRow
-	(*UndoCountRow)(nil),         // 19: sluice.wire.UndoCountRow
-	(*BlobRow)(nil),              // 20: sluice.wire.BlobRow
-	(*ClaimsRow)(nil),            // 21: sluice.wire.ClaimsRow
-	(*WideRestRow)(nil),          // 22: sluice.wire.WideRestRow
-	(*ReadQueueRow)(nil),         // 23: sluice.wire.ReadQueueRow
-	(*ApprovalRow)(nil),          // 24: sluice.wire.ApprovalRow
-	(*Turn)(nil),                 // 25: sluice.wire.Turn
-	(*RestRow)(nil),              // 26: sluice.wire.RestRow
-	(*ExpiredRow)(nil),           // 27: sluice.wire.ExpiredRow
-	(*ExpiredRequest)(nil),       // 28: sluice.wire.ExpiredRequest
-	(*Obstacle)(nil),             // 29: sluice.wire.Obstacle
-	(*DecisionsRow)(nil),         // 30: sluice.wire.DecisionsRow
-	(*BalanceUseRow)(nil),        // 31: sluice.wire.BalanceUseRow
-	(*ContradictionsRow)(nil),    // 32: sluice.wire.ContradictionsRow
-	(*PendingIntent)(nil),        // 33: sluice.wire.PendingIntent
-	(*Promise)(nil),              // 34: sluice.wire.Promise
-	(*PhaseRow)(nil),             // 35: sluice.wire.PhaseRow
-	(*CalleeRow)(nil),            // 36: sluice.wire.CalleeRow
-	(*LaneRow)(nil),              // 37: sluice.wire.LaneRow
-	(*AwaitedParticipant)(nil),   // 38: sluice.wire.AwaitedParticipant
-	(*RetryState)(nil),           // 39: sluice.wire.RetryState
-	(*ApprovalRequest)(nil),      // 40: sluice.wire.ApprovalRequest
-	(*Claim)(nil),                // 41: sluice.wire.Claim
-	(*Wait)(nil),                 // 42: sluice.wire.Wait
-	(*ResourceRow)(nil),          // 43: sluice.wire.ResourceRow
-	(*ResourcesRow)(nil),         // 44: sluice.wire.ResourcesRow
-	(*NarrowedRow)(nil),          // 45: sluice.wire.NarrowedRow
-	(*IndexRow)(nil),             // 46: sluice.wire.IndexRow
-	(*OrderingKeyRow)(nil),       // 47: sluice.wire.OrderingKeyRow
-	(*BalanceTracker)(nil),       // 48: sluice.wire.BalanceTracker
-	(*Reconciliation)(nil),       // 49: sluice.wire.Reconciliation
-	(*Unchanged)(nil),            // 50: sluice.wire.Unchanged
-	(*Reading)(nil),              // 51: sluice.wire.Reading
-	(*OutcomeRow)(nil),           // 52: sluice.wire.OutcomeRow
-	(*Pointer)(nil),              // 53: sluice.wire.Pointer
-	(*ServiceRow)(nil),           // 54: sluice.wire.ServiceRow
-	(*JobRow)(nil),               // 55: sluice.wire.JobRow
-	(*PostponedRow)(nil),         // 56: sluice.wire.PostponedRow
-	(*LingeringRow)(nil),         // 57: sluice.wire.LingeringRow
-	(*SpanRow)(nil),              // 58: sluice.wire.SpanRow
-	(*RelayRow)(nil),             // 59: sluice.wire.RelayRow
-	(*Detour)(nil),               // 60: sluice.wire.Detour
-	(*GivenUpRow)(nil),           // 61: sluice.wire.GivenUpRow
-	(*RateRow)(nil),              // 62: sluice.wire.RateRow
-	(*ShelfRow)(nil),             // 63: sluice.wire.ShelfRow
-	(*ShelfPlaceRow)(nil),        // 64: sluice.wire.ShelfPlaceRow
-	(*Watermark)(nil),            // 65: sluice.wire.Watermark
-	(*PhaseRow_Use)(nil),         // 66: sluice.wire.PhaseRow.Use
-	(*Identity)(nil),             // 67: sluice.wire.Identity
-	(*Settings)(nil),             // 68: sluice.wire.Settings
-	(*Mark)(nil),                 // 69: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 70: sluice.v1.Resolution
-	(*LostPromises)(nil),         // 71: sluice.wire.LostPromises
-	(*ErasingTools)(nil),         // 72: sluice.wire.ErasingTools
-	(*Digest)(nil),               // 73: sluice.wire.Digest
-	(*Attempt)(nil),              // 74: sluice.wire.Attempt
-	(*Standing)(nil),             // 75: sluice.wire.Standing
-	(api.Priority)(0),            // 76: sluice.v1.Priority
-	(api.Submission_State)(0),    // 77: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 78: sluice.v1.Question
-	(api.After)(0),               // 79: sluice.v1.After
-	(*Signal)(nil),               // 80: sluice.wire.Signal
-	(*api.Offer)(nil),            // 81: sluice.v1.Offer
-	(*Told)(nil),                 // 82: sluice.wire.Told
-	(*BuriedRead)(nil),           // 83: sluice.wire.BuriedRead
-	(*api.Ending)(nil),           // 84: sluice.v1.Ending
-	(*api.ApprovalDecision)(nil), // 85: sluice.v1.ApprovalDecision
-	(*Payload)(nil),              // 86: sluice.wire.Payload
-	(*Base)(nil),                 // 87: sluice.wire.Base
-	(*Watched)(nil),              // 88: sluice.wire.Watched
-	(*api.Error)(nil),            // 89: sluice.v1.Error
-	(*Verdict)(nil),              // 90: sluice.wire.Verdict
-	(*ParticipantMark)(nil),      // 91: sluice.wire.ParticipantMark
-	(*Ask)(nil),                  // 92: sluice.wire.Ask
-	(*Op)(nil),                   // 93: sluice.wire.Op
-	(*Command)(nil),              // 94: sluice.wire.Command
-	(*api.Outcome)(nil),          // 95: sluice.v1.Outcome
-	(*Effect)(nil),               // 96: sluice.wire.Effect
-	(Result_Kind)(0),             // 97: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 98: sluice.wire.Offers
+	(*UndoneCall)(nil),           // 19: sluice.wire.UndoneCall
+	(*CoverRow)(nil),             // 20: sluice.wire.CoverRow
+	(*Cover)(nil),                // 21: sluice.wire.Cover
+	(*UndoCountRow)(nil),         // 22: sluice.wire.UndoCountRow
+	(*BlobRow)(nil),              // 23: sluice.wire.BlobRow
+	(*ClaimsRow)(nil),            // 24: sluice.wire.ClaimsRow
+	(*WideRestRow)(nil),          // 25: sluice.wire.WideRestRow
+	(*ReadQueueRow)(nil),         // 26: sluice.wire.ReadQueueRow
+	(*ApprovalRow)(nil),          // 27: sluice.wire.ApprovalRow
+	(*Turn)(nil),                 // 28: sluice.wire.Turn
+	(*RestRow)(nil),              // 29: sluice.wire.RestRow
+	(*ExpiredRow)(nil),           // 30: sluice.wire.ExpiredRow
+	(*ExpiredRequest)(nil),       // 31: sluice.wire.ExpiredRequest
+	(*Obstacle)(nil),             // 32: sluice.wire.Obstacle
+	(*DecisionsRow)(nil),         // 33: sluice.wire.DecisionsRow
+	(*BalanceUseRow)(nil),        // 34: sluice.wire.BalanceUseRow
+	(*ContradictionsRow)(nil),    // 35: sluice.wire.ContradictionsRow
+	(*PendingIntent)(nil),        // 36: sluice.wire.PendingIntent
+	(*Promise)(nil),              // 37: sluice.wire.Promise
+	(*PhaseRow)(nil),             // 38: sluice.wire.PhaseRow
+	(*CalleeRow)(nil),            // 39: sluice.wire.CalleeRow
+	(*LaneRow)(nil),              // 40: sluice.wire.LaneRow
+	(*AwaitedParticipant)(nil),   // 41: sluice.wire.AwaitedParticipant
+	(*RetryState)(nil),           // 42: sluice.wire.RetryState
+	(*ApprovalRequest)(nil),      // 43: sluice.wire.ApprovalRequest
+	(*Claim)(nil),                // 44: sluice.wire.Claim
+	(*Wait)(nil),                 // 45: sluice.wire.Wait
+	(*ResourceRow)(nil),          // 46: sluice.wire.ResourceRow
+	(*ResourcesRow)(nil),         // 47: sluice.wire.ResourcesRow
+	(*NarrowedRow)(nil),          // 48: sluice.wire.NarrowedRow
+	(*IndexRow)(nil),             // 49: sluice.wire.IndexRow
+	(*OrderingKeyRow)(nil),       // 50: sluice.wire.OrderingKeyRow
+	(*BalanceTracker)(nil),       // 51: sluice.wire.BalanceTracker
+	(*Reconciliation)(nil),       // 52: sluice.wire.Reconciliation
+	(*Unchanged)(nil),            // 53: sluice.wire.Unchanged
+	(*Reading)(nil),              // 54: sluice.wire.Reading
+	(*OutcomeRow)(nil),           // 55: sluice.wire.OutcomeRow
+	(*Pointer)(nil),              // 56: sluice.wire.Pointer
+	(*ServiceRow)(nil),           // 57: sluice.wire.ServiceRow
+	(*JobRow)(nil),               // 58: sluice.wire.JobRow
+	(*PostponedRow)(nil),         // 59: sluice.wire.PostponedRow
+	(*LingeringRow)(nil),         // 60: sluice.wire.LingeringRow
+	(*SpanRow)(nil),              // 61: sluice.wire.SpanRow
+	(*RelayRow)(nil),             // 62: sluice.wire.RelayRow
+	(*Detour)(nil),               // 63: sluice.wire.Detour
+	(*GivenUpRow)(nil),           // 64: sluice.wire.GivenUpRow
+	(*RateRow)(nil),              // 65: sluice.wire.RateRow
+	(*ShelfRow)(nil),             // 66: sluice.wire.ShelfRow
+	(*ShelfPlaceRow)(nil),        // 67: sluice.wire.ShelfPlaceRow
+	(*Watermark)(nil),            // 68: sluice.wire.Watermark
+	(*PhaseRow_Use)(nil),         // 69: sluice.wire.PhaseRow.Use
+	(*Identity)(nil),             // 70: sluice.wire.Identity
+	(*Settings)(nil),             // 71: sluice.wire.Settings
+	(*Mark)(nil),                 // 72: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 73: sluice.v1.Resolution
+	(*LostPromises)(nil),         // 74: sluice.wire.LostPromises
+	(*ErasingTools)(nil),         // 75: sluice.wire.ErasingTools
+	(*Digest)(nil),               // 76: sluice.wire.Digest
+	(*Attempt)(nil),              // 77: sluice.wire.Attempt
+	(*Standing)(nil),             // 78: sluice.wire.Standing
+	(api.Priority)(0),            // 79: sluice.v1.Priority
+	(api.Submission_State)(0),    // 80: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 81: sluice.v1.Question
+	(api.After)(0),               // 82: sluice.v1.After
+	(*Signal)(nil),               // 83: sluice.wire.Signal
+	(*api.Offer)(nil),            // 84: sluice.v1.Offer
+	(*Told)(nil),                 // 85: sluice.wire.Told
+	(*BuriedRead)(nil),           // 86: sluice.wire.BuriedRead
+	(*api.Ending)(nil),           // 87: sluice.v1.Ending
+	(*api.ApprovalDecision)(nil), // 88: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 89: sluice.wire.Payload
+	(*Base)(nil),                 // 90: sluice.wire.Base
+	(*Watched)(nil),              // 91: sluice.wire.Watched
+	(*api.Error)(nil),            // 92: sluice.v1.Error
+	(*Verdict)(nil),              // 93: sluice.wire.Verdict
+	(*ParticipantMark)(nil),      // 94: sluice.wire.ParticipantMark
+	(*Ask)(nil),                  // 95: sluice.wire.Ask
+	(*Op)(nil),                   // 96: sluice.wire.Op
+	(*Command)(nil),              // 97: sluice.wire.Command
+	(*api.Outcome)(nil),          // 98: sluice.v1.Outcome
+	(*Effect)(nil),               // 99: sluice.wire.Effect
+	(Result_Kind)(0),             // 100: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 101: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	67, // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	65, // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
-	68, // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	69, // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	70, // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	71, // 5: sluice.wire.ClusterRow.lost_promises:type_name -> sluice.wire.LostPromises
-	72, // 6: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
-	73, // 7: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
-	13, // 8: sluice.wire.ClusterRow.unclaimed:type_name -> sluice.wire.Unclaimed
-	4,  // 9: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
-	5,  // 10: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	74, // 11: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
-	42, // 12: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	75, // 13: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	76, // 14: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
-	77, // 15: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	29, // 16: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
-	78, // 17: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
-	15, // 18: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
-	11, // 19: sluice.wire.SubmissionRow.stage:type_name -> sluice.wire.Stage
-	14, // 20: sluice.wire.SubmissionRow.joins:type_name -> sluice.wire.Listener
-	79, // 21: sluice.wire.Stage.after:type_name -> sluice.v1.After
-	80, // 22: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
-	15, // 23: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	81, // 24: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
-	82, // 25: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
-	83, // 26: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	84, // 27: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
-	14, // 28: sluice.wire.BlobRow.listener:type_name -> sluice.wire.Listener
-	41, // 29: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	41, // 30: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	50, // 31: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	40, // 32: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	85, // 33: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	50, // 34: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	25, // 35: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
-	0,  // 36: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
-	28, // 37: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	85, // 38: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	86, // 39: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	85, // 40: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	51, // 41: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	87, // 42: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	88, // 43: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	89, // 44: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	42, // 45: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	90, // 46: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
-	34, // 47: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
-	1,  // 48: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
-	90, // 49: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
-	66, // 50: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
-	38, // 51: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	91, // 52: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
-	92, // 53: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	93, // 54: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	94, // 55: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	49, // 56: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	95, // 57: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	39, // 58: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	18, // 59: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	96, // 60: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	97, // 61: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	98, // 62: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	60, // 63: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	70,  // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	68,  // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
+	71,  // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	72,  // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	73,  // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	74,  // 5: sluice.wire.ClusterRow.lost_promises:type_name -> sluice.wire.LostPromises
+	75,  // 6: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
+	76,  // 7: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	13,  // 8: sluice.wire.ClusterRow.unclaimed:type_name -> sluice.wire.Unclaimed
+	4,   // 9: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
+	5,   // 10: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
+	77,  // 11: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	45,  // 12: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
+	78,  // 13: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	79,  // 14: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
+	80,  // 15: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	32,  // 16: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
+	81,  // 17: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	15,  // 18: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
+	11,  // 19: sluice.wire.SubmissionRow.stage:type_name -> sluice.wire.Stage
+	14,  // 20: sluice.wire.SubmissionRow.joins:type_name -> sluice.wire.Listener
+	82,  // 21: sluice.wire.Stage.after:type_name -> sluice.v1.After
+	83,  // 22: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
+	15,  // 23: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
+	84,  // 24: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	85,  // 25: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	19,  // 26: sluice.wire.TraceRow.undone:type_name -> sluice.wire.UndoneCall
+	21,  // 27: sluice.wire.CoverRow.covers:type_name -> sluice.wire.Cover
+	21,  // 28: sluice.wire.CoverRow.changes:type_name -> sluice.wire.Cover
+	86,  // 29: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	87,  // 30: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
+	14,  // 31: sluice.wire.BlobRow.listener:type_name -> sluice.wire.Listener
+	44,  // 32: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	44,  // 33: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	53,  // 34: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	43,  // 35: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	88,  // 36: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	53,  // 37: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	28,  // 38: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
+	0,   // 39: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
+	31,  // 40: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
+	88,  // 41: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	89,  // 42: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	88,  // 43: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	54,  // 44: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	90,  // 45: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	91,  // 46: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	92,  // 47: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	45,  // 48: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	93,  // 49: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	37,  // 50: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
+	1,   // 51: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
+	93,  // 52: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
+	69,  // 53: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
+	41,  // 54: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
+	94,  // 55: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
+	95,  // 56: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	96,  // 57: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	97,  // 58: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	52,  // 59: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	98,  // 60: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	42,  // 61: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	18,  // 62: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
+	99,  // 63: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	100, // 64: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	101, // 65: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	63,  // 66: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	67,  // [67:67] is the sub-list for method output_type
+	67,  // [67:67] is the sub-list for method input_type
+	67,  // [67:67] is the sub-list for extension type_name
+	67,  // [67:67] is the sub-list for extension extendee
+	0,   // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }
@@ -7000,15 +7257,15 @@ func file_internal_transport_wire_state_proto_init() {
 	}
 	file_internal_transport_wire_log_proto_init()
 	file_internal_transport_wire_promise_proto_init()
-	file_internal_transport_wire_state_proto_msgTypes[40].OneofWrappers = []any{}
-	file_internal_transport_wire_state_proto_msgTypes[46].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[43].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   65,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
