@@ -160,6 +160,6 @@ The trigger has two prices. PostgreSQL changes no type of a column that a trigge
 And a transaction above `READ COMMITTED` cannot see new pins, so it may not raise the column far into the upper half at all.
 `BenchmarkPromisedPayments` took 213, 232 and 216 µs with it, against 181, 245 and 218 without, in turn on three shared cores. That shows no cost, and could hide one of a tenth.
 
-**A migration during the call** is still open. Writes to a shared row must stay invisible until the yes, so they are made after it, and in between the table's owner may do anything.
+**A migration during the call** stayed open until [the guard](kept-promises.md), which the following overlooks. Writes to a shared row must stay invisible until the yes, so they are made after it, and in between the table's owner may do anything.
 A lock that is held during the call would delay `ALTER TABLE`. But a session's lock dies with its gateway, and the queued migration would go before the apply in any case. `REVOKE`, and a new body for a trigger's function, wait for no lock on the table.
 Only a prepared transaction with the writes already in it would survive all those. That is the first of [the options](#the-options), at one booking a second for each row, so no runtime that shares a row between calls can have it.

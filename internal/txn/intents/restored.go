@@ -11,8 +11,8 @@ import (
 // A restore ends every promise, and forgets those that came after its backup. The call of any of them may stand,
 // so their rows stay reserved until an operator has resolved a parked effect (I47). Otherwise:
 //
-//	a promise holds the last pallet, and its carrier is booked     the cluster is restored, and releases the pallet
-//	another workflow books a carrier for that pallet
+//	a promise holds the last unit, and its call is accepted     the cluster is restored, and releases the unit
+//	another workflow is promised that unit, and calls too
 
 // noteLostPromises starts a restore of a log that is certain up to a position. It returns nil at level 4.
 func (in *Table) noteLostPromises(certain uint64) *wire.LostPromises {

@@ -12,6 +12,7 @@
 // Intents that only use rows of ordinary tables take a quicker way to the same verdicts: see fold.go, and foldopen.go for a batch that grows.
 //
 // The driver alters none of the user's tables, and keeps three of its own beside them (schema.sql).
+// Promises (promise.go) also need pins and a guard, whose SQL it only prints.
 //
 // A Driver owns its connections to one database. An intent is applied wholly or not at all, and gets the same
 // verdict however often it is sent. Package drivers opens it, and package relay calls it.

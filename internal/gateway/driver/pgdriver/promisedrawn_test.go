@@ -117,5 +117,8 @@ func (l *lab) drawSteps(dice *rand.Rand, key string) steps {
 		return steps{put}
 	}
 	found := l.driver.Rehearse(l.Context(), soon(), steps{l.put("x/"+key, string(put.Op.Value)), l.step("x/"+key, &wire.Op{})})
+	if found.Kind != driver.Done { // its run would end here
+		return steps{put}
+	}
 	return steps{put, exclusive(l.saw("x/"+key, string(found.Value)))}
 }

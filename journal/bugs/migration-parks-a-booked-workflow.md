@@ -1,0 +1,13 @@
+# migration-parks-a-booked-workflow: a migration during the call parks a booked workflow
+
+**Fixed.** Found by a model that read the documents.
+
+**How it showed.** `ADD CHECK` during the call left the booking alone, with its stock, order and mail parked.
+
+**Cause.** Nothing told the database that writes were owed.
+
+**Fix.** An event trigger refuses a change to anything on which a guarded table depends while a promise is open. `sluice_guard.drain_promises()` makes room for a migration under load, and needs no privilege. See [what a promise rests on](../kept-promises.md).
+
+**Test.** `TestAMigrationCannotBreakAPromise`.
+
+**Cost.** Each promise has a row in the guard, and each DDL command reads the catalog twice. **Still open** where no superuser can install the trigger and a migration does not drain, and for changes to roles, for which PostgreSQL fires no event.

@@ -1,0 +1,13 @@
+# promise-ignores-its-read-rows: an account that was closed during the call gets an order
+
+**Fixed.** Found by a model that read the documents.
+
+**How it showed.** A workflow read that an account was open, and booked. Meanwhile a `SERIALIZABLE` program closed the account, because it had no orders. Both committed.
+
+**Cause.** A row that was only read was judged in the first pass, and nothing kept it afterwards.
+
+**Fix.** The promise enters the row in its database's guard, whose triggers refuse a change with 40001. See [what a promise rests on](../kept-promises.md).
+
+**Test.** `TestWhatAPromiseHasReadIsKept`.
+
+**Cost.** Every write to a collection's table looks into the guard. **Still open:** another program can change what a SQL read or a search has found, or a record in a database where the promise reserves nothing, since that database has no second pass.

@@ -1,0 +1,13 @@
+# timestamp-default-parks-a-booked-workflow: a default of now() parks a booked workflow
+
+**Fixed.** Found by a model that checked the cluster against its clients' record.
+
+**How it showed.** A workflow inserted a row with `created timestamptz(0) DEFAULT now()`, read it back and booked. Two seconds later the second pass found another time, and was parked.
+
+**Cause.** The second pass compared the read again, and nothing had reserved what the value depends on.
+
+**Fix.** The second pass stores the row as it was read. To skip the comparison would have committed a mail that quotes a value which the row never had. See [what a promise rests on](../kept-promises.md).
+
+**Test.** `TestAPromiseIsMadeOnlyIfItCanBeApplied`.
+
+**Cost.** One more `UPDATE`, only if the value differs. Triggers see it.

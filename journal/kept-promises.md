@@ -1,0 +1,51 @@
+# What a promise rests on
+
+## The problem
+
+Testers wrote 20 scripts against [promises](promises.md). In ten a carrier was booked and the rest was parked, and in five a wrong workflow committed. `tools check` was content with nearly all.
+The code listed the obstacles that we had thought of, and locked the records that a step named. PostgreSQL always had one more obstacle, and one more way to reach a row.
+
+## Promise only what is listed
+
+`promiseparts.go` asks `pg_depend` for everything that depends on a table, and judges each part by its kind. A kind that it does not know rules out every promise.
+Most of the scripts needed no entry there, only a true rehearsal. A fold now makes every promised insert, and the stepper runs the second pass itself with the pins in place.
+
+| for a row that is read back | verdict |
+| --- | --- |
+| refuse the promise | An order with `created DEFAULT now()` is an ordinary shop |
+| skip the comparison in the second pass | The mail would quote a price that the row never had |
+| **store what was read** | Chosen. It is refused only where an update trigger would have the last word |
+
+## Lock what a step reaches
+
+| option | verdict |
+| --- | --- |
+| every trigger and SQL read locks its database | An audit trigger, or one look at a table of tariffs, would allow one booking at a time |
+| the database answers busy | It knows its own schema exactly, but busy workflows poll, have no queue, and abort after `retry_timeout` |
+| **the gateway asks the catalog, and the log locks tables** | Chosen. Waiters get the phases that recounts have |
+
+The price of the last is that a gateway's knowledge is up to a second old when it seals. A seal from before a migration that adds a trigger can pass a promise's SQL read. The guard still stops it at a record.
+
+## The guard
+
+Other programs obey no lock of the log's, and a session's lock dies with its gateway. So the database itself lists its open promises, and triggers consult that list.
+
+The hard part is a writer with an older snapshot, which cannot see a new entry. To update each row that is read would give that writer a serialization failure, but would fire the user's audit triggers for a read.
+An exclusion constraint sees every entry under any snapshot. Such a writer therefore tries an insert that conflicts with all the entries of its row, and takes it back. The room trigger and the event trigger use the same test.
+
+A writer is refused, and does not wait. It already holds its row's lock, which the second pass may need, and PostgreSQL could not see that deadlock.
+
+An event trigger is not told what a `REVOKE` touches, nor what depends on a function. So it compares facts about the guarded objects before and after each command. Only a nullable column, a privilege or an enum's label may be added.
+The same advisory lock that drains the promises keeps a new one from starting under a migration that has yet to commit.
+
+## What it costs
+
+COSTS
+
+## What is left
+
+- Other programs can change what a SQL read or a search has found. To refuse every write to those tables would stop them for as long as any such promise is open.
+- They can also change a record in a database where the promise reserves nothing. To keep it, that database would need a second pass and a prepared transaction.
+- Without a superuser there is no event trigger, and a migration must drain of its own accord.
+- A record that nearly every booking reads is nearly always kept. Another program can drain the promises before it writes there.
+- A sequence can run out between the rehearsal and the second pass.
