@@ -40,7 +40,15 @@ The same advisory lock that drains the promises keeps a new one from starting un
 
 ## What it costs
 
-COSTS
+`BenchmarkPromisedPayments` ran each version in turn, three times, on four cores of a busy machine with PostgreSQL 15.
+
+| version | µs for both passes of a payment |
+| --- | --- |
+| 0.3.0 | 180, 164, 154 |
+| with every write rehearsed | 239, 167, 184 |
+| with the guard too | 342, 320, 275 |
+
+So a lane can take little more than half as many promises as before. We keep the rules at that price.
 
 ## What is left
 

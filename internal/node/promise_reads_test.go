@@ -109,3 +109,40 @@ func TestALostPromiseIsReplayedWithoutItsReads(t *testing.T) {
 	c.replay("db").has("replayed", "2")
 	c.want("7 0 1 0")
 }
+
+func TestAPromiseThatMayNotifyInTwoDatabasesFailsBeforeItsCall(t *testing.T) {
+	const tell = `CREATE TABLE IF NOT EXISTS parcels (k text PRIMARY KEY, n int);
+		CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NOTIFY packed; RETURN NULL; END $$;
+		CREATE TRIGGER tell AFTER INSERT ON parcels EXECUTE FUNCTION tell()`
+	c := preparePromising(t, ownURL)
+	other := c.db.Another(t)
+	c.db.Run(t, tell)
+	other.Run(t, tell)
+	c.text += "[services.other]\ndriver = 'postgres'\nurl = '" + other.URL + `'
+		[records.copies]
+		service = 'other'
+		table = 'parcels'
+		key_columns = ['k']
+		columns = ['n']
+		own_keys = true
+		[tools.copy]
+		records = 'copies'
+		op = 'put'
+		key = '{key}'
+		value = 'value'`
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	arrived, release := c.shop.stall("/sit")
+	t.Cleanup(release)
+	w, outcome := c.shipment("first", "7"), make(chan response, 1)
+	w.call("copy", "{'key':'a','value':{'n':3}}").has("answer.kind", "OK")
+	go func() { outcome <- w.commit() }()
+	select {
+	case <-arrived:
+		t.Fatal("the call was sent")
+	case r := <-outcome:
+		if r.has("outcome.state", "ABORTED"); !strings.Contains(r.Raw, "cannot both be promised") {
+			t.Fatal(r.Raw)
+		}
+	}
+}
