@@ -96,6 +96,12 @@ func (t *Attempt) endRun(r *api.CommitRequest) *api.Error {
 	if err := t.noCallInFlight(); err != nil {
 		return err
 	}
+	if err := t.checkResult(r.ResultJson); err != nil {
+		return err
+	}
+	if err := t.checkSkipped(r.Skipped); err != nil && r.Decline == "" {
+		return err
+	}
 	if err := t.takeCovered(r); err != nil {
 		return err
 	}
@@ -251,6 +257,7 @@ func (t *Attempt) footprint() (seal *wire.Seal, opaqueReads []callName) {
 	}
 	t.putWritesFirst(seal.Held)
 	t.putPurchasesFirst(seal.Held)
+	t.markLeadingWrites(seal)
 	t.addSearches(seal)
 	if !t.runner.tracesTouchAll() {
 		seal.Told = t.toldAtTheEnd(t.calls)

@@ -919,6 +919,7 @@ func _(m *Effect) {
 		m.HarmlessSends,
 		m.HoldExpiresWallMs,
 		m.RenewableLifetimeMs,
+		m.Leading,
 		m.HoldOverByWallMs,
 		m.KeyId,
 		m.KeyGeneration,
@@ -951,6 +952,7 @@ func (m *Effect) Append(b []byte) []byte {
 		m.HarmlessSends != 0 ||
 		m.HoldExpiresWallMs != 0 ||
 		m.RenewableLifetimeMs != 0 ||
+		m.Leading ||
 		m.HoldOverByWallMs != 0 ||
 		m.KeyId != 0 ||
 		m.KeyGeneration != 0 ||
@@ -1138,6 +1140,7 @@ func _(m *Links) {
 	_ = &Links{
 		protoimpl.MessageState{},
 		m.Lost,
+		m.Receipts,
 		m.Inherited,
 		m.InheritedEarlier,
 		m.HoldWaived,
@@ -1215,6 +1218,7 @@ func (m *Links) Append(b []byte) []byte {
 	if m == nil ||
 		len(m.unknownFields) > 0 ||
 		m.Lost != nil ||
+		len(m.Receipts) > 0 ||
 		m.Inherited ||
 		m.InheritedEarlier ||
 		m.HoldWaived ||
@@ -1506,6 +1510,7 @@ func _(m *Reply) {
 		m.Owed,
 		m.Lanes,
 		m.RestedUs,
+		m.Floors,
 		nil, 0,
 	}
 }
@@ -1570,7 +1575,8 @@ func (m *Reply) Append(b []byte) []byte {
 		m.Permit != nil ||
 		len(m.Owed) > 0 ||
 		len(m.Lanes) > 0 ||
-		m.RestedUs != 0 {
+		m.RestedUs != 0 ||
+		len(m.Floors) > 0 {
 		return Append(b, m)
 	}
 	if m.Id != 0 {
