@@ -2088,6 +2088,7 @@ type Reply struct {
 	Owed          []*api.Owed  `protobuf:"bytes,1191,rep,name=owed,proto3" json:"owed,omitempty"`
 	Lanes         []*LaneState `protobuf:"bytes,1300,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	RestedUs      int64        `protobuf:"varint,1301,opt,name=rested_us,json=restedUs,proto3" json:"rested_us,omitempty"` // to a KeepAlive: as in ClaimsRow
+	Floors        []*Floor     `protobuf:"bytes,7100,rep,name=floors,proto3" json:"floors,omitempty"`                      // for a heartbeat
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2589,6 +2590,13 @@ func (x *Reply) GetRestedUs() int64 {
 		return x.RestedUs
 	}
 	return 0
+}
+
+func (x *Reply) GetFloors() []*Floor {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
 }
 
 // Mark is a point in one history of the log. A copy that has gone its own way has another leadership there.
@@ -3907,9 +3915,10 @@ type LaneState struct {
 	Concluded     uint64                 `protobuf:"varint,4,opt,name=concluded,proto3" json:"concluded,omitempty"` // and the last before one whose verdict is held
 	Server        string                 `protobuf:"bytes,5,opt,name=server,proto3" json:"server,omitempty"`        // that gave the last verdict
 	Stopped       bool                   `protobuf:"varint,6,opt,name=stopped,proto3" json:"stopped,omitempty"`
-	PassedAt      uint64                 `protobuf:"varint,7,opt,name=passed_at,json=passedAt,proto3" json:"passed_at,omitempty"` // as in LaneRow
-	Written       []*ParticipantMark     `protobuf:"bytes,8,rep,name=written,proto3" json:"written,omitempty"`                    // likewise
-	Servers       []string               `protobuf:"bytes,9,rep,name=servers,proto3" json:"servers,omitempty"`                    // likewise
+	PassedAt      uint64                 `protobuf:"varint,7,opt,name=passed_at,json=passedAt,proto3" json:"passed_at,omitempty"`             // as in LaneRow
+	Written       []*ParticipantMark     `protobuf:"bytes,8,rep,name=written,proto3" json:"written,omitempty"`                                // likewise
+	Servers       []string               `protobuf:"bytes,9,rep,name=servers,proto3" json:"servers,omitempty"`                                // likewise
+	BarredAlone   bool                   `protobuf:"varint,7100,opt,name=barred_alone,json=barredAlone,proto3" json:"barred_alone,omitempty"` // it is stopped for its own database's loss, and has nothing in doubt in any other
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4005,6 +4014,13 @@ func (x *LaneState) GetServers() []string {
 		return x.Servers
 	}
 	return nil
+}
+
+func (x *LaneState) GetBarredAlone() bool {
+	if x != nil {
+		return x.BarredAlone
+	}
+	return false
 }
 
 // LogCall logs the intent of a reversible call. The reply has the pending call, and a
@@ -5030,6 +5046,7 @@ type Access struct {
 	Embedded      bool                   `protobuf:"varint,600,opt,name=embedded,proto3" json:"embedded,omitempty"`                                     // the record is in the log's own store, so nothing is delivered
 	IndexKeys     []string               `protobuf:"bytes,601,rep,name=index_keys,json=indexKeys,proto3" json:"index_keys,omitempty"`                   // those that its writes may change: see package txn/search
 	Reservation   Reservation            `protobuf:"varint,1320,opt,name=reservation,proto3,enum=sluice.wire.Reservation" json:"reservation,omitempty"` // if its seal's decider promises
+	LeadingMs     int64                  `protobuf:"varint,7500,opt,name=leading_ms,json=leadingMs,proto3" json:"leading_ms,omitempty"`                 // as in Held, for its write
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5125,6 +5142,13 @@ func (x *Access) GetReservation() Reservation {
 		return x.Reservation
 	}
 	return Reservation_UNRESERVED
+}
+
+func (x *Access) GetLeadingMs() int64 {
+	if x != nil {
+		return x.LeadingMs
+	}
+	return 0
 }
 
 // Search asks for the first records of a collection, in the order of their keys. In a seal it has the answer too.
@@ -5334,6 +5358,7 @@ type Held struct {
 	LeadMs        int64  `protobuf:"varint,1021,opt,name=lead_ms,json=leadMs,proto3" json:"lead_ms,omitempty"`                     // the same for all that it follows in its own run
 	ClockErrorMs  int64  `protobuf:"varint,1022,opt,name=clock_error_ms,json=clockErrorMs,proto3" json:"clock_error_ms,omitempty"` // of its hold's service
 	RateKey       uint64 `protobuf:"fixed64,1602,opt,name=rate_key,json=rateKey,proto3" json:"rate_key,omitempty"`                 // as AskPermit.key
+	LeadingMs     int64  `protobuf:"varint,7500,opt,name=leading_ms,json=leadingMs,proto3" json:"leading_ms,omitempty"`            // unless 0, a purchase of its run follows it, and one request to its service may take so long. It has a rate_key too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5490,6 +5515,13 @@ func (x *Held) GetClockErrorMs() int64 {
 func (x *Held) GetRateKey() uint64 {
 	if x != nil {
 		return x.RateKey
+	}
+	return 0
+}
+
+func (x *Held) GetLeadingMs() int64 {
+	if x != nil {
+		return x.LeadingMs
 	}
 	return 0
 }
@@ -6479,6 +6511,8 @@ type Intents struct {
 	LostPromises  []*LostPromises        `protobuf:"bytes,7200,rep,name=lost_promises,json=lostPromises,proto3" json:"lost_promises,omitempty"`     // which are no orphans until they are settled
 	Server        string                 `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`                                     // the one that gave the verdict on `decided`
 	Probe         bool                   `protobuf:"varint,1450,opt,name=probe,proto3" json:"probe,omitempty"`                                      // the relay must report whether the database answers
+	Floors        []*Floor               `protobuf:"bytes,7100,rep,name=floors,proto3" json:"floors,omitempty"`                                     // of the databases that `intents` use. One with nothing to show is left out
+	FirstHeld     uint64                 `protobuf:"varint,7101,opt,name=first_held,json=firstHeld,proto3" json:"first_held,omitempty"`             // the first number whose verdict is held, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6588,6 +6622,20 @@ func (x *Intents) GetProbe() bool {
 		return x.Probe
 	}
 	return false
+}
+
+func (x *Intents) GetFloors() []*Floor {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
+}
+
+func (x *Intents) GetFirstHeld() uint64 {
+	if x != nil {
+		return x.FirstHeld
+	}
+	return 0
 }
 
 // ParticipantMark stands for a lane's subordinates in one participant, up to an intent's.
@@ -6768,6 +6816,7 @@ type StoppedIntent struct {
 	Decided       uint64                 `protobuf:"varint,3,opt,name=decided,proto3" json:"decided,omitempty"`
 	Ids           []uint64               `protobuf:"fixed64,4,rep,packed,name=ids,proto3" json:"ids,omitempty"` // of the intents that followed `decided` when the lane stopped
 	Number        uint64                 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
+	Databases     []string               `protobuf:"bytes,7100,rep,name=databases,proto3" json:"databases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6835,6 +6884,13 @@ func (x *StoppedIntent) GetNumber() uint64 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *StoppedIntent) GetDatabases() []string {
+	if x != nil {
+		return x.Databases
+	}
+	return nil
 }
 
 // Verdicts is a lane's relay's report.
@@ -7144,7 +7200,8 @@ type Verdict struct {
 	AwaitsShare bool   `protobuf:"varint,870,opt,name=awaits_share,json=awaitsShare,proto3" json:"awaits_share,omitempty"` // it is busy only because slow intents have used up their share of the lane
 	// If accepted, the participants in which its subordinate may not have committed yet. If busy, those that cannot be reached.
 	Awaited       []string `protobuf:"bytes,1100,rep,name=awaited,proto3" json:"awaited,omitempty"`
-	Written       []string `protobuf:"bytes,1300,rep,name=written,proto3" json:"written,omitempty"` // if accepted, the participants to which it has written
+	Written       []string `protobuf:"bytes,1300,rep,name=written,proto3" json:"written,omitempty"`                  // if accepted, the participants to which it has written
+	Overwritten   []uint64 `protobuf:"fixed64,7100,rep,packed,name=overwritten,proto3" json:"overwritten,omitempty"` // if accepted, a digest of each record that it has put or deleted unread, as that was before
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7245,6 +7302,13 @@ func (x *Verdict) GetAwaited() []string {
 func (x *Verdict) GetWritten() []string {
 	if x != nil {
 		return x.Written
+	}
+	return nil
+}
+
+func (x *Verdict) GetOverwritten() []uint64 {
+	if x != nil {
+		return x.Overwritten
 	}
 	return nil
 }
@@ -8701,7 +8765,8 @@ type ServiceLimits struct {
 	DrainRate     uint32                 `protobuf:"varint,4,opt,name=drain_rate,json=drainRate,proto3" json:"drain_rate,omitempty"`     // 0 to go by how its queue filled
 	PerSecond     float64                `protobuf:"fixed64,1255,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"` // its configured rate, or that of each of its keys; or 0
 	KeyLifetimeMs int64                  `protobuf:"varint,205,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"`
-	Mixed         bool                   `protobuf:"varint,300,opt,name=mixed,proto3" json:"mixed,omitempty"` // it gets reversible calls or intents, which the built-in home sends, and committed effects too
+	Definition    uint64                 `protobuf:"fixed64,7500,opt,name=definition,proto3" json:"definition,omitempty"` // a digest of its whole table
+	Mixed         bool                   `protobuf:"varint,300,opt,name=mixed,proto3" json:"mixed,omitempty"`             // it gets reversible calls or intents, which the built-in home sends, and committed effects too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8774,6 +8839,13 @@ func (x *ServiceLimits) GetPerSecond() float64 {
 func (x *ServiceLimits) GetKeyLifetimeMs() int64 {
 	if x != nil {
 		return x.KeyLifetimeMs
+	}
+	return 0
+}
+
+func (x *ServiceLimits) GetDefinition() uint64 {
+	if x != nil {
+		return x.Definition
 	}
 	return 0
 }
@@ -9322,6 +9394,7 @@ type Effect struct {
 	HarmlessSends        uint32                 `protobuf:"varint,91,opt,name=harmless_sends,json=harmlessSends,proto3" json:"harmless_sends,omitempty"`                       // the sends up to this one are known to have had no effect
 	HoldExpiresWallMs    int64                  `protobuf:"varint,16,opt,name=hold_expires_wall_ms,json=holdExpiresWallMs,proto3" json:"hold_expires_wall_ms,omitempty"`       // unless 0, it is not sent from then on. An undo is, if its tool says that this is safe
 	RenewableLifetimeMs  int64                  `protobuf:"varint,6490,opt,name=renewable_lifetime_ms,json=renewableLifetimeMs,proto3" json:"renewable_lifetime_ms,omitempty"` // only in a job, for a purchase whose hold can be made again: the lifetime of that hold
+	Leading              bool                   `protobuf:"varint,7500,opt,name=leading,proto3" json:"leading,omitempty"`                                                      // only in a job: a purchase follows it
 	HoldOverByWallMs     int64                  `protobuf:"varint,6400,opt,name=hold_over_by_wall_ms,json=holdOverByWallMs,proto3" json:"hold_over_by_wall_ms,omitempty"`      // only in a job, for an undo: its hold_over_by_us
 	// Unless key_id is 0, it is an undo that has taken over from a renewal, and its first generation has that renewal's key.
 	KeyId          uint64 `protobuf:"varint,6401,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
@@ -9549,6 +9622,13 @@ func (x *Effect) GetRenewableLifetimeMs() int64 {
 	return 0
 }
 
+func (x *Effect) GetLeading() bool {
+	if x != nil {
+		return x.Leading
+	}
+	return false
+}
+
 func (x *Effect) GetHoldOverByWallMs() int64 {
 	if x != nil {
 		return x.HoldOverByWallMs
@@ -9616,6 +9696,7 @@ func (x *Effect) GetOps() []*Op {
 type Links struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Lost              *Confirmed             `protobuf:"bytes,1170,opt,name=lost,proto3" json:"lost,omitempty"`                                                     // the effect is never sent, and stands for this, which its database has lost
+	Receipts          []*Confirmed           `protobuf:"bytes,7100,rep,name=receipts,proto3" json:"receipts,omitempty"`                                             // what its databases keep of an operator's word that it is done
 	Inherited         bool                   `protobuf:"varint,310,opt,name=inherited,proto3" json:"inherited,omitempty"`                                           // it was owed at a restore, and no operator has let it go since
 	InheritedEarlier  bool                   `protobuf:"varint,870,opt,name=inherited_earlier,json=inheritedEarlier,proto3" json:"inherited_earlier,omitempty"`     // it was still withheld at a later loss, so no RESEND lets it go
 	HoldWaived        bool                   `protobuf:"varint,844,opt,name=hold_waived,json=holdWaived,proto3" json:"hold_waived,omitempty"`                       // an operator has said that it may go without a good hold
@@ -9722,6 +9803,13 @@ func (*Links) Descriptor() ([]byte, []int) {
 func (x *Links) GetLost() *Confirmed {
 	if x != nil {
 		return x.Lost
+	}
+	return nil
+}
+
+func (x *Links) GetReceipts() []*Confirmed {
+	if x != nil {
+		return x.Receipts
 	}
 	return nil
 }
@@ -10904,6 +10992,7 @@ type Postponement struct {
 	Stalled       bool                   `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // it has been failing for longer than a caller would wait
 	Overdue       bool                   `protobuf:"varint,860,opt,name=overdue,proto3" json:"overdue,omitempty"`                 // it is a reversible call that keeps failing, and an outage may not be the reason
 	Failing       *Failing               `protobuf:"bytes,4,opt,name=failing,proto3" json:"failing,omitempty"`
+	Definition    uint64                 `protobuf:"fixed64,7500,opt,name=definition,proto3" json:"definition,omitempty"`                 // of its service, as this relay knew it
 	NeverSent     bool                   `protobuf:"varint,215,opt,name=never_sent,json=neverSent,proto3" json:"never_sent,omitempty"`    // no byte left this relay, nor one that handed the job back before
 	HoldUnused    bool                   `protobuf:"varint,932,opt,name=hold_unused,json=holdUnused,proto3" json:"hold_unused,omitempty"` // no request that named this job's hold took effect, whatever became of earlier jobs' requests
 	unknownFields protoimpl.UnknownFields
@@ -10973,6 +11062,13 @@ func (x *Postponement) GetFailing() *Failing {
 		return x.Failing
 	}
 	return nil
+}
+
+func (x *Postponement) GetDefinition() uint64 {
+	if x != nil {
+		return x.Definition
+	}
+	return 0
 }
 
 func (x *Postponement) GetNeverSent() bool {
@@ -11124,6 +11220,7 @@ type Result struct {
 	// With DONE. For a rescue, the lifetime that its tool has now, or 0 for ever. For any other call
 	// that expires, the longest that its tool has had since the call's version.
 	HoldLifetimeMs    int64    `protobuf:"varint,910,opt,name=hold_lifetime_ms,json=holdLifetimeMs,proto3" json:"hold_lifetime_ms,omitempty"`
+	UnsentMs          int64    `protobuf:"varint,7500,opt,name=unsent_ms,json=unsentMs,proto3" json:"unsent_ms,omitempty"`                              // with DONE, for a call that expires: how long its relay had it before a request may first have left
 	LoweredLifetimeMs int64    `protobuf:"varint,6530,opt,name=lowered_lifetime_ms,json=loweredLifetimeMs,proto3" json:"lowered_lifetime_ms,omitempty"` // with DONE, for a rescue: the longest lifetime that has been lowered since its version, if any
 	Verdict           *Verdict `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`                                                  // with DONE, from a store that decides
 	unknownFields     protoimpl.UnknownFields
@@ -11247,6 +11344,13 @@ func (x *Result) GetStatus() uint32 {
 func (x *Result) GetHoldLifetimeMs() int64 {
 	if x != nil {
 		return x.HoldLifetimeMs
+	}
+	return 0
+}
+
+func (x *Result) GetUnsentMs() int64 {
+	if x != nil {
+		return x.UnsentMs
 	}
 	return 0
 }
@@ -11779,7 +11883,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xec\x16\n" +
+	"\x04body\"\x99\x17\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -11862,7 +11966,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05lanes\x18\x94\n" +
 	" \x03(\v2\x16.sluice.wire.LaneStateR\x05lanes\x12\x1c\n" +
 	"\trested_us\x18\x95\n" +
-	" \x01(\x03R\brestedUs\"B\n" +
+	" \x01(\x03R\brestedUs\x12+\n" +
+	"\x06floors\x18\xbc7 \x03(\v2\x12.sluice.wire.FloorR\x06floors\"B\n" +
 	"\x04Mark\x12\x1e\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\x06R\n" +
@@ -11973,7 +12078,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vends_claims\x18\x96\n" +
 	" \x01(\bR\n" +
 	"endsClaims\x12\x17\n" +
-	"\x06covers\x18\xd86 \x01(\bR\x06covers\"\xa0\x02\n" +
+	"\x06covers\x18\xd86 \x01(\bR\x06covers\"\xc4\x02\n" +
 	"\tLaneState\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -11983,7 +12088,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\astopped\x18\x06 \x01(\bR\astopped\x12\x1b\n" +
 	"\tpassed_at\x18\a \x01(\x04R\bpassedAt\x126\n" +
 	"\awritten\x18\b \x03(\v2\x1c.sluice.wire.ParticipantMarkR\awritten\x12\x18\n" +
-	"\aservers\x18\t \x03(\tR\aservers\"\x90\x01\n" +
+	"\aservers\x18\t \x03(\tR\aservers\x12\"\n" +
+	"\fbarred_alone\x18\xbc7 \x01(\bR\vbarredAlone\"\x90\x01\n" +
 	"\aLogCall\x12;\n" +
 	"\fpending_call\x18\x01 \x01(\v2\x18.sluice.wire.PendingCallR\vpendingCall\x12\x1a\n" +
 	"\binformed\x18x \x01(\bR\binformed\x12,\n" +
@@ -12101,7 +12207,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aeffects\x18\xe8\a \x01(\tR\aeffects\x12\x1f\n" +
 	"\vstops_clock\x18\x04 \x01(\bR\n" +
 	"stopsClock\x12\x15\n" +
-	"\x05owner\x18\xe6\x06 \x01(\tR\x05owner\"\xb9\x02\n" +
+	"\x05owner\x18\xe6\x06 \x01(\tR\x05owner\"\xd9\x02\n" +
 	"\x06Access\x12%\n" +
 	"\x04base\x18\x01 \x01(\v2\x11.sluice.wire.BaseR\x04base\x12!\n" +
 	"\x03ops\x18\x02 \x03(\v2\x0f.sluice.wire.OpR\x03ops\x12\x18\n" +
@@ -12113,7 +12219,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"index_keys\x18\xd9\x04 \x03(\tR\tindexKeys\x12;\n" +
 	"\vreservation\x18\xa8\n" +
-	" \x01(\x0e2\x18.sluice.wire.ReservationR\vreservation\"\xae\x01\n" +
+	" \x01(\x0e2\x18.sluice.wire.ReservationR\vreservation\x12\x1e\n" +
+	"\n" +
+	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\"\xae\x01\n" +
 	"\x06Search\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -12140,7 +12248,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06DELETE\x10\x03\x12\a\n" +
 	"\x03ADD\x10\x04B\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\xa9\x04\n" +
+	"\x04_max\"\xc9\x04\n" +
 	"\x04Held\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1c\n" +
@@ -12163,7 +12271,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"request_ms\x18\xfc\a \x01(\x03R\trequestMs\x12\x18\n" +
 	"\alead_ms\x18\xfd\a \x01(\x03R\x06leadMs\x12%\n" +
 	"\x0eclock_error_ms\x18\xfe\a \x01(\x03R\fclockErrorMs\x12\x1a\n" +
-	"\brate_key\x18\xc2\f \x01(\x06R\arateKey\"\x99\x04\n" +
+	"\brate_key\x18\xc2\f \x01(\x06R\arateKey\x12\x1e\n" +
+	"\n" +
+	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\"\x99\x04\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"had_claims\x18\xf0\x01 \x01(\bR\thadClaims\x12-\n" +
@@ -12252,7 +12362,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04Kind\x12\b\n" +
 	"\x04LANE\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +
-	"\x04CALL\x10\x02\"\x97\x03\n" +
+	"\x04CALL\x10\x02\"\xe4\x03\n" +
 	"\aIntents\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -12266,7 +12376,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\x04R\rorphansBefore\x12?\n" +
 	"\rlost_promises\x18\xa08 \x03(\v2\x19.sluice.wire.LostPromisesR\flostPromises\x12\x17\n" +
 	"\x06server\x18\xe2\t \x01(\tR\x06server\x12\x15\n" +
-	"\x05probe\x18\xaa\v \x01(\bR\x05probe\"x\n" +
+	"\x05probe\x18\xaa\v \x01(\bR\x05probe\x12+\n" +
+	"\x06floors\x18\xbc7 \x03(\v2\x12.sluice.wire.FloorR\x06floors\x12\x1e\n" +
+	"\n" +
+	"first_held\x18\xbd7 \x01(\x04R\tfirstHeld\"x\n" +
 	"\x0fParticipantMark\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x123\n" +
@@ -12282,13 +12395,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"crowdedRow\x12\"\n" +
 	"\fseals_behind\x18\xeb\b \x01(\rR\vsealsBehind\x12&\n" +
 	"\x04pass\x18\xa8\n" +
-	" \x01(\v2\x11.sluice.wire.PassR\x04pass\"\x8f\x01\n" +
+	" \x01(\v2\x11.sluice.wire.PassR\x04pass\"\xae\x01\n" +
 	"\rStoppedIntent\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\adecided\x18\x03 \x01(\x04R\adecided\x12\x10\n" +
 	"\x03ids\x18\x04 \x03(\x06R\x03ids\x12\x16\n" +
-	"\x06number\x18\x05 \x01(\x04R\x06number\"\x92\x03\n" +
+	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1d\n" +
+	"\tdatabases\x18\xbc7 \x03(\tR\tdatabases\"\x92\x03\n" +
 	"\bVerdicts\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -12314,7 +12428,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\apayload\x18\x05 \x01(\fR\apayload\x12+\n" +
 	"\x06result\x18\x06 \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1a\n" +
 	"\bsearched\x18\a \x01(\tR\bsearched\x12\x1a\n" +
-	"\bin_place\x18\xd86 \x01(\bR\ainPlace\"\x87\x03\n" +
+	"\bin_place\x18\xd86 \x01(\bR\ainPlace\"\xaa\x03\n" +
 	"\aVerdict\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Verdict.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
@@ -12326,7 +12440,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\fawaits_share\x18\xe6\x06 \x01(\bR\vawaitsShare\x12\x19\n" +
 	"\aawaited\x18\xcc\b \x03(\tR\aawaited\x12\x19\n" +
 	"\awritten\x18\x94\n" +
-	" \x03(\tR\awritten\"T\n" +
+	" \x03(\tR\awritten\x12!\n" +
+	"\voverwritten\x18\xbc7 \x03(\x06R\voverwritten\"T\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\f\n" +
 	"\bACCEPTED\x10\x01\x12\t\n" +
@@ -12454,7 +12569,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05since\x18f \x01(\x04R\x05since\x12\x1b\n" +
 	"\brestated\x18\x8e\a \x01(\bR\brestated\x129\n" +
 	"\x18inherits_other_resources\x18\xac\x1b \x01(\bR\x16inheritsOtherResources\x12&\n" +
-	"\x0edrops_resource\x18\xb6\x1b \x01(\bR\rdropsResource\"\xe5\x01\n" +
+	"\x0edrops_resource\x18\xb6\x1b \x01(\bR\rdropsResource\"\x86\x02\n" +
 	"\rServiceLimits\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\x12\x1f\n" +
@@ -12464,7 +12579,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"drain_rate\x18\x04 \x01(\rR\tdrainRate\x12\x1e\n" +
 	"\n" +
 	"per_second\x18\xe7\t \x01(\x01R\tperSecond\x12'\n" +
-	"\x0fkey_lifetime_ms\x18\xcd\x01 \x01(\x03R\rkeyLifetimeMs\x12\x15\n" +
+	"\x0fkey_lifetime_ms\x18\xcd\x01 \x01(\x03R\rkeyLifetimeMs\x12\x1f\n" +
+	"\n" +
+	"definition\x18\xcc: \x01(\x06R\n" +
+	"definition\x12\x15\n" +
 	"\x05mixed\x18\xac\x02 \x01(\bR\x05mixed\"\x96\x03\n" +
 	"\x0eHeartbeatBatch\x12\x16\n" +
 	"\x06leases\x18\x01 \x03(\x04R\x06leases\x12\x1b\n" +
@@ -12509,7 +12627,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aStrings\x12\x10\n" +
 	"\fREAD_AS_JSON\x10\x00\x12\b\n" +
 	"\x04KEPT\x10\x01\x12\x0f\n" +
-	"\vUNCONFIRMED\x10\x02\"\xa5\n" +
+	"\vUNCONFIRMED\x10\x02\"\xc0\n" +
 	"\n" +
 	"\x06Effect\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
@@ -12546,7 +12664,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\afailing\x18Z \x01(\v2\x14.sluice.wire.FailingR\afailing\x12%\n" +
 	"\x0eharmless_sends\x18[ \x01(\rR\rharmlessSends\x12/\n" +
 	"\x14hold_expires_wall_ms\x18\x10 \x01(\x03R\x11holdExpiresWallMs\x123\n" +
-	"\x15renewable_lifetime_ms\x18\xda2 \x01(\x03R\x13renewableLifetimeMs\x12/\n" +
+	"\x15renewable_lifetime_ms\x18\xda2 \x01(\x03R\x13renewableLifetimeMs\x12\x19\n" +
+	"\aleading\x18\xcc: \x01(\bR\aleading\x12/\n" +
 	"\x14hold_over_by_wall_ms\x18\x802 \x01(\x03R\x10holdOverByWallMs\x12\x16\n" +
 	"\x06key_id\x18\x812 \x01(\x04R\x05keyId\x12&\n" +
 	"\x0ekey_generation\x18\x822 \x01(\rR\rkeyGeneration\x12&\n" +
@@ -12557,9 +12676,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\x8b\x13\n" +
+	"\x12_version_at_commit\"\xc0\x13\n" +
 	"\x05Links\x12+\n" +
-	"\x04lost\x18\x92\t \x01(\v2\x16.sluice.wire.ConfirmedR\x04lost\x12\x1d\n" +
+	"\x04lost\x18\x92\t \x01(\v2\x16.sluice.wire.ConfirmedR\x04lost\x123\n" +
+	"\breceipts\x18\xbc7 \x03(\v2\x16.sluice.wire.ConfirmedR\breceipts\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12,\n" +
 	"\x11inherited_earlier\x18\xe6\x06 \x01(\bR\x10inheritedEarlier\x12 \n" +
 	"\vhold_waived\x18\xcc\x06 \x01(\bR\n" +
@@ -12712,13 +12832,16 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\x88\x01\x01\x12\x12\n" +
 	"\x04home\x18\x05 \x01(\rR\x04home\x12\x17\n" +
 	"\x06window\x18\xa6\t \x01(\rR\x06windowB\r\n" +
-	"\v_leadership\"\xed\x01\n" +
+	"\v_leadership\"\x8e\x02\n" +
 	"\fPostponement\x12\x19\n" +
 	"\bpause_us\x18\x01 \x01(\x03R\apauseUs\x12\x1b\n" +
 	"\tno_effect\x18\x02 \x01(\bR\bnoEffect\x12\x18\n" +
 	"\astalled\x18\x03 \x01(\bR\astalled\x12\x19\n" +
 	"\aoverdue\x18\xdc\x06 \x01(\bR\aoverdue\x12.\n" +
-	"\afailing\x18\x04 \x01(\v2\x14.sluice.wire.FailingR\afailing\x12\x1e\n" +
+	"\afailing\x18\x04 \x01(\v2\x14.sluice.wire.FailingR\afailing\x12\x1f\n" +
+	"\n" +
+	"definition\x18\xcc: \x01(\x06R\n" +
+	"definition\x12\x1e\n" +
 	"\n" +
 	"never_sent\x18\xd7\x01 \x01(\bR\tneverSent\x12 \n" +
 	"\vhold_unused\x18\xa4\a \x01(\bR\n" +
@@ -12734,7 +12857,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06grants\x18\xe7\x06 \x01(\rR\x06grants\x12*\n" +
 	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\x12\x1d\n" +
 	"\tthrottled\x18\xa6\t \x01(\rR\tthrottled\x12\x17\n" +
-	"\x06reason\x18\xa7\t \x01(\tR\x06reason\"\xde\x04\n" +
+	"\x06reason\x18\xa7\t \x01(\tR\x06reason\"\xfc\x04\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -12749,7 +12872,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05keyed\x18\xac4 \x01(\bR\x05keyed\x12\x16\n" +
 	"\x06loaded\x18\a \x01(\bR\x06loaded\x12\x17\n" +
 	"\x06status\x18\x84\x02 \x01(\rR\x06status\x12)\n" +
-	"\x10hold_lifetime_ms\x18\x8e\a \x01(\x03R\x0eholdLifetimeMs\x12/\n" +
+	"\x10hold_lifetime_ms\x18\x8e\a \x01(\x03R\x0eholdLifetimeMs\x12\x1c\n" +
+	"\tunsent_ms\x18\xcc: \x01(\x03R\bunsentMs\x12/\n" +
 	"\x13lowered_lifetime_ms\x18\x823 \x01(\x03R\x11loweredLifetimeMs\x12/\n" +
 	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\"?\n" +
 	"\x04Kind\x12\b\n" +
@@ -12960,18 +13084,19 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*api.ListResolutionsResponse)(nil), // 155: sluice.v1.ListResolutionsResponse
 	(*api.ListApprovalsResponse)(nil),   // 156: sluice.v1.ListApprovalsResponse
 	(*api.Owed)(nil),                    // 157: sluice.v1.Owed
-	(*api.Preview)(nil),                 // 158: sluice.v1.Preview
-	(Reservation)(0),                    // 159: sluice.wire.Reservation
-	(*api.SubmitRequest)(nil),           // 160: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 161: sluice.v1.Take
-	(*LostPromises)(nil),                // 162: sluice.wire.LostPromises
-	(*Pass)(nil),                        // 163: sluice.wire.Pass
-	(*api.ConfigureRequest)(nil),        // 164: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 165: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 166: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 167: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 168: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 169: sluice.v1.Return
+	(*Floor)(nil),                       // 158: sluice.wire.Floor
+	(*api.Preview)(nil),                 // 159: sluice.v1.Preview
+	(Reservation)(0),                    // 160: sluice.wire.Reservation
+	(*api.SubmitRequest)(nil),           // 161: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 162: sluice.v1.Take
+	(*LostPromises)(nil),                // 163: sluice.wire.LostPromises
+	(*Pass)(nil),                        // 164: sluice.wire.Pass
+	(*api.ConfigureRequest)(nil),        // 165: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 166: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 167: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 168: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 169: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 170: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	10,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -13084,138 +13209,141 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	104, // 107: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
 	157, // 108: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
 	33,  // 109: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
-	18,  // 110: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	16,  // 111: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	21,  // 112: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	20,  // 113: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	20,  // 114: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	1,   // 115: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	26,  // 116: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	26,  // 117: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	26,  // 118: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	29,  // 119: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	31,  // 120: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	119, // 121: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	43,  // 122: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	44,  // 123: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	24,  // 124: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	24,  // 125: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
-	61,  // 126: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
-	36,  // 127: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	39,  // 128: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	108, // 129: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	43,  // 130: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	32,  // 131: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	44,  // 132: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	46,  // 133: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	53,  // 134: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	140, // 135: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	42,  // 136: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	59,  // 137: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	57,  // 138: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	41,  // 139: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	39,  // 140: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	24,  // 141: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
-	32,  // 142: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
-	39,  // 143: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	116, // 144: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	158, // 145: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	26,  // 146: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	45,  // 147: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	159, // 148: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
-	2,   // 149: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	67,  // 150: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	48,  // 151: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	140, // 152: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	94,  // 153: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	140, // 154: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	57,  // 155: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	160, // 156: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	120, // 157: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	57,  // 158: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	32,  // 159: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	108, // 160: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	161, // 161: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	3,   // 162: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	62,  // 163: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	61,  // 164: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	162, // 165: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
-	163, // 166: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	67,  // 167: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	61,  // 168: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	61,  // 169: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
-	66,  // 170: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 171: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	45,  // 172: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	159, // 173: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	108, // 174: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 175: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	68,  // 176: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	84,  // 177: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	83,  // 178: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	164, // 179: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	84,  // 180: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	71,  // 181: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	81,  // 182: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 183: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	72,  // 184: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	86,  // 185: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	165, // 186: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	80,  // 187: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	81,  // 188: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 189: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	71,  // 190: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	73,  // 191: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	166, // 192: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	75,  // 193: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
-	77,  // 194: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
-	76,  // 195: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
-	166, // 196: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	84,  // 197: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	79,  // 198: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	87,  // 199: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	86,  // 200: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	85,  // 201: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	52,  // 202: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	167, // 203: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	89,  // 204: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	110, // 205: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	111, // 206: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	90,  // 207: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	168, // 208: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	169, // 209: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	105, // 210: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	101, // 211: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 212: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 213: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	97,  // 214: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	98,  // 215: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	108, // 216: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	107, // 217: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	96,  // 218: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	45,  // 219: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	124, // 220: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	36,  // 221: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 222: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	95,  // 223: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	60,  // 224: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	91,  // 225: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 226: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	103, // 227: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	108, // 228: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	106, // 229: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	107, // 230: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	108, // 231: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 232: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	67,  // 233: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 234: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 235: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	108, // 236: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	237, // [237:237] is the sub-list for method output_type
-	237, // [237:237] is the sub-list for method input_type
-	237, // [237:237] is the sub-list for extension type_name
-	237, // [237:237] is the sub-list for extension extendee
-	0,   // [0:237] is the sub-list for field type_name
+	158, // 110: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
+	18,  // 111: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	16,  // 112: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	21,  // 113: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	20,  // 114: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	20,  // 115: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	1,   // 116: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	26,  // 117: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	26,  // 118: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	26,  // 119: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	29,  // 120: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	31,  // 121: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	119, // 122: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	43,  // 123: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	44,  // 124: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	24,  // 125: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	24,  // 126: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
+	61,  // 127: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
+	36,  // 128: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	39,  // 129: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	108, // 130: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	43,  // 131: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	32,  // 132: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	44,  // 133: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	46,  // 134: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	53,  // 135: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	140, // 136: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	42,  // 137: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	59,  // 138: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	57,  // 139: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	41,  // 140: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	39,  // 141: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	24,  // 142: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
+	32,  // 143: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
+	39,  // 144: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	116, // 145: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	159, // 146: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	26,  // 147: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	45,  // 148: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	160, // 149: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	2,   // 150: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	67,  // 151: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	48,  // 152: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	140, // 153: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	94,  // 154: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	140, // 155: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	57,  // 156: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	161, // 157: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	120, // 158: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	57,  // 159: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	32,  // 160: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	108, // 161: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	162, // 162: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	3,   // 163: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	62,  // 164: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	61,  // 165: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	163, // 166: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
+	158, // 167: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
+	164, // 168: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	67,  // 169: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	61,  // 170: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	61,  // 171: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
+	66,  // 172: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 173: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	45,  // 174: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	160, // 175: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	108, // 176: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 177: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	68,  // 178: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	84,  // 179: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	83,  // 180: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	165, // 181: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	84,  // 182: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	71,  // 183: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	81,  // 184: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 185: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	72,  // 186: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	86,  // 187: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	166, // 188: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	80,  // 189: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	81,  // 190: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 191: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	71,  // 192: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	73,  // 193: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	167, // 194: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	75,  // 195: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
+	77,  // 196: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
+	76,  // 197: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
+	167, // 198: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	84,  // 199: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	79,  // 200: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	87,  // 201: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	86,  // 202: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	85,  // 203: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	52,  // 204: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	168, // 205: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	89,  // 206: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	110, // 207: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	111, // 208: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	90,  // 209: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	169, // 210: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	170, // 211: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	105, // 212: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	101, // 213: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 214: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 215: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	97,  // 216: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	98,  // 217: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	108, // 218: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	107, // 219: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	96,  // 220: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	45,  // 221: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	124, // 222: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	124, // 223: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
+	36,  // 224: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 225: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	95,  // 226: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	60,  // 227: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	91,  // 228: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 229: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	103, // 230: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	108, // 231: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	106, // 232: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	107, // 233: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	108, // 234: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 235: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	67,  // 236: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 237: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 238: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	108, // 239: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	240, // [240:240] is the sub-list for method output_type
+	240, // [240:240] is the sub-list for method input_type
+	240, // [240:240] is the sub-list for extension type_name
+	240, // [240:240] is the sub-list for extension extendee
+	0,   // [0:240] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }

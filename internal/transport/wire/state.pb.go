@@ -138,11 +138,13 @@ func (Promise_Stage) EnumDescriptor() ([]byte, []int) {
 type ClusterRow struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	Identity              *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
-	LastWallMs            int64                  `protobuf:"varint,840,opt,name=last_wall_ms,json=lastWallMs,proto3" json:"last_wall_ms,omitempty"`         // the time of day in the last entry
-	DueOffsetMs           int64                  `protobuf:"varint,1040,opt,name=due_offset_ms,json=dueOffsetMs,proto3" json:"due_offset_ms,omitempty"`     // how far submissions' due times are ahead of clock_us
-	SkippedMs             int64                  `protobuf:"varint,1400,opt,name=skipped_ms,json=skippedMs,proto3" json:"skipped_ms,omitempty"`             // the time that a test has skipped
-	Restored              *Watermark             `protobuf:"bytes,1350,opt,name=restored,proto3" json:"restored,omitempty"`                                 // of the latest restore
-	ShelvingBelow         uint64                 `protobuf:"varint,1351,opt,name=shelving_below,json=shelvingBelow,proto3" json:"shelving_below,omitempty"` // submissions that were born before this may still be in memory as level 3 left them
+	LastWallMs            int64                  `protobuf:"varint,840,opt,name=last_wall_ms,json=lastWallMs,proto3" json:"last_wall_ms,omitempty"`              // the time of day in the last entry
+	HeartbeatMs           int64                  `protobuf:"varint,7900,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`            // the time of day of the latest heartbeat from a gateway
+	HealthySinceMs        int64                  `protobuf:"varint,7901,opt,name=healthy_since_ms,json=healthySinceMs,proto3" json:"healthy_since_ms,omitempty"` // and of the first since their last long gap
+	DueOffsetMs           int64                  `protobuf:"varint,1040,opt,name=due_offset_ms,json=dueOffsetMs,proto3" json:"due_offset_ms,omitempty"`          // how far submissions' due times are ahead of clock_us
+	SkippedMs             int64                  `protobuf:"varint,1400,opt,name=skipped_ms,json=skippedMs,proto3" json:"skipped_ms,omitempty"`                  // the time that a test has skipped
+	Restored              *Watermark             `protobuf:"bytes,1350,opt,name=restored,proto3" json:"restored,omitempty"`                                      // of the latest restore
+	ShelvingBelow         uint64                 `protobuf:"varint,1351,opt,name=shelving_below,json=shelvingBelow,proto3" json:"shelving_below,omitempty"`      // submissions that were born before this may still be in memory as level 3 left them
 	Settings              *Settings              `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	Leadership            uint64                 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`                                // of the last entry that had one
 	PastLeaderships       []*Mark                `protobuf:"bytes,310,rep,name=past_leaderships,json=pastLeaderships,proto3" json:"past_leaderships,omitempty"` // where each of the latest ended, oldest first
@@ -206,6 +208,20 @@ func (x *ClusterRow) GetIdentity() *Identity {
 func (x *ClusterRow) GetLastWallMs() int64 {
 	if x != nil {
 		return x.LastWallMs
+	}
+	return 0
+}
+
+func (x *ClusterRow) GetHeartbeatMs() int64 {
+	if x != nil {
+		return x.HeartbeatMs
+	}
+	return 0
+}
+
+func (x *ClusterRow) GetHealthySinceMs() int64 {
+	if x != nil {
+		return x.HealthySinceMs
 	}
 	return 0
 }
@@ -3287,6 +3303,8 @@ type PendingIntent struct {
 	NeverPassed   bool                   `protobuf:"varint,7900,opt,name=never_passed,json=neverPassed,proto3" json:"never_passed,omitempty"` // it was set aside at level 5 or later
 	Held          *Verdict               `protobuf:"bytes,1101,opt,name=held,proto3" json:"held,omitempty"`                                   // its verdict, if that has come and must wait
 	Promise       *Promise               `protobuf:"bytes,1320,opt,name=promise,proto3" json:"promise,omitempty"`
+	Overwritten   []uint64               `protobuf:"fixed64,7100,rep,packed,name=overwritten,proto3" json:"overwritten,omitempty"` // of the verdict that was held when its lane stopped
+	Withdrawn     bool                   `protobuf:"varint,7101,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`             // its lane is closed, and none of its databases has it, so it keeps no turn
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3396,6 +3414,20 @@ func (x *PendingIntent) GetPromise() *Promise {
 		return x.Promise
 	}
 	return nil
+}
+
+func (x *PendingIntent) GetOverwritten() []uint64 {
+	if x != nil {
+		return x.Overwritten
+	}
+	return nil
+}
+
+func (x *PendingIntent) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
 }
 
 // Promise is the state of an intent that has both a lane and a deciding call: see txn/intents/promise.go.
@@ -3664,6 +3696,7 @@ type LaneRow struct {
 	PassedAt      uint64                `protobuf:"varint,1300,opt,name=passed_at,json=passedAt,proto3" json:"passed_at,omitempty"`                // the position at which its last intent ended that had been set aside, and so may have been passed
 	Written       []*ParticipantMark    `protobuf:"bytes,1301,rep,name=written,proto3" json:"written,omitempty"`                                   // the last commit that each database must show: any in the lane's own, and a write in a participant
 	Servers       []string              `protobuf:"bytes,1302,rep,name=servers,proto3" json:"servers,omitempty"`                                   // the last few that have given verdicts or taken a replay, in that order, and in any incarnation
+	Contested     uint64                `protobuf:"varint,7100,opt,name=contested,proto3" json:"contested,omitempty"`                              // the last number that had been given out when its server changed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3913,6 +3946,13 @@ func (x *LaneRow) GetServers() []string {
 		return x.Servers
 	}
 	return nil
+}
+
+func (x *LaneRow) GetContested() uint64 {
+	if x != nil {
+		return x.Contested
+	}
+	return 0
 }
 
 // AwaitedParticipant is a database that a lane's relay has failed to reach.
@@ -6396,12 +6436,14 @@ var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a%internal/transport/wire/promise.proto\"\xa5\b\n" +
+	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a%internal/transport/wire/promise.proto\"\xf4\b\n" +
 	"\n" +
 	"ClusterRow\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12!\n" +
 	"\flast_wall_ms\x18\xc8\x06 \x01(\x03R\n" +
-	"lastWallMs\x12#\n" +
+	"lastWallMs\x12\"\n" +
+	"\fheartbeat_ms\x18\xdc= \x01(\x03R\vheartbeatMs\x12)\n" +
+	"\x10healthy_since_ms\x18\xdd= \x01(\x03R\x0ehealthySinceMs\x12#\n" +
 	"\rdue_offset_ms\x18\x90\b \x01(\x03R\vdueOffsetMs\x12\x1e\n" +
 	"\n" +
 	"skipped_ms\x18\xf8\n" +
@@ -6727,7 +6769,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\fovertaken_at\x18\xea\a \x01(\x04R\vovertakenAt\"[\n" +
 	"\x11ContradictionsRow\x12#\n" +
 	"\rother_writers\x18\x01 \x03(\tR\fotherWriters\x12!\n" +
-	"\ffalse_bounds\x18\x02 \x03(\tR\vfalseBounds\"\x81\x03\n" +
+	"\ffalse_bounds\x18\x02 \x03(\tR\vfalseBounds\"\xc3\x03\n" +
 	"\rPendingIntent\x12\x18\n" +
 	"\aattempt\x18\a \x01(\x04R\aattempt\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x16\n" +
@@ -6740,7 +6782,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\fnever_passed\x18\xdc= \x01(\bR\vneverPassed\x12)\n" +
 	"\x04held\x18\xcd\b \x01(\v2\x14.sluice.wire.VerdictR\x04held\x12/\n" +
 	"\apromise\x18\xa8\n" +
-	" \x01(\v2\x14.sluice.wire.PromiseR\apromise\"\xb2\x02\n" +
+	" \x01(\v2\x14.sluice.wire.PromiseR\apromise\x12!\n" +
+	"\voverwritten\x18\xbc7 \x03(\x06R\voverwritten\x12\x1d\n" +
+	"\twithdrawn\x18\xbd7 \x01(\bR\twithdrawn\"\xb2\x02\n" +
 	"\aPromise\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.sluice.wire.Promise.StageR\x05stage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -6770,7 +6814,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x1d\n" +
 	"\n" +
 	"failing_us\x18\x02 \x01(\x03R\tfailingUs\x12\x19\n" +
-	"\bprobe_us\x18\x03 \x01(\x03R\aprobeUs\"\xf7\a\n" +
+	"\bprobe_us\x18\x03 \x01(\x03R\aprobeUs\"\x96\b\n" +
 	"\aLaneRow\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -6815,7 +6859,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\awritten\x18\x95\n" +
 	" \x03(\v2\x1c.sluice.wire.ParticipantMarkR\awritten\x12\x19\n" +
 	"\aservers\x18\x96\n" +
-	" \x03(\tR\aservers\"\xb2\x01\n" +
+	" \x03(\tR\aservers\x12\x1d\n" +
+	"\tcontested\x18\xbc7 \x01(\x04R\tcontested\"\xb2\x01\n" +
 	"\x12AwaitedParticipant\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x19\n" +
 	"\bsince_us\x18\x02 \x01(\x03R\asinceUs\x12\x1a\n" +
