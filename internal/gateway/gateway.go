@@ -45,6 +45,8 @@ type Config struct {
 	ClusterName string
 	// HasTokens says that every workflow id starts with its owner.
 	HasTokens bool
+	// IsOwner reports whether some token's ids start so. It is nil without tokens.
+	IsOwner func(owner string) bool
 }
 
 // Gateway is safe for concurrent use.
@@ -60,6 +62,8 @@ type Gateway struct {
 	prepared atomic.Pointer[[]*api.PreparedTransaction]
 	digest   atomic.Pointer[wire.Digest]
 	copyOf   *wire.Original // see Inert
+
+	takes atomic.Uint64 // how many it has logged
 }
 
 // Join announces a gateway to the cluster, and returns once that is logged. The gateway works until life ends.

@@ -119,7 +119,8 @@ type Answer struct {
 
 	// Behind says that a database lacks a part of its Floor.
 	Behind bool
-	// StatusOnly says that a refusal was read from a status alone, which a proxy could have sent.
+	// StatusOnly says that a refusal was read from a status alone, which a proxy could have sent, or was made by a
+	// worker's SDK. So it may not come from whatever remembers the key.
 	StatusOnly bool
 	// Particular says that the service is up, and that a Retry or a NoAnswer is its reply to this
 	// very request, such as a mail server's 450 for one recipient. Other failures may be an outage.
@@ -127,6 +128,7 @@ type Answer struct {
 	// Raised says that a read has Failed with an error of the tool's own code, as it also does in an outage behind that.
 	Raised bool
 	// NotSent says that no byte of a Retry left the gateway, so that not even a proxy can have passed it on.
+	// With Refused it says that the request could not be made, so the no is not the service's.
 	NotSent bool
 	// Throttled says that the service gets too many requests, or that a quota is used up.
 	Throttled bool

@@ -40,6 +40,8 @@ type Config struct {
 	Log     Log
 	Clock   Clock  // nil for the system's
 	Cluster string // starts every idempotency key
+	// ClusterName is what operators call the cluster. Unlike Cluster, it differs in a copy.
+	ClusterName string
 	// AtLevel reports whether a protocol level is known to be in force. It may be nil.
 	AtLevel func(uint32) bool
 }
@@ -256,7 +258,7 @@ func (e *retryLoop) failed(retryable bool, format string, args ...any) *api.Erro
 func resultOf(answer driver.Answer) *wire.Result {
 	result := &wire.Result{Value: answer.Value, Reason: answer.Reason, Balance: answer.Balance, Version: answer.Version}
 	if answer.Kind != driver.Done {
-		result.Kind, result.Status = wire.Result_REFUSED, uint32(answer.Status)
+		result.Kind, result.Status, result.ByService = wire.Result_REFUSED, uint32(answer.Status), !answer.NotSent
 	}
 	return result
 }

@@ -83,6 +83,10 @@ type Attempt struct {
 	stalls        int // how many of its calls and commits are stalled: see stall.go
 	timeout       time.Duration
 
+	submittedCaller *Attempt // of a snapshot: see forcaller.go
+	snapshotOutages snapshotOutages
+	failedLookup    *wire.Payload // of an id that it submits, whose home is down
+
 	basesSince uint64 // the oldest version of the configuration under which one of bases may have been loaded
 }
 
@@ -119,7 +123,7 @@ func (rn *Runner) Begin(ctx context.Context, r *api.BeginRequest, permits func(t
 			t.reportRefusal(wire.OpenBound)
 		}
 		// With calls, its caller has started again, and must not read what it did through a lost gateway.
-		if reply.GetHasCalls() || reply.GetHasPlace() {
+		if reply.GetHasCalls() || reply.GetHasPlace() || reply.GetHasIntent() {
 			reply, err = t.log(ctx, &wire.Command{Body: &wire.Command_Begin{Begin: &wire.Begin{}}})
 		}
 	}
