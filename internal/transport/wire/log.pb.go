@@ -647,6 +647,8 @@ type Command struct {
 	//	*Command_Release
 	//	*Command_PauseWithReads
 	//	*Command_Excuse
+	//	*Command_Repeated
+	//	*Command_UnansweredTake
 	//	*Command_EndedBefore
 	//	*Command_Tick
 	//	*Command_Wake
@@ -932,6 +934,24 @@ func (x *Command) GetExcuse() *Excuse {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Excuse); ok {
 			return x.Excuse
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRepeated() string {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Repeated); ok {
+			return x.Repeated
+		}
+	}
+	return ""
+}
+
+func (x *Command) GetUnansweredTake() *Take {
+	if x != nil {
+		if x, ok := x.Body.(*Command_UnansweredTake); ok {
+			return x.UnansweredTake
 		}
 	}
 	return nil
@@ -1269,6 +1289,14 @@ type Command_Excuse struct {
 	Excuse *Excuse `protobuf:"bytes,430,opt,name=excuse,proto3,oneof"`
 }
 
+type Command_Repeated struct {
+	Repeated string `protobuf:"bytes,7400,opt,name=repeated,proto3,oneof"` // like ended_before, but a submission whose id is derived stays
+}
+
+type Command_UnansweredTake struct {
+	UnansweredTake *Take `protobuf:"bytes,7401,opt,name=unanswered_take,json=unansweredTake,proto3,oneof"` // with only its id and its lease: its worker had gone before the reply
+}
+
 type Command_EndedBefore struct {
 	EndedBefore string `protobuf:"bytes,406,opt,name=ended_before,json=endedBefore,proto3,oneof"` // a submitted id that the gateway has found to have a final outcome
 }
@@ -1419,6 +1447,10 @@ func (*Command_PauseWithReads) isCommand_Body() {}
 
 func (*Command_Excuse) isCommand_Body() {}
 
+func (*Command_Repeated) isCommand_Body() {}
+
+func (*Command_UnansweredTake) isCommand_Body() {}
+
 func (*Command_EndedBefore) isCommand_Body() {}
 
 func (*Command_Tick) isCommand_Body() {}
@@ -1486,7 +1518,7 @@ type Query struct {
 	// next command, and its reply with that command's, which spares both ends a write and a wake-up.
 	Patient          bool   `protobuf:"varint,16,opt,name=patient,proto3" json:"patient,omitempty"`
 	VersionOnly      bool   `protobuf:"varint,810,opt,name=version_only,json=versionOnly,proto3" json:"version_only,omitempty"`                    // for configuration: Reply.configuration_version will do
-	UnlessHomeIsDown bool   `protobuf:"varint,911,opt,name=unless_home_is_down,json=unlessHomeIsDown,proto3" json:"unless_home_is_down,omitempty"` // for outcome: the router answers OVERLOADED rather than wait for such a home
+	UnlessHomeIsDown bool   `protobuf:"varint,911,opt,name=unless_home_is_down,json=unlessHomeIsDown,proto3" json:"unless_home_is_down,omitempty"` // for outcome and peek: the router answers OVERLOADED rather than wait for such a home
 	CommittingBefore uint64 `protobuf:"varint,910,opt,name=committing_before,json=committingBefore,proto3" json:"committing_before,omitempty"`     // for configuration: fill in Reply.committing_before for this version
 	// Types that are valid to be assigned to Body:
 	//
@@ -2039,6 +2071,8 @@ type Reply struct {
 	Standing             *Standing                    `protobuf:"bytes,2911,opt,name=standing,proto3" json:"standing,omitempty"`                                    // likewise
 	ApprovedAt           uint64                       `protobuf:"varint,412,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`              // the position of the attempt's latest yes
 	HasCalls             bool                         `protobuf:"varint,810,opt,name=has_calls,json=hasCalls,proto3" json:"has_calls,omitempty"`                    // to a peek: the attempt has pending calls or compensations, of which only a Begin tells
+	HasIntent            bool                         `protobuf:"varint,7400,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`                // to a peek: the id has an intent, so its Begin must be logged
+	HomeIsDown           bool                         `protobuf:"varint,7401,opt,name=home_is_down,json=homeIsDown,proto3" json:"home_is_down,omitempty"`           // from a gateway's router, with an error
 	HasPlace             bool                         `protobuf:"varint,1130,opt,name=has_place,json=hasPlace,proto3" json:"has_place,omitempty"`                   // to a peek: the id is in a queue's overflow, so its Begin must be logged
 	ClosedLanes          []string                     `protobuf:"bytes,1131,rep,name=closed_lanes,json=closedLanes,proto3" json:"closed_lanes,omitempty"`           // to a HeartbeatBatch: the databases that take no new work
 	Undoing              bool                         `protobuf:"varint,130,opt,name=undoing,proto3" json:"undoing,omitempty"`                                      // to a Begin: some of the attempt's compensations are not delivered yet
@@ -2259,6 +2293,20 @@ func (x *Reply) GetApprovedAt() uint64 {
 func (x *Reply) GetHasCalls() bool {
 	if x != nil {
 		return x.HasCalls
+	}
+	return false
+}
+
+func (x *Reply) GetHasIntent() bool {
+	if x != nil {
+		return x.HasIntent
+	}
+	return false
+}
+
+func (x *Reply) GetHomeIsDown() bool {
+	if x != nil {
+		return x.HomeIsDown
 	}
 	return false
 }
@@ -3283,9 +3331,10 @@ type Attempt struct {
 	Incarnation   uint32                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Lease         uint64                 `protobuf:"varint,4,opt,name=lease,proto3" json:"lease,omitempty"` // 0 for none
 	DeadlineUs    int64                  `protobuf:"varint,5,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`
-	Digest        uint64                 `protobuf:"fixed64,6,opt,name=digest,proto3" json:"digest,omitempty"`      // of the input
-	Grant         uint64                 `protobuf:"varint,400,opt,name=grant,proto3" json:"grant,omitempty"`       // unless 0, it runs a submitted workflow under this grant
-	Detailed      bool                   `protobuf:"varint,700,opt,name=detailed,proto3" json:"detailed,omitempty"` // its history has details, so relays record the deliveries of its effects
+	Digest        uint64                 `protobuf:"fixed64,6,opt,name=digest,proto3" json:"digest,omitempty"`                                      // of the input
+	Grant         uint64                 `protobuf:"varint,400,opt,name=grant,proto3" json:"grant,omitempty"`                                       // unless 0, it runs a submitted workflow under this grant
+	Detailed      bool                   `protobuf:"varint,700,opt,name=detailed,proto3" json:"detailed,omitempty"`                                 // its history has details, so relays record the deliveries of its effects
+	ForSubmission bool                   `protobuf:"varint,7400,opt,name=for_submission,json=forSubmission,proto3" json:"for_submission,omitempty"` // it is a snapshot, whose caller has a grant
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3372,6 +3421,13 @@ func (x *Attempt) GetGrant() uint64 {
 func (x *Attempt) GetDetailed() bool {
 	if x != nil {
 		return x.Detailed
+	}
+	return false
+}
+
+func (x *Attempt) GetForSubmission() bool {
+	if x != nil {
+		return x.ForSubmission
 	}
 	return false
 }
@@ -4476,6 +4532,7 @@ type Seal struct {
 	Unsteady   []string `protobuf:"bytes,1220,rep,name=unsteady,proto3" json:"unsteady,omitempty"`
 	Snapshot   bool     `protobuf:"varint,1300,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                       // it only reads, and skips the gate
 	FoundStale bool     `protobuf:"varint,1301,opt,name=found_stale,json=foundStale,proto3" json:"found_stale,omitempty"` // set by the log: its decider has found it stale, and it waits for a rest before it asks again
+	SawRefusal bool     `protobuf:"varint,7400,opt,name=saw_refusal,json=sawRefusal,proto3" json:"saw_refusal,omitempty"` // as in CommitRequest
 	Caller     *Attempt `protobuf:"bytes,7000,opt,name=caller,proto3" json:"caller,omitempty"`                            // of a snapshot. `told` is then judged under that workflow's id
 	Covered    []string `protobuf:"bytes,7001,rep,name=covered,proto3" json:"covered,omitempty"`                          // in order: by this snapshot, or else by those of the run's that its gateway knows of
 	// The covered resources that its opaque calls change, and that it has not read. `since` is 0 unless the gateway knows when they were covered.
@@ -4734,6 +4791,13 @@ func (x *Seal) GetSnapshot() bool {
 func (x *Seal) GetFoundStale() bool {
 	if x != nil {
 		return x.FoundStale
+	}
+	return false
+}
+
+func (x *Seal) GetSawRefusal() bool {
+	if x != nil {
+		return x.SawRefusal
 	}
 	return false
 }
@@ -5543,6 +5607,7 @@ type Stale struct {
 	Yes              uint64                 `protobuf:"varint,230,opt,name=yes,proto3" json:"yes,omitempty"`                                                      // unless 0, the position of a yes after which the opaque reads must be made again, with
 	ReadDigests      [][]byte               `protobuf:"bytes,231,rep,name=read_digests,json=readDigests,proto3" json:"read_digests,omitempty"`                    // those of the seal that put its approval request
 	Changing         *Changing              `protobuf:"bytes,1130,opt,name=changing,proto3" json:"changing,omitempty"`
+	Lookups          bool                   `protobuf:"varint,7400,opt,name=lookups,proto3" json:"lookups,omitempty"`    // those of its submissions must be repeated
 	Covered          []string               `protobuf:"bytes,7000,rep,name=covered,proto3" json:"covered,omitempty"`     // by snapshots of the attempt's that the seal left out
 	Overtaken        []string               `protobuf:"bytes,7001,rep,name=overtaken,proto3" json:"overtaken,omitempty"` // the resources of its unread_writes on which another workflow may have committed
 	unknownFields    protoimpl.UnknownFields
@@ -5675,6 +5740,13 @@ func (x *Stale) GetChanging() *Changing {
 		return x.Changing
 	}
 	return nil
+}
+
+func (x *Stale) GetLookups() bool {
+	if x != nil {
+		return x.Lookups
+	}
+	return false
 }
 
 func (x *Stale) GetCovered() []string {
@@ -5816,8 +5888,9 @@ func (x *Refusal) GetWorkflow() string {
 // KeepAlive says that an attempt is making calls that need no logging, or that its unary caller has gone or is back.
 type KeepAlive struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Absent        bool                   `protobuf:"varint,1,opt,name=absent,proto3" json:"absent,omitempty"`     // the caller has shown no sign of life for the idle limit
-	Stalled       bool                   `protobuf:"varint,810,opt,name=stalled,proto3" json:"stalled,omitempty"` // under a grant: see gateway/stall.go
+	Absent        bool                   `protobuf:"varint,1,opt,name=absent,proto3" json:"absent,omitempty"`                             // the caller has shown no sign of life for the idle limit
+	Stalled       bool                   `protobuf:"varint,810,opt,name=stalled,proto3" json:"stalled,omitempty"`                         // under a grant: see gateway/stall.go
+	FailedRead    *Payload               `protobuf:"bytes,7400,opt,name=failed_read,json=failedRead,proto3" json:"failed_read,omitempty"` // with stalled, as in Abort
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5864,6 +5937,13 @@ func (x *KeepAlive) GetStalled() bool {
 		return x.Stalled
 	}
 	return false
+}
+
+func (x *KeepAlive) GetFailedRead() *Payload {
+	if x != nil {
+		return x.FailedRead
+	}
+	return nil
 }
 
 type Abort struct {
@@ -6009,7 +6089,8 @@ type Submit struct {
 	Request          *api.SubmitRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	Digest           uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`                                                 // of the input, as in Attempt
 	DigestOmitsUnset bool                   `protobuf:"varint,5230,opt,name=digest_omits_unset,json=digestOmitsUnset,proto3" json:"digest_omits_unset,omitempty"` // its gateway leaves a list of unset fields out of the digest
-	Ended            bool                   `protobuf:"varint,1370,opt,name=ended,proto3" json:"ended,omitempty"`                                                 // in a seal: the id's home knows it to have a final outcome
+	Ended            bool                   `protobuf:"varint,1370,opt,name=ended,proto3" json:"ended,omitempty"`                                                 // in a seal: the id has a final outcome. Its gateway has that from a home, and the log adds it to an intent
+	Lookup           *Lookup                `protobuf:"bytes,7400,opt,name=lookup,proto3" json:"lookup,omitempty"`                                                // in a seal, unless it has ended or is derived: how far the homes know that it has not ended
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -6072,6 +6153,13 @@ func (x *Submit) GetEnded() bool {
 	return false
 }
 
+func (x *Submit) GetLookup() *Lookup {
+	if x != nil {
+		return x.Lookup
+	}
+	return nil
+}
+
 type Signal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ValueJson     string                 `protobuf:"bytes,1,opt,name=value_json,json=valueJson,proto3" json:"value_json,omitempty"`
@@ -6129,6 +6217,7 @@ type Excuse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
 	Grant         uint64                 `protobuf:"varint,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	FailedRead    *Payload               `protobuf:"bytes,7400,opt,name=failed_read,json=failedRead,proto3" json:"failed_read,omitempty"` // as in Abort
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6175,6 +6264,13 @@ func (x *Excuse) GetGrant() uint64 {
 		return x.Grant
 	}
 	return 0
+}
+
+func (x *Excuse) GetFailedRead() *Payload {
+	if x != nil {
+		return x.FailedRead
+	}
+	return nil
 }
 
 // PauseWithReads is a Release of the kind PAUSE, for a run that has buried reads.
@@ -6315,6 +6411,7 @@ type Take struct {
 	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`                           // as in Grant
 	TimeoutUs     int64                  `protobuf:"varint,3,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"` // of an attempt that names none
 	Most          uint32                 `protobuf:"varint,1145,opt,name=most,proto3" json:"most,omitempty"`                         // the new grants that admission control allows it, or 0 for any number
+	Id            uint64                 `protobuf:"varint,7400,opt,name=id,proto3" json:"id,omitempty"`                             // by which its gateway can say that its worker got no reply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6373,6 +6470,13 @@ func (x *Take) GetTimeoutUs() int64 {
 func (x *Take) GetMost() uint32 {
 	if x != nil {
 		return x.Most
+	}
+	return 0
+}
+
+func (x *Take) GetId() uint64 {
+	if x != nil {
+		return x.Id
 	}
 	return 0
 }
@@ -9296,6 +9400,7 @@ type Payload struct {
 	Hold          []byte                 `protobuf:"bytes,3,opt,name=hold,proto3" json:"hold,omitempty"` // the result of the tool's hold
 	Strings       Payload_Strings        `protobuf:"varint,1070,opt,name=strings,proto3,enum=sluice.wire.Payload_Strings" json:"strings,omitempty"`
 	KeyForm       KeyForm                `protobuf:"varint,1190,opt,name=key_form,json=keyForm,proto3,enum=sluice.wire.KeyForm" json:"key_form,omitempty"`
+	Submits       string                 `protobuf:"bytes,7400,opt,name=submits,proto3" json:"submits,omitempty"` // of a failed read with no tool: the id whose home did not answer its lookup
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9363,6 +9468,13 @@ func (x *Payload) GetKeyForm() KeyForm {
 		return x.KeyForm
 	}
 	return KeyForm_NAME
+}
+
+func (x *Payload) GetSubmits() string {
+	if x != nil {
+		return x.Submits
+	}
+	return ""
 }
 
 // Effect is one thing owed to a service.
@@ -11223,6 +11335,7 @@ type Result struct {
 	UnsentMs          int64    `protobuf:"varint,7500,opt,name=unsent_ms,json=unsentMs,proto3" json:"unsent_ms,omitempty"`                              // with DONE, for a call that expires: how long its relay had it before a request may first have left
 	LoweredLifetimeMs int64    `protobuf:"varint,6530,opt,name=lowered_lifetime_ms,json=loweredLifetimeMs,proto3" json:"lowered_lifetime_ms,omitempty"` // with DONE, for a rescue: the longest lifetime that has been lowered since its version, if any
 	Verdict           *Verdict `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`                                                  // with DONE, from a store that decides
+	ByService         bool     `protobuf:"varint,7400,opt,name=by_service,json=byService,proto3" json:"by_service,omitempty"`                           // with REFUSED: the service said no. Otherwise Sluice did not send it, or stopped trying
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -11367,6 +11480,13 @@ func (x *Result) GetVerdict() *Verdict {
 		return x.Verdict
 	}
 	return nil
+}
+
+func (x *Result) GetByService() bool {
+	if x != nil {
+		return x.ByService
+	}
+	return false
 }
 
 // Receipt is a fact that one gateway learned, signed, and left with the worker for the next.
@@ -11765,7 +11885,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xa6\x16\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\x84\x17\n" +
 	"\aCommand\x12 \n" +
 	"\vstops_clock\x18\x94\n" +
 	" \x01(\bR\n" +
@@ -11799,7 +11919,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x0egathered_steps\x18\xc5\t \x01(\v2\x1a.sluice.wire.GatheredStepsH\x00R\rgatheredSteps\x12/\n" +
 	"\arelease\x18\x95\x03 \x01(\v2\x12.sluice.v1.ReleaseH\x00R\arelease\x12H\n" +
 	"\x10pause_with_reads\x18\x9a\x03 \x01(\v2\x1b.sluice.wire.PauseWithReadsH\x00R\x0epauseWithReads\x12.\n" +
-	"\x06excuse\x18\xae\x03 \x01(\v2\x13.sluice.wire.ExcuseH\x00R\x06excuse\x12$\n" +
+	"\x06excuse\x18\xae\x03 \x01(\v2\x13.sluice.wire.ExcuseH\x00R\x06excuse\x12\x1d\n" +
+	"\brepeated\x18\xe89 \x01(\tH\x00R\brepeated\x12=\n" +
+	"\x0funanswered_take\x18\xe99 \x01(\v2\x11.sluice.wire.TakeH\x00R\x0eunansweredTake\x12$\n" +
 	"\fended_before\x18\x96\x03 \x01(\tH\x00R\vendedBefore\x12(\n" +
 	"\x04tick\x18\xf8\n" +
 	" \x01(\v2\x11.sluice.wire.TickH\x00R\x04tick\x12(\n" +
@@ -11883,7 +12005,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\x99\x17\n" +
+	"\x04body\"\xdc\x17\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -11906,7 +12028,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12 \n" +
 	"\vapproved_at\x18\x9c\x03 \x01(\x04R\n" +
 	"approvedAt\x12\x1c\n" +
-	"\thas_calls\x18\xaa\x06 \x01(\bR\bhasCalls\x12\x1c\n" +
+	"\thas_calls\x18\xaa\x06 \x01(\bR\bhasCalls\x12\x1e\n" +
+	"\n" +
+	"has_intent\x18\xe89 \x01(\bR\thasIntent\x12!\n" +
+	"\fhome_is_down\x18\xe99 \x01(\bR\n" +
+	"homeIsDown\x12\x1c\n" +
 	"\thas_place\x18\xea\b \x01(\bR\bhasPlace\x12\"\n" +
 	"\fclosed_lanes\x18\xeb\b \x03(\tR\vclosedLanes\x12\x19\n" +
 	"\aundoing\x18\x82\x01 \x01(\bR\aundoing\x12\x1f\n" +
@@ -12022,7 +12148,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\facknowledged\x18\x05 \x01(\v2\x13.sluice.wire.CursorR\facknowledged\x12\x18\n" +
 	"\atrouble\x18\x06 \x01(\tR\atrouble\x12\x1f\n" +
 	"\vrestored_at\x18\a \x01(\x04R\n" +
-	"restoredAt\"\xe4\x01\n" +
+	"restoredAt\"\x8c\x02\n" +
 	"\aAttempt\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\aR\aattempt\x12 \n" +
@@ -12032,7 +12158,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"deadlineUs\x12\x16\n" +
 	"\x06digest\x18\x06 \x01(\x06R\x06digest\x12\x15\n" +
 	"\x05grant\x18\x90\x03 \x01(\x04R\x05grant\x12\x1b\n" +
-	"\bdetailed\x18\xbc\x05 \x01(\bR\bdetailed\"\x1d\n" +
+	"\bdetailed\x18\xbc\x05 \x01(\bR\bdetailed\x12&\n" +
+	"\x0efor_submission\x18\xe89 \x01(\bR\rforSubmission\"\x1d\n" +
 	"\x05Begin\x12\x14\n" +
 	"\x05scope\x18\x01 \x03(\tR\x05scope\"\xed\x01\n" +
 	"\x04Base\x12\x1a\n" +
@@ -12137,8 +12264,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"\b_ceiling\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xe2\n" +
-	"\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\x84\v\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -12176,7 +12302,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x01(\bR\bsnapshot\x12 \n" +
 	"\vfound_stale\x18\x95\n" +
 	" \x01(\bR\n" +
-	"foundStale\x12-\n" +
+	"foundStale\x12 \n" +
+	"\vsaw_refusal\x18\xe89 \x01(\bR\n" +
+	"sawRefusal\x12-\n" +
 	"\x06caller\x18\xd86 \x01(\v2\x14.sluice.wire.AttemptR\x06caller\x12\x19\n" +
 	"\acovered\x18\xd96 \x03(\tR\acovered\x12=\n" +
 	"\runread_writes\x18\xda6 \x03(\v2\x17.sluice.wire.OpaqueReadR\funreadWritesB\x0f\n" +
@@ -12273,7 +12401,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x0eclock_error_ms\x18\xfe\a \x01(\x03R\fclockErrorMs\x12\x1a\n" +
 	"\brate_key\x18\xc2\f \x01(\x06R\arateKey\x12\x1e\n" +
 	"\n" +
-	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\"\x99\x04\n" +
+	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\"\xb4\x04\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"had_claims\x18\xf0\x01 \x01(\bR\thadClaims\x12-\n" +
@@ -12291,6 +12419,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x03yes\x18\xe6\x01 \x01(\x04R\x03yes\x12\"\n" +
 	"\fread_digests\x18\xe7\x01 \x03(\fR\vreadDigests\x122\n" +
 	"\bchanging\x18\xea\b \x01(\v2\x15.sluice.wire.ChangingR\bchanging\x12\x19\n" +
+	"\alookups\x18\xe89 \x01(\bR\alookups\x12\x19\n" +
 	"\acovered\x18\xd86 \x03(\tR\acovered\x12\x1d\n" +
 	"\tovertaken\x18\xd96 \x03(\tR\tovertaken\"h\n" +
 	"\bChanging\x12\x1a\n" +
@@ -12300,10 +12429,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x02to\x18\xaa\v \x01(\fR\x02to\";\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05bound\x18\x01 \x01(\tR\x05bound\x12\x1a\n" +
-	"\bworkflow\x18\x02 \x01(\tR\bworkflow\">\n" +
+	"\bworkflow\x18\x02 \x01(\tR\bworkflow\"v\n" +
 	"\tKeepAlive\x12\x16\n" +
 	"\x06absent\x18\x01 \x01(\bR\x06absent\x12\x19\n" +
-	"\astalled\x18\xaa\x06 \x01(\bR\astalled\"\xf8\x01\n" +
+	"\astalled\x18\xaa\x06 \x01(\bR\astalled\x126\n" +
+	"\vfailed_read\x18\xe89 \x01(\v2\x14.sluice.wire.PayloadR\n" +
+	"failedRead\"\xf8\x01\n" +
 	"\x05Abort\x12(\n" +
 	"\x06reason\x18\x01 \x01(\v2\x10.sluice.v1.ErrorR\x06reason\x12\x14\n" +
 	"\x05tools\x18\x02 \x01(\fR\x05tools\x12\x1c\n" +
@@ -12314,20 +12445,23 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05reads\x18\xe6\x06 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"F\n" +
 	"\x0eWorkflowLimits\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\x9a\x01\n" +
+	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\xc8\x01\n" +
 	"\x06Submit\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.sluice.v1.SubmitRequestR\arequest\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12-\n" +
 	"\x12digest_omits_unset\x18\xee( \x01(\bR\x10digestOmitsUnset\x12\x15\n" +
 	"\x05ended\x18\xda\n" +
-	" \x01(\bR\x05ended\"?\n" +
+	" \x01(\bR\x05ended\x12,\n" +
+	"\x06lookup\x18\xe89 \x01(\v2\x13.sluice.wire.LookupR\x06lookup\"?\n" +
 	"\x06Signal\x12\x1d\n" +
 	"\n" +
 	"value_json\x18\x01 \x01(\tR\tvalueJson\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\":\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"r\n" +
 	"\x06Excuse\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\x04R\x05grant\"m\n" +
+	"\x05grant\x18\x02 \x01(\x04R\x05grant\x126\n" +
+	"\vfailed_read\x18\xe89 \x01(\v2\x14.sluice.wire.PayloadR\n" +
+	"failedRead\"m\n" +
 	"\x0ePauseWithReads\x12,\n" +
 	"\arelease\x18\x01 \x01(\v2\x12.sluice.v1.ReleaseR\arelease\x12-\n" +
 	"\x05reads\x18\x02 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"\xc1\x01\n" +
@@ -12338,13 +12472,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"opaqueRead\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12+\n" +
 	"\x06result\x18\x04 \x01(\v2\x13.sluice.wire.ResultR\x06result\x12 \n" +
-	"\vprovisional\x18\x05 \x01(\bR\vprovisional\"{\n" +
+	"\vprovisional\x18\x05 \x01(\bR\vprovisional\"\x8c\x01\n" +
 	"\x04Take\x12)\n" +
 	"\arequest\x18\x01 \x01(\v2\x0f.sluice.v1.TakeR\arequest\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x1d\n" +
 	"\n" +
 	"timeout_us\x18\x03 \x01(\x03R\ttimeoutUs\x12\x13\n" +
-	"\x04most\x18\xf9\b \x01(\rR\x04most\"\xf8\x02\n" +
+	"\x04most\x18\xf9\b \x01(\rR\x04most\x12\x0f\n" +
+	"\x02id\x18\xe89 \x01(\x04R\x02id\"\xf8\x02\n" +
 	"\aDecider\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Decider.KindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
@@ -12617,13 +12752,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04send\x18\x02 \x01(\v2\x11.sluice.wire.SendR\x04send\"5\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\tR\x05owner\"\xf2\x01\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\"\x8d\x02\n" +
 	"\aPayload\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1c\n" +
 	"\targuments\x18\x02 \x01(\fR\targuments\x12\x12\n" +
 	"\x04hold\x18\x03 \x01(\fR\x04hold\x127\n" +
 	"\astrings\x18\xae\b \x01(\x0e2\x1c.sluice.wire.Payload.StringsR\astrings\x120\n" +
-	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\"6\n" +
+	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\x12\x19\n" +
+	"\asubmits\x18\xe89 \x01(\tR\asubmits\"6\n" +
 	"\aStrings\x12\x10\n" +
 	"\fREAD_AS_JSON\x10\x00\x12\b\n" +
 	"\x04KEPT\x10\x01\x12\x0f\n" +
@@ -12857,7 +12993,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06grants\x18\xe7\x06 \x01(\rR\x06grants\x12*\n" +
 	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\x12\x1d\n" +
 	"\tthrottled\x18\xa6\t \x01(\rR\tthrottled\x12\x17\n" +
-	"\x06reason\x18\xa7\t \x01(\tR\x06reason\"\xfc\x04\n" +
+	"\x06reason\x18\xa7\t \x01(\tR\x06reason\"\x9c\x05\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -12875,7 +13011,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x10hold_lifetime_ms\x18\x8e\a \x01(\x03R\x0eholdLifetimeMs\x12\x1c\n" +
 	"\tunsent_ms\x18\xcc: \x01(\x03R\bunsentMs\x12/\n" +
 	"\x13lowered_lifetime_ms\x18\x823 \x01(\x03R\x11loweredLifetimeMs\x12/\n" +
-	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\"?\n" +
+	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\x12\x1e\n" +
+	"\n" +
+	"by_service\x18\xe89 \x01(\bR\tbyService\"?\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04DONE\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\f\n" +
@@ -13124,226 +13262,230 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	120, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
 	56,  // 23: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
 	55,  // 24: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	121, // 25: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
-	113, // 26: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
-	69,  // 27: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	70,  // 28: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	78,  // 29: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	91,  // 30: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	88,  // 31: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	93,  // 32: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	101, // 33: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	102, // 34: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
-	105, // 35: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	122, // 36: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	12,  // 37: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	82,  // 38: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	49,  // 39: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	123, // 40: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	64,  // 41: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	124, // 42: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
-	125, // 43: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
-	126, // 44: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
-	127, // 45: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
-	23,  // 46: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	16,  // 47: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	75,  // 48: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
-	17,  // 49: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	24,  // 50: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	15,  // 51: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	22,  // 52: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	24,  // 53: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	27,  // 54: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	44,  // 55: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	32,  // 56: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	100, // 57: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	112, // 58: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
-	128, // 59: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	129, // 60: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	130, // 61: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	131, // 62: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	132, // 63: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	133, // 64: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	134, // 65: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	135, // 66: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
-	136, // 67: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	137, // 68: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	138, // 69: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	139, // 70: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
-	40,  // 71: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	14,  // 72: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	140, // 73: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	141, // 74: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	26,  // 75: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	36,  // 76: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	99,  // 77: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	47,  // 78: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	94,  // 79: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	57,  // 80: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	41,  // 81: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	83,  // 82: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	74,  // 83: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	142, // 84: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	143, // 85: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	144, // 86: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	145, // 87: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	95,  // 88: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	146, // 89: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
-	147, // 90: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
-	148, // 91: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
-	149, // 92: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
-	63,  // 93: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	150, // 94: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	150, // 95: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	151, // 96: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
-	152, // 97: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
-	153, // 98: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
-	154, // 99: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	155, // 100: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	156, // 101: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	15,  // 102: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	19,  // 103: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	23,  // 104: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	20,  // 105: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	110, // 106: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	104, // 107: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	157, // 108: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
-	33,  // 109: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
-	158, // 110: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
-	18,  // 111: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	16,  // 112: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	21,  // 113: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	20,  // 114: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	20,  // 115: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	1,   // 116: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	26,  // 117: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	26,  // 118: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	26,  // 119: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	29,  // 120: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	31,  // 121: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	119, // 122: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	43,  // 123: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	44,  // 124: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	24,  // 125: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	24,  // 126: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
-	61,  // 127: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
-	36,  // 128: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	39,  // 129: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	108, // 130: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	43,  // 131: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	32,  // 132: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	44,  // 133: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	46,  // 134: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	53,  // 135: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	140, // 136: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	42,  // 137: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	59,  // 138: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	57,  // 139: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	41,  // 140: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	39,  // 141: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	24,  // 142: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
-	32,  // 143: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
-	39,  // 144: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	116, // 145: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	159, // 146: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	26,  // 147: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	45,  // 148: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	160, // 149: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
-	2,   // 150: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	67,  // 151: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	48,  // 152: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	140, // 153: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	94,  // 154: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	140, // 155: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	57,  // 156: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	161, // 157: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	120, // 158: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	57,  // 159: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	32,  // 160: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	108, // 161: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	162, // 162: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	3,   // 163: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	62,  // 164: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	61,  // 165: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	163, // 166: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
-	158, // 167: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
-	164, // 168: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	67,  // 169: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	61,  // 170: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	61,  // 171: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
-	66,  // 172: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 173: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	45,  // 174: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	160, // 175: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	108, // 176: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 177: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	68,  // 178: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	84,  // 179: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	83,  // 180: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	165, // 181: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	84,  // 182: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	71,  // 183: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	81,  // 184: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 185: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	72,  // 186: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	86,  // 187: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	166, // 188: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	80,  // 189: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	81,  // 190: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 191: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	71,  // 192: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	73,  // 193: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	167, // 194: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	75,  // 195: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
-	77,  // 196: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
-	76,  // 197: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
-	167, // 198: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	84,  // 199: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	79,  // 200: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	87,  // 201: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	86,  // 202: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	85,  // 203: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	52,  // 204: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	168, // 205: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	89,  // 206: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	110, // 207: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	111, // 208: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	90,  // 209: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	169, // 210: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	170, // 211: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	105, // 212: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	101, // 213: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 214: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 215: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	97,  // 216: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	98,  // 217: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	108, // 218: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	107, // 219: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	96,  // 220: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	45,  // 221: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	124, // 222: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	124, // 223: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
-	36,  // 224: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 225: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	95,  // 226: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	60,  // 227: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	91,  // 228: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 229: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	103, // 230: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	108, // 231: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	106, // 232: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	107, // 233: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	108, // 234: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 235: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	67,  // 236: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 237: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 238: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	108, // 239: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	240, // [240:240] is the sub-list for method output_type
-	240, // [240:240] is the sub-list for method input_type
-	240, // [240:240] is the sub-list for extension type_name
-	240, // [240:240] is the sub-list for extension extendee
-	0,   // [0:240] is the sub-list for field type_name
+	58,  // 25: sluice.wire.Command.unanswered_take:type_name -> sluice.wire.Take
+	121, // 26: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
+	113, // 27: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
+	69,  // 28: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	70,  // 29: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	78,  // 30: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	91,  // 31: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	88,  // 32: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	93,  // 33: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	101, // 34: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	102, // 35: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
+	105, // 36: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	122, // 37: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	12,  // 38: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	82,  // 39: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	49,  // 40: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	123, // 41: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	64,  // 42: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	124, // 43: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
+	125, // 44: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
+	126, // 45: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
+	127, // 46: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
+	23,  // 47: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	16,  // 48: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	75,  // 49: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
+	17,  // 50: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	24,  // 51: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	15,  // 52: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	22,  // 53: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	24,  // 54: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	27,  // 55: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	44,  // 56: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	32,  // 57: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	100, // 58: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	112, // 59: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
+	128, // 60: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	129, // 61: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	130, // 62: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	131, // 63: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	132, // 64: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	133, // 65: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	134, // 66: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	135, // 67: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
+	136, // 68: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	137, // 69: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	138, // 70: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	139, // 71: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	40,  // 72: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	14,  // 73: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	140, // 74: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	141, // 75: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	26,  // 76: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	36,  // 77: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	99,  // 78: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	47,  // 79: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	94,  // 80: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	57,  // 81: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	41,  // 82: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	83,  // 83: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	74,  // 84: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	142, // 85: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	143, // 86: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	144, // 87: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	145, // 88: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	95,  // 89: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	146, // 90: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	147, // 91: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
+	148, // 92: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
+	149, // 93: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	63,  // 94: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	150, // 95: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	150, // 96: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	151, // 97: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
+	152, // 98: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
+	153, // 99: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
+	154, // 100: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	155, // 101: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	156, // 102: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	15,  // 103: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	19,  // 104: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	23,  // 105: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	20,  // 106: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	110, // 107: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	104, // 108: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	157, // 109: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	33,  // 110: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
+	158, // 111: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
+	18,  // 112: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	16,  // 113: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	21,  // 114: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	20,  // 115: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	20,  // 116: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	1,   // 117: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	26,  // 118: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	26,  // 119: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	26,  // 120: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	29,  // 121: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	31,  // 122: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	119, // 123: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	43,  // 124: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	44,  // 125: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	24,  // 126: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	24,  // 127: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
+	61,  // 128: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
+	36,  // 129: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	39,  // 130: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	108, // 131: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	43,  // 132: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	32,  // 133: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	44,  // 134: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	46,  // 135: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	53,  // 136: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	140, // 137: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	42,  // 138: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	59,  // 139: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	57,  // 140: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	41,  // 141: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	39,  // 142: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	24,  // 143: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
+	32,  // 144: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
+	39,  // 145: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	116, // 146: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	159, // 147: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	26,  // 148: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	45,  // 149: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	160, // 150: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	2,   // 151: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	67,  // 152: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	48,  // 153: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	94,  // 154: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
+	140, // 155: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	94,  // 156: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	140, // 157: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	57,  // 158: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	161, // 159: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	15,  // 160: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
+	94,  // 161: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
+	120, // 162: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	57,  // 163: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	32,  // 164: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	108, // 165: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	162, // 166: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	3,   // 167: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	62,  // 168: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	61,  // 169: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	163, // 170: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
+	158, // 171: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
+	164, // 172: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	67,  // 173: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	61,  // 174: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	61,  // 175: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
+	66,  // 176: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 177: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	45,  // 178: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	160, // 179: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	108, // 180: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 181: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	68,  // 182: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	84,  // 183: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	83,  // 184: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	165, // 185: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	84,  // 186: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	71,  // 187: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	81,  // 188: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 189: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	72,  // 190: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	86,  // 191: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	166, // 192: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	80,  // 193: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	81,  // 194: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 195: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	71,  // 196: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	73,  // 197: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	167, // 198: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	75,  // 199: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
+	77,  // 200: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
+	76,  // 201: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
+	167, // 202: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	84,  // 203: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	79,  // 204: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	87,  // 205: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	86,  // 206: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	85,  // 207: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	52,  // 208: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	168, // 209: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	89,  // 210: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	110, // 211: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	111, // 212: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	90,  // 213: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	169, // 214: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	170, // 215: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	105, // 216: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	101, // 217: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 218: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 219: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	97,  // 220: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	98,  // 221: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	108, // 222: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	107, // 223: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	96,  // 224: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	45,  // 225: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	124, // 226: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	124, // 227: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
+	36,  // 228: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 229: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	95,  // 230: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	60,  // 231: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	91,  // 232: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 233: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	103, // 234: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	108, // 235: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	106, // 236: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	107, // 237: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	108, // 238: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 239: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	67,  // 240: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 241: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 242: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	108, // 243: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	244, // [244:244] is the sub-list for method output_type
+	244, // [244:244] is the sub-list for method input_type
+	244, // [244:244] is the sub-list for extension type_name
+	244, // [244:244] is the sub-list for extension extendee
+	0,   // [0:244] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -13374,6 +13516,8 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Command_Release)(nil),
 		(*Command_PauseWithReads)(nil),
 		(*Command_Excuse)(nil),
+		(*Command_Repeated)(nil),
+		(*Command_UnansweredTake)(nil),
 		(*Command_EndedBefore)(nil),
 		(*Command_Tick)(nil),
 		(*Command_Wake)(nil),

@@ -1257,6 +1257,47 @@ func (m *Command_Reached) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_Repeated) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_Repeated) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.Repeated)
+	copy(dAtA[i:], m.Repeated)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Repeated)))
+	i--
+	dAtA[i] = 0x3
+	i--
+	dAtA[i] = 0xce
+	i--
+	dAtA[i] = 0xc2
+	return len(dAtA) - i, nil
+}
+func (m *Command_UnansweredTake) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_UnansweredTake) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.UnansweredTake != nil {
+		size, err := m.UnansweredTake.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xca
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Command_Callers) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -2068,6 +2109,34 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HomeIsDown {
+		i--
+		if m.HomeIsDown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.HasIntent {
+		i--
+		if m.HasIntent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Floors) > 0 {
 		for iNdEx := len(m.Floors) - 1; iNdEx >= 0; iNdEx-- {
@@ -3618,6 +3687,20 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForSubmission {
+		i--
+		if m.ForSubmission {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Detailed {
 		i--
 		if m.Detailed {
@@ -4798,6 +4881,20 @@ func (m *Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SawRefusal {
+		i--
+		if m.SawRefusal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.UnreadWrites) > 0 {
 		for iNdEx := len(m.UnreadWrites) - 1; iNdEx >= 0; iNdEx-- {
@@ -6109,6 +6206,20 @@ func (m *Stale) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lookups {
+		i--
+		if m.Lookups {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Overtaken) > 0 {
 		for iNdEx := len(m.Overtaken) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Overtaken[iNdEx])
@@ -6462,6 +6573,20 @@ func (m *KeepAlive) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FailedRead != nil {
+		size, err := m.FailedRead.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.Stalled {
 		i--
 		if m.Stalled {
@@ -6686,6 +6811,20 @@ func (m *Submit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Lookup != nil {
+		size, err := m.Lookup.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.DigestOmitsUnset {
 		i--
 		if m.DigestOmitsUnset {
@@ -6818,6 +6957,20 @@ func (m *Excuse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FailedRead != nil {
+		size, err := m.FailedRead.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.Grant != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Grant))
@@ -7007,6 +7160,15 @@ func (m *Take) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Id != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Most != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Most))
@@ -10146,6 +10308,17 @@ func (m *Payload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Submits) > 0 {
+		i -= len(m.Submits)
+		copy(dAtA[i:], m.Submits)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Submits)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.KeyForm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyForm))
 		i--
@@ -12110,6 +12283,20 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.ByService {
+		i--
+		if m.ByService {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Keyed {
 		i--
 		if m.Keyed {
@@ -13212,6 +13399,28 @@ func (m *Command_Reached) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_Repeated) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Repeated)
+	n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *Command_UnansweredTake) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.UnansweredTake != nil {
+		l = m.UnansweredTake.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Command_Callers) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -14003,6 +14212,12 @@ func (m *Reply) SizeVT() (n int) {
 			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HasIntent {
+		n += 4
+	}
+	if m.HomeIsDown {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -14270,6 +14485,9 @@ func (m *Attempt) SizeVT() (n int) {
 	}
 	if m.Detailed {
 		n += 3
+	}
+	if m.ForSubmission {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14857,6 +15075,9 @@ func (m *Seal) SizeVT() (n int) {
 			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SawRefusal {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -15276,6 +15497,9 @@ func (m *Stale) SizeVT() (n int) {
 			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Lookups {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -15334,6 +15558,10 @@ func (m *KeepAlive) SizeVT() (n int) {
 	}
 	if m.Stalled {
 		n += 3
+	}
+	if m.FailedRead != nil {
+		l = m.FailedRead.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15428,6 +15656,10 @@ func (m *Submit) SizeVT() (n int) {
 	if m.DigestOmitsUnset {
 		n += 4
 	}
+	if m.Lookup != nil {
+		l = m.Lookup.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -15461,6 +15693,10 @@ func (m *Excuse) SizeVT() (n int) {
 	}
 	if m.Grant != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Grant))
+	}
+	if m.FailedRead != nil {
+		l = m.FailedRead.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15546,6 +15782,9 @@ func (m *Take) SizeVT() (n int) {
 	}
 	if m.Most != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Most))
+	}
+	if m.Id != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Id))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16785,6 +17024,10 @@ func (m *Payload) SizeVT() (n int) {
 	if m.KeyForm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeyForm))
 	}
+	l = len(m.Submits)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -17540,6 +17783,9 @@ func (m *Result) SizeVT() (n int) {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.LoweredLifetimeMs))
 	}
 	if m.Keyed {
+		n += 4
+	}
+	if m.ByService {
 		n += 4
 	}
 	if m.UnsentMs != 0 {
@@ -20210,6 +20456,79 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LifetimesMs[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 7400:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Repeated", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Body = &Command_Repeated{Repeated: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
+		case 7401:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnansweredTake", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Command_UnansweredTake); ok {
+				if err := oneof.UnansweredTake.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Take{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Command_UnansweredTake{UnansweredTake: v}
+			}
 			iNdEx = postIndex
 		case 7900:
 			if wireType != 2 {
@@ -23959,6 +24278,46 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasIntent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasIntent = bool(v != 0)
+		case 7401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HomeIsDown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HomeIsDown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25503,6 +25862,26 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Detailed = bool(v != 0)
+		case 7400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForSubmission", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForSubmission = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29229,6 +29608,26 @@ func (m *Seal) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SawRefusal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SawRefusal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -31930,6 +32329,26 @@ func (m *Stale) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Overtaken = append(m.Overtaken, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 7400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lookups", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Lookups = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32306,6 +32725,42 @@ func (m *KeepAlive) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stalled = bool(v != 0)
+		case 7400:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedRead", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FailedRead == nil {
+				m.FailedRead = &Payload{}
+			}
+			if err := m.FailedRead.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32816,6 +33271,42 @@ func (m *Submit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DigestOmitsUnset = bool(v != 0)
+		case 7400:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lookup", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Lookup == nil {
+				m.Lookup = &Lookup{}
+			}
+			if err := m.Lookup.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -33011,6 +33502,42 @@ func (m *Excuse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7400:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedRead", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FailedRead == nil {
+				m.FailedRead = &Payload{}
+			}
+			if err := m.FailedRead.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -33512,6 +34039,25 @@ func (m *Take) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Most |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Id |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -41104,6 +41650,38 @@ func (m *Payload) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7400:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Submits", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Submits = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -45985,6 +46563,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Keyed = bool(v != 0)
+		case 7400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByService", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ByService = bool(v != 0)
 		case 7500:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnsentMs", wireType)

@@ -1051,6 +1051,7 @@ type SubmissionRow struct {
 	Stage             *Stage                 `protobuf:"bytes,1370,opt,name=stage,proto3" json:"stage,omitempty"`
 	Joins             []*Listener            `protobuf:"bytes,1371,rep,name=joins,proto3" json:"joins,omitempty"`                          // the stages that wait for its end
 	OnFailure         string                 `protobuf:"bytes,1372,opt,name=on_failure,json=onFailure,proto3" json:"on_failure,omitempty"` // as in the Offer of the worker that was last given it
+	Derived           bool                   `protobuf:"varint,7400,opt,name=derived,proto3" json:"derived,omitempty"`                     // as in its request
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1463,6 +1464,13 @@ func (x *SubmissionRow) GetOnFailure() string {
 	return ""
 }
 
+func (x *SubmissionRow) GetDerived() bool {
+	if x != nil {
+		return x.Derived
+	}
+	return false
+}
+
 // Stage is what a submission waits for, or was run for.
 type Stage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1471,6 +1479,8 @@ type Stage struct {
 	Awaited       uint32                 `protobuf:"varint,3,opt,name=awaited,proto3" json:"awaited,omitempty"`                  // how many of them it has yet to hear from
 	Bytes         uint32                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`                      // of what it has heard
 	SignalDigest  uint64                 `protobuf:"fixed64,5,opt,name=signal_digest,json=signalDigest,proto3" json:"signal_digest,omitempty"`
+	Writes        uint32                 `protobuf:"varint,7400,opt,name=writes,proto3" json:"writes,omitempty"`                                   // how many of its slots, which are the last, are for its parent's writes of records
+	UnreadRefusal string                 `protobuf:"bytes,7401,opt,name=unread_refusal,json=unreadRefusal,proto3" json:"unread_refusal,omitempty"` // why it is parked if it would commit without having read of a refusal
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1538,6 +1548,20 @@ func (x *Stage) GetSignalDigest() uint64 {
 		return x.SignalDigest
 	}
 	return 0
+}
+
+func (x *Stage) GetWrites() uint32 {
+	if x != nil {
+		return x.Writes
+	}
+	return 0
+}
+
+func (x *Stage) GetUnreadRefusal() string {
+	if x != nil {
+		return x.UnreadRefusal
+	}
+	return ""
 }
 
 // UnclaimedRow is a signal whose id has no submission. It is early, or is what an ended stage has left.
@@ -1812,6 +1836,8 @@ type TakerRow struct {
 	TimeoutUs     int64                  `protobuf:"varint,7,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"` // as in Take
 	Most          uint32                 `protobuf:"varint,1145,opt,name=most,proto3" json:"most,omitempty"`                         // likewise
 	Offers        []*api.Offer           `protobuf:"bytes,1040,rep,name=offers,proto3" json:"offers,omitempty"`                      // one for each name. There are none if its last Take came before level 4
+	Take          uint64                 `protobuf:"varint,7400,opt,name=take,proto3" json:"take,omitempty"`                         // the id of its last Take, if that has waited, and
+	SinceUs       int64                  `protobuf:"varint,7401,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`    // when it came
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1907,6 +1933,20 @@ func (x *TakerRow) GetOffers() []*api.Offer {
 		return x.Offers
 	}
 	return nil
+}
+
+func (x *TakerRow) GetTake() uint64 {
+	if x != nil {
+		return x.Take
+	}
+	return 0
+}
+
+func (x *TakerRow) GetSinceUs() int64 {
+	if x != nil {
+		return x.SinceUs
+	}
+	return 0
 }
 
 // WorkflowNameRow is a name that some worker has offered.
@@ -6532,7 +6572,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x122\n" +
 	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12\x19\n" +
 	"\ayielded\x18\xae\x03 \x01(\tR\ayielded\x120\n" +
-	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xc3\r\n" +
+	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xde\r\n" +
 	"\rSubmissionRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1e\n" +
 	"\n" +
@@ -6607,13 +6647,16 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	" \x03(\v2\x15.sluice.wire.ListenerR\x05joins\x12\x1e\n" +
 	"\n" +
 	"on_failure\x18\xdc\n" +
-	" \x01(\tR\tonFailure\"\x9a\x01\n" +
+	" \x01(\tR\tonFailure\x12\x19\n" +
+	"\aderived\x18\xe89 \x01(\bR\aderived\"\xdb\x01\n" +
 	"\x05Stage\x12&\n" +
 	"\x05after\x18\x01 \x01(\x0e2\x10.sluice.v1.AfterR\x05after\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\rR\x05slots\x12\x18\n" +
 	"\aawaited\x18\x03 \x01(\rR\aawaited\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\rR\x05bytes\x12#\n" +
-	"\rsignal_digest\x18\x05 \x01(\x06R\fsignalDigest\"q\n" +
+	"\rsignal_digest\x18\x05 \x01(\x06R\fsignalDigest\x12\x17\n" +
+	"\x06writes\x18\xe89 \x01(\rR\x06writes\x12&\n" +
+	"\x0eunread_refusal\x18\xe99 \x01(\tR\runreadRefusal\"q\n" +
 	"\fUnclaimedRow\x12+\n" +
 	"\x06signal\x18\x01 \x01(\v2\x13.sluice.wire.SignalR\x06signal\x12\x1d\n" +
 	"\n" +
@@ -6633,7 +6676,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x04slot\x18\x03 \x01(\rR\x04slot\"<\n" +
 	"\x06Waiter\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x12\x18\n" +
-	"\acommand\x18\x02 \x01(\x04R\acommand\"\x8d\x02\n" +
+	"\acommand\x18\x02 \x01(\x04R\acommand\"\xbe\x02\n" +
 	"\bTakerRow\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12\x14\n" +
@@ -6645,7 +6688,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"timeout_us\x18\a \x01(\x03R\ttimeoutUs\x12\x13\n" +
 	"\x04most\x18\xf9\b \x01(\rR\x04most\x12)\n" +
-	"\x06offers\x18\x90\b \x03(\v2\x10.sluice.v1.OfferR\x06offers\"%\n" +
+	"\x06offers\x18\x90\b \x03(\v2\x10.sluice.v1.OfferR\x06offers\x12\x13\n" +
+	"\x04take\x18\xe89 \x01(\x04R\x04take\x12\x1a\n" +
+	"\bsince_us\x18\xe99 \x01(\x03R\asinceUs\"%\n" +
 	"\x0fWorkflowNameRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x82\x02\n" +
 	"\bTraceRow\x12\x1a\n" +

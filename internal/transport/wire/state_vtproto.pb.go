@@ -879,6 +879,20 @@ func (m *SubmissionRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Derived {
+		i--
+		if m.Derived {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Turn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Turn))
 		i--
@@ -1352,6 +1366,26 @@ func (m *Stage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnreadRefusal) > 0 {
+		i -= len(m.UnreadRefusal)
+		copy(dAtA[i:], m.UnreadRefusal)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreadRefusal)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.Writes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Writes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.SignalDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SignalDigest))
@@ -1629,6 +1663,24 @@ func (m *TakerRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SinceUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceUs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.Take != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Take))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xce
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Most != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Most))
@@ -6466,6 +6518,9 @@ func (m *SubmissionRow) SizeVT() (n int) {
 	if m.Turn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Turn))
 	}
+	if m.Derived {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6490,6 +6545,13 @@ func (m *Stage) SizeVT() (n int) {
 	}
 	if m.SignalDigest != 0 {
 		n += 9
+	}
+	if m.Writes != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Writes))
+	}
+	l = len(m.UnreadRefusal)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6624,6 +6686,12 @@ func (m *TakerRow) SizeVT() (n int) {
 	}
 	if m.Most != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Most))
+	}
+	if m.Take != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Take))
+	}
+	if m.SinceUs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.SinceUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11767,6 +11835,26 @@ func (m *SubmissionRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Derived", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Derived = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11904,6 +11992,57 @@ func (m *Stage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SignalDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Writes", wireType)
+			}
+			m.Writes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Writes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7401:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadRefusal", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreadRefusal = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12667,6 +12806,44 @@ func (m *TakerRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Most |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Take", wireType)
+			}
+			m.Take = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Take |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SinceUs", wireType)
+			}
+			m.SinceUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SinceUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
