@@ -8,20 +8,16 @@ import (
 	"sluice/internal/catalog"
 )
 
-// mendable matches a collection's or a database's mistake that ends with the SQL which mends it.
-var mendable = regexp.MustCompile(`^((records|services)\.([^:]+): .*?); run:? ((?:ALTER|CREATE) .*?);?$`)
+// mendable matches a collection's mistake that ends with the SQL which mends it.
+var mendable = regexp.MustCompile(`^(records\.([^:]+): .*?); run:? ((?:ALTER|CREATE) .*?);?$`)
 
 // describeMistakes lists what the drivers have found, and then the SQL that they ask for, as a script that can be pasted.
 func describeMistakes(file string, c *catalog.Catalog, mistakes []string) string {
 	var lines, script []string
 	for _, mistake := range mistakes {
 		if parts := mendable.FindStringSubmatch(mistake); parts != nil {
-			section, name, sql := parts[2], parts[3], parts[4]
-			service := name
-			if section == "records" {
-				service = c.Records[name].Service.Name
-			}
-			script = append(script, fmt.Sprintf("\n-- %s.%s, in the database of service %s\n%s;", section, name, service, sql))
+			collection, sql := parts[2], parts[3]
+			script = append(script, fmt.Sprintf("\n-- records.%s, in the database of service %s\n%s;", collection, c.Records[collection].Service.Name, sql))
 			mistake = parts[1] + "; run its SQL below"
 		}
 		lines = append(lines, file+": "+mistake)

@@ -36,11 +36,11 @@ func (d *Driver) Check(ctx context.Context, c *catalog.Catalog) (mistakes []stri
 		return mistakes
 	}
 	check("services."+d.service.Name, d.checkCanceller)
-	if d.service.MakesPromises() {
+	if i := slices.IndexFunc(d.service.Postgres.Collections, func(r *catalog.Records) bool { return r.Promising.Declared() }); i >= 0 {
 		check("services."+d.service.Name, func(ctx context.Context, conn *pgconn.PgConn) error {
 			missing, err := missingGuard(ctx, conn)
 			if missing != "" {
-				mistakes = append(mistakes, "services."+d.service.Name+": "+missing)
+				mistakes = append(mistakes, "records."+d.service.Postgres.Collections[i].Name+": "+missing)
 			}
 			return err
 		})

@@ -63,7 +63,7 @@ func missingGuard(ctx context.Context, conn *pgconn.PgConn) (string, error) {
 	if _, err := exchange(ctx, conn, query{sql: guardInstalledSQL, onRow: scan(&installed, &role)}); err != nil || installed == "t" {
 		return "", err
 	}
-	return "nothing guards its promises against migrations and other programs' writes; run: " + GuardStatements(role), nil
+	return "nothing in its database guards promises against migrations and other programs' writes; run: " + GuardStatements(role), nil
 }
 
 // KeptTable describes a table for the guard's triggers. Table and Key are as they would stand in SQL.
