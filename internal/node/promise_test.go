@@ -253,6 +253,8 @@ func prepareLossyPromising(t *testing.T) (promising, *lossy) {
 		db.primary, db.standby = primary, primary.Standby(t)
 		return strings.Replace(primary.URL, primary.Address, primary.Address+","+db.standby.Address, 1)
 	})
+	c.text = strings.Replace(c.text, "[services.db]", "[services.db]\naccept_lost_commits = true", 1)
+	c.configure()
 	db.cluster = c.cluster
 	return c, db
 }

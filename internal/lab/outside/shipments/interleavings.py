@@ -204,7 +204,7 @@ def an_operator_settles_a_broken_promise(shop: Shop) -> None:
         s.ends(outcome, state)
 
 
-def a_restore_parks_an_open_promise_and_frees_its_rows(shop: Shop) -> None:
+def a_restore_parks_an_open_promise_and_keeps_its_rows(shop: Shop) -> None:
     c, s, backup = shop.c, Shipment(shop).call_out(), shop.c.folder / "copy"
     eventually(lambda: c.cli("backup", c.address(c.leader(0)), backup)[0])
     lost = Shipment(shop).call_out()
@@ -214,9 +214,17 @@ def a_restore_parks_an_open_promise_and_frees_its_rows(shop: Shop) -> None:
     assert (done := c.cli("restore", backup, "--id", 1, "--data", c.data("r1"), patience=60))[0], done
     c.start(*members(0), *GATEWAYS)
     eventually(lambda: all(c.cli("ready", c.address(name))[0] for name in GATEWAYS))
-    s.parked("with or without its writes")
-    for tool in ("goods_take", "accounts_take"):
-        expect(lost.rival(tool, n=10).result(PATIENCE), "OK")
+    rivals = [lost.rival(tool, n=10) for tool in ("goods_take", "accounts_take")]
+
+    def later() -> list[Json]:
+        return [p for p in c.insist("ListParked").get("parked", []) if "after the backup" in p["reason"]]
+
+    eventually(lambda: len(later()) == len(c.databases))
+    waits(*rivals)
+    expect([s.state(), lost.state()], 2 * [PROMISED])
+    for effect in [s.parked("with or without its writes"), *later()]:
+        eventually(lambda: c.cli("resolve", effect["effect"], "give-up", "--gateway", c.address("g1"))[0])
+    expect([rival.result(PATIENCE) for rival in rivals], ["OK", "OK"])
     expect([s.state(), lost.state()], [UNTOUCHED + " booking", "0|0 0|0 0 booking"])
     Shipment(shop).call_out().ends("COMMITTED", SHIPPED)
 
@@ -231,7 +239,7 @@ PROBES = {
     an_operator_settles_a_call_in_doubt: "D14l",
     an_operator_settles_a_broken_promise: "D14l",
     a_promise_outlives_each_node_before_and_after_the_answer: "D14i",
-    a_restore_parks_an_open_promise_and_frees_its_rows: "D14l",
+    a_restore_parks_an_open_promise_and_keeps_its_rows: "D14l",
 }
 COVERED = [(promise, probe.__name__.replace("_", " ")) for probe, promise in PROBES.items()]
 
