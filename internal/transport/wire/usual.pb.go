@@ -1142,7 +1142,7 @@ func _(m *Links) {
 		m.Lost,
 		m.Receipts,
 		m.Inherited,
-		m.InheritedEarlier,
+		m.NeverResent,
 		m.HoldWaived,
 		m.HoldLingers,
 		m.HoldUnsent,
@@ -1173,6 +1173,9 @@ func _(m *Links) {
 		m.Referenced,
 		m.ReferencedPaths,
 		m.NextUndo,
+		m.NewerUndo,
+		m.OlderUndo,
+		m.AwaitsNewerUndo,
 		m.Stalled,
 		m.Overdue,
 		m.Hold,
@@ -1220,7 +1223,7 @@ func (m *Links) Append(b []byte) []byte {
 		m.Lost != nil ||
 		len(m.Receipts) > 0 ||
 		m.Inherited ||
-		m.InheritedEarlier ||
+		m.NeverResent ||
 		m.HoldWaived ||
 		m.HoldLingers ||
 		m.HoldUnsent ||
@@ -1247,6 +1250,9 @@ func (m *Links) Append(b []byte) []byte {
 		m.Blockers != 0 ||
 		m.Successor != 0 ||
 		m.NextUndo != 0 ||
+		m.NewerUndo != 0 ||
+		m.OlderUndo != 0 ||
+		m.AwaitsNewerUndo ||
 		m.Stalled ||
 		m.Overdue ||
 		m.Hold != nil ||

@@ -358,8 +358,7 @@ func (in *Table) Discard(certain uint64) {
 	for _, t := range slices.SortedFunc(maps.Values(in.byTimestamp), attempts.ByBirth) {
 		intent := in.End(t)
 		in.Unpin(intent)
-		in.outbox.Cancel(intent.Effect)
-		e := in.newEffect(t, intent)
+		e := in.standIn(t, intent)
 		in.parkInDoubt(e, t.Seal())
 		if lost != nil && intent.Promise != nil {
 			lost.Parked = append(lost.Parked, &wire.LostPromises_Parked{Effect: e.Id, Promise: intent.Promise.Id})

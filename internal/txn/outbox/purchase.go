@@ -80,14 +80,18 @@ func (o *Outbox) tell(e *wire.Effect, fact hold.Fact, rescue *wire.Effect, answe
 	case hold.Send:
 		o.enqueue(e, true)
 	case hold.Park:
-		o.Park(e, lostHold(after, answer))
+		o.Park(e, o.lostHold(after, answer))
 	}
 	return action.Verb
 }
 
-func lostHold(s hold.State, answer *wire.Result) *wire.Result {
+func (o *Outbox) lostHold(s hold.State, answer *wire.Result) *wire.Result {
+	advice := "a retry asks for another, and only with --without-hold is it sent regardless"
+	if o.everyRetryWaivesHold() {
+		advice = "a retry asks for another and sends it with or without"
+	}
 	result := &wire.Result{Kind: wire.Result_REFUSED, HoldExpired: true, Reason: "its hold has expired, and could not be made again; " +
-		"a retry asks for another and sends it with or without. The last request for one: " + answer.Reason}
+		advice + ". The last request for one: " + answer.Reason}
 	if s.Unanswered {
 		result.Kind, result.Reason = wire.Result_IN_DOUBT, "it was not answered, and "+result.Reason
 	}
@@ -102,6 +106,15 @@ func (o *Outbox) believesExpiry(e *wire.Effect, result *wire.Result) bool {
 
 func (o *Outbox) takeExpired(e *wire.Effect, result *wire.Result) {
 	o.recall(e.Id)
+	inherited := result.Kind != wire.Result_REFUSED && e.InheritedSend != 0 && !o.resendsUnproved()
+	if inherited && o.tell(e, hold.ExpiredInherited, nil, nil) == hold.Withhold {
+		o.Park(e, &wire.Result{
+			Kind: wire.Result_IN_DOUBT, RunningUntilWallMs: result.RunningUntilWallMs,
+			Reason: "the cluster was restored, and the history that was lost may have made this purchase. " +
+				"Its hold has expired, so it cannot be resent: resolve it. A retry asks for another hold",
+		})
+		return
+	}
 	if result.Kind != wire.Result_REFUSED {
 		o.tell(e, hold.ExpiredUnanswered, nil, nil)
 		return

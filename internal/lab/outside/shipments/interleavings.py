@@ -221,9 +221,9 @@ def a_restore_parks_an_open_promise_and_keeps_its_rows(shop: Shop) -> None:
 
     eventually(lambda: len(later()) == len(c.databases))
     waits(*rivals)
-    expect([s.state(), lost.state()], 2 * [PROMISED])
+    expect([s.state(), lost.state()], 2 * [PROMISED + " booking"])
     for effect in [s.parked("with or without its writes"), *later()]:
-        eventually(lambda: c.cli("resolve", effect["effect"], "give-up", "--gateway", c.address("g1"))[0])
+        expect(s.desk.resolve(effect, "GIVE_UP"), "ANSWERED")
     expect([rival.result(PATIENCE) for rival in rivals], ["OK", "OK"])
     expect([s.state(), lost.state()], [UNTOUCHED + " booking", "0|0 0|0 0 booking"])
     Shipment(shop).call_out().ends("COMMITTED", SHIPPED)

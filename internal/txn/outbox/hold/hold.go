@@ -8,6 +8,8 @@
 //	 │                  └────Refused─────┘  │                                                   │
 //	 └───────────────Granted────────────────┴───────────────────────────────────────────────────┘
 //
+// Retried takes a purchase from Lost back to Lapsed, for one more request.
+//
 // Three things are true on every path. A hold is asked for only when every earlier one must have run out, so a purchase never has
 // two. No hold is undone here, so no undo can cancel a sale. And only an operator has a purchase sent without a hold.
 //
@@ -48,11 +50,13 @@ type Fact int
 const (
 	Expired           Fact = iota // its relay had no time left to send it, and none of its requests has taken effect
 	ExpiredUnanswered             // likewise, but one of them may have
+	ExpiredInherited              // likewise, and that may have been in a history which was lost
 	Alarm                         // the time of a Sleep has come
 	Granted                       // its rescue has made a hold
 	Refused                       // its rescue has made none
 	Unknown                       // its rescue may have made a hold, which it cannot use
 	Forced                        // an operator has retried it, though it was parked for want of a hold
+	Retried                       // likewise, but it is to go only with a hold
 	Made                          // says its service, or an operator
 	GivenUp                       // by an operator
 	Restored                      // a history has been lost, which may have rescued it
@@ -116,6 +120,10 @@ func Next(s State, e Event) (State, Action) {
 		s.PatientUntilUs = 0
 		return s.become(Held, Withhold)
 
+	// A resend repeats old requests, and makes no new one. Otherwise a card that the lost history has captured is authorized again.
+	case s.Phase == Held && e.Fact == ExpiredInherited:
+		return s.become(Held, Withhold)
+
 	// Until the old hold must have run out, a service may refuse the next for its sake, or answer with the old one.
 	case s.Phase == Held && (e.Fact == Expired || e.Fact == ExpiredUnanswered):
 		s.Unanswered = e.Fact == ExpiredUnanswered
@@ -136,6 +144,9 @@ func Next(s State, e Event) (State, Action) {
 		}
 		return s.sleep(Lapsed, max(s.OverByUs, e.NowUs+e.LifetimeUs/asksPerLifetime))
 
+	case e.Fact == Retried:
+		s.Unanswered, s.PatientUntilUs = false, e.NowUs // so one refusal parks it again
+		return s.sleep(Lapsed, s.OverByUs)
 	case e.Fact == Forced && mayStand:
 		return s.become(Waived, Send)
 	case e.Fact == Forced:
