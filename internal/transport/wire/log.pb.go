@@ -332,7 +332,7 @@ func (x Payload_Strings) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Payload_Strings.Descriptor instead.
 func (Payload_Strings) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86, 0}
 }
 
 type Links_Followers int32
@@ -381,7 +381,7 @@ func (x Links_Followers) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Links_Followers.Descriptor instead.
 func (Links_Followers) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88, 0}
 }
 
 type AskPermit_Need int32
@@ -433,7 +433,7 @@ func (x AskPermit_Need) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AskPermit_Need.Descriptor instead.
 func (AskPermit_Need) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94, 0}
 }
 
 type Result_Kind int32
@@ -485,7 +485,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -500,6 +500,7 @@ type Entry struct {
 	// Random, and only in a leader's first entry of its term. Two copies of one log that go their own
 	// ways count the same positions, and this is what tells their effects apart.
 	Leadership    uint64 `protobuf:"fixed64,100,opt,name=leadership,proto3" json:"leadership,omitempty"`
+	Committed     uint64 `protobuf:"varint,7600,opt,name=committed,proto3" json:"committed,omitempty"` // the leader's commit index when it wrote this. Only a recovery reads it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +559,13 @@ func (x *Entry) GetBatches() []*Batch {
 func (x *Entry) GetLeadership() uint64 {
 	if x != nil {
 		return x.Leadership
+	}
+	return 0
+}
+
+func (x *Entry) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
 	}
 	return 0
 }
@@ -8544,26 +8552,27 @@ func (x *Identity) GetThrowaway() bool {
 }
 
 type Settings struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	LeaseUs         int64                  `protobuf:"varint,1,opt,name=lease_us,json=leaseUs,proto3" json:"lease_us,omitempty"`
-	RelayLeaseUs    int64                  `protobuf:"varint,2,opt,name=relay_lease_us,json=relayLeaseUs,proto3" json:"relay_lease_us,omitempty"`
-	IdleUs          int64                  `protobuf:"varint,3,opt,name=idle_us,json=idleUs,proto3" json:"idle_us,omitempty"`                           // how long an attempt may be silent while it blocks others
-	BudgetUs        int64                  `protobuf:"varint,4,opt,name=budget_us,json=budgetUs,proto3" json:"budget_us,omitempty"`                     // the least that a repair's claims last
-	QueueUs         int64                  `protobuf:"varint,5,opt,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`                        // how long a record's queue of repairs may be expected to take
-	RecordMemoryUs  int64                  `protobuf:"varint,6,opt,name=record_memory_us,json=recordMemoryUs,proto3" json:"record_memory_us,omitempty"` // how long a resource is remembered after its last delivery
-	OutcomeMemoryUs int64                  `protobuf:"varint,7,opt,name=outcome_memory_us,json=outcomeMemoryUs,proto3" json:"outcome_memory_us,omitempty"`
-	MaxOpen         uint32                 `protobuf:"varint,8,opt,name=max_open,json=maxOpen,proto3" json:"max_open,omitempty"`
-	Services        []*ServiceLimits       `protobuf:"bytes,9,rep,name=services,proto3" json:"services,omitempty"`
-	Routes          []*Route               `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
-	MaxApprovals    uint32                 `protobuf:"varint,11,opt,name=max_approvals,json=maxApprovals,proto3" json:"max_approvals,omitempty"`
-	MaxKeptMib      uint32                 `protobuf:"varint,3100,opt,name=max_kept_mib,json=maxKeptMib,proto3" json:"max_kept_mib,omitempty"` // see txn/cluster/kept.go. It is 0 for the default
-	SoleWriter      []string               `protobuf:"bytes,130,rep,name=sole_writer,json=soleWriter,proto3" json:"sole_writer,omitempty"`     // the collections of accounts on which no other program makes entries
-	Embedded        []*EmbeddedCollection  `protobuf:"bytes,600,rep,name=embedded,proto3" json:"embedded,omitempty"`
-	Workflows       []*WorkflowLimits      `protobuf:"bytes,1400,rep,name=workflows,proto3" json:"workflows,omitempty"` // by name, like
-	Schedules       []*api.Schedule        `protobuf:"bytes,1401,rep,name=schedules,proto3" json:"schedules,omitempty"` // with only what the configuration says
-	Level           uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`         // which rules are in force: see level.go. No configuration changes it
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	LeaseUs           int64                  `protobuf:"varint,1,opt,name=lease_us,json=leaseUs,proto3" json:"lease_us,omitempty"`
+	RelayLeaseUs      int64                  `protobuf:"varint,2,opt,name=relay_lease_us,json=relayLeaseUs,proto3" json:"relay_lease_us,omitempty"`
+	IdleUs            int64                  `protobuf:"varint,3,opt,name=idle_us,json=idleUs,proto3" json:"idle_us,omitempty"`                           // how long an attempt may be silent while it blocks others
+	BudgetUs          int64                  `protobuf:"varint,4,opt,name=budget_us,json=budgetUs,proto3" json:"budget_us,omitempty"`                     // the least that a repair's claims last
+	QueueUs           int64                  `protobuf:"varint,5,opt,name=queue_us,json=queueUs,proto3" json:"queue_us,omitempty"`                        // how long a record's queue of repairs may be expected to take
+	RecordMemoryUs    int64                  `protobuf:"varint,6,opt,name=record_memory_us,json=recordMemoryUs,proto3" json:"record_memory_us,omitempty"` // how long a resource is remembered after its last delivery
+	OutcomeMemoryUs   int64                  `protobuf:"varint,7,opt,name=outcome_memory_us,json=outcomeMemoryUs,proto3" json:"outcome_memory_us,omitempty"`
+	MaxOpen           uint32                 `protobuf:"varint,8,opt,name=max_open,json=maxOpen,proto3" json:"max_open,omitempty"`
+	Services          []*ServiceLimits       `protobuf:"bytes,9,rep,name=services,proto3" json:"services,omitempty"`
+	Routes            []*Route               `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
+	MaxApprovals      uint32                 `protobuf:"varint,11,opt,name=max_approvals,json=maxApprovals,proto3" json:"max_approvals,omitempty"`
+	MaxKeptMib        uint32                 `protobuf:"varint,3100,opt,name=max_kept_mib,json=maxKeptMib,proto3" json:"max_kept_mib,omitempty"` // see txn/cluster/kept.go. It is 0 for the default
+	SoleWriter        []string               `protobuf:"bytes,130,rep,name=sole_writer,json=soleWriter,proto3" json:"sole_writer,omitempty"`     // the collections of accounts on which no other program makes entries
+	Embedded          []*EmbeddedCollection  `protobuf:"bytes,600,rep,name=embedded,proto3" json:"embedded,omitempty"`
+	Workflows         []*WorkflowLimits      `protobuf:"bytes,1400,rep,name=workflows,proto3" json:"workflows,omitempty"`                                          // by name, like
+	Schedules         []*api.Schedule        `protobuf:"bytes,1401,rep,name=schedules,proto3" json:"schedules,omitempty"`                                          // with only what the configuration says
+	OutcomeExtensions []*OutcomeExtension    `protobuf:"bytes,7600,rep,name=outcome_extensions,json=outcomeExtensions,proto3" json:"outcome_extensions,omitempty"` // oldest first. Like the level, they are the log's own
+	Level             uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                                                  // which rules are in force: see level.go. No configuration changes it
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -8708,9 +8717,85 @@ func (x *Settings) GetSchedules() []*api.Schedule {
 	return nil
 }
 
+func (x *Settings) GetOutcomeExtensions() []*OutcomeExtension {
+	if x != nil {
+		return x.OutcomeExtensions
+	}
+	return nil
+}
+
 func (x *Settings) GetLevel() uint32 {
 	if x != nil {
 		return x.Level
+	}
+	return 0
+}
+
+// A raise of outcome_memory, which also holds for the outcomes that had not expired by then.
+type OutcomeExtension struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	AtUs          int64                  `protobuf:"varint,2,opt,name=at_us,json=atUs,proto3" json:"at_us,omitempty"`
+	OldUs         int64                  `protobuf:"varint,3,opt,name=old_us,json=oldUs,proto3" json:"old_us,omitempty"`
+	NewUs         int64                  `protobuf:"varint,4,opt,name=new_us,json=newUs,proto3" json:"new_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutcomeExtension) Reset() {
+	*x = OutcomeExtension{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutcomeExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutcomeExtension) ProtoMessage() {}
+
+func (x *OutcomeExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutcomeExtension.ProtoReflect.Descriptor instead.
+func (*OutcomeExtension) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+}
+
+func (x *OutcomeExtension) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *OutcomeExtension) GetAtUs() int64 {
+	if x != nil {
+		return x.AtUs
+	}
+	return 0
+}
+
+func (x *OutcomeExtension) GetOldUs() int64 {
+	if x != nil {
+		return x.OldUs
+	}
+	return 0
+}
+
+func (x *OutcomeExtension) GetNewUs() int64 {
+	if x != nil {
+		return x.NewUs
 	}
 	return 0
 }
@@ -8726,7 +8811,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8738,7 +8823,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8751,7 +8836,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -8784,7 +8869,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8796,7 +8881,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8809,7 +8894,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Route) GetName() string {
@@ -8877,7 +8962,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8889,7 +8974,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8902,7 +8987,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -8982,7 +9067,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8994,7 +9079,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9007,7 +9092,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -9098,7 +9183,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9110,7 +9195,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9123,7 +9208,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -9150,7 +9235,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9162,7 +9247,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9175,7 +9260,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Offer) GetService() string {
@@ -9209,7 +9294,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9221,7 +9306,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9234,7 +9319,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -9297,7 +9382,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9309,7 +9394,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9322,7 +9407,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -9350,7 +9435,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9362,7 +9447,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9375,7 +9460,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Grant) GetWorker() string {
@@ -9407,7 +9492,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9419,7 +9504,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9432,7 +9517,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Payload) GetTool() string {
@@ -9524,7 +9609,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9536,7 +9621,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9549,7 +9634,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -9810,7 +9895,7 @@ type Links struct {
 	Lost              *Confirmed             `protobuf:"bytes,1170,opt,name=lost,proto3" json:"lost,omitempty"`                                                     // the effect is never sent, and stands for this, which its database has lost
 	Receipts          []*Confirmed           `protobuf:"bytes,7100,rep,name=receipts,proto3" json:"receipts,omitempty"`                                             // what its databases keep of an operator's word that it is done
 	Inherited         bool                   `protobuf:"varint,310,opt,name=inherited,proto3" json:"inherited,omitempty"`                                           // it was owed at a restore, and no operator has let it go since
-	InheritedEarlier  bool                   `protobuf:"varint,870,opt,name=inherited_earlier,json=inheritedEarlier,proto3" json:"inherited_earlier,omitempty"`     // it was still withheld at a later loss, so no RESEND lets it go
+	NeverResent       bool                   `protobuf:"varint,870,opt,name=never_resent,json=neverResent,proto3" json:"never_resent,omitempty"`                    // it is inherited, and no RESEND lets it go: see outbox/inherited.go
 	HoldWaived        bool                   `protobuf:"varint,844,opt,name=hold_waived,json=holdWaived,proto3" json:"hold_waived,omitempty"`                       // an operator has said that it may go without a good hold
 	HoldLingers       bool                   `protobuf:"varint,861,opt,name=hold_lingers,json=holdLingers,proto3" json:"hold_lingers,omitempty"`                    // the undo of its last hold failed, so that may be in the way of the next
 	HoldUnsent        bool                   `protobuf:"varint,931,opt,name=hold_unsent,json=holdUnsent,proto3" json:"hold_unsent,omitempty"`                       // its hold is a renewal's, and no request that may take effect has named it
@@ -9840,14 +9925,17 @@ type Links struct {
 	Index             uint32                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`         // of its call
 	Referenced        bool                   `protobuf:"varint,6,opt,name=referenced,proto3" json:"referenced,omitempty"`
 	ReferencedPaths   []string               `protobuf:"bytes,90,rep,name=referenced_paths,json=referencedPaths,proto3" json:"referenced_paths,omitempty"`
-	NextUndo          uint64                 `protobuf:"varint,91,opt,name=next_undo,json=nextUndo,proto3" json:"next_undo,omitempty"` // the undo that waits for it, unless it stalls
-	Stalled           bool                   `protobuf:"varint,92,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // it is parked or has long been failing, or must follow such an effect
-	Overdue           bool                   `protobuf:"varint,860,opt,name=overdue,proto3" json:"overdue,omitempty"`                  // it is a reversible call that a relay has handed back as overdue
-	Hold              *PendingCall           `protobuf:"bytes,93,opt,name=hold,proto3" json:"hold,omitempty"`                          // to be undone if it is given up
-	Batched           bool                   `protobuf:"varint,7,opt,name=batched,proto3" json:"batched,omitempty"`                    // may share a job with its neighbours under its only ordering key
-	JobSize           uint32                 `protobuf:"varint,9,opt,name=job_size,json=jobSize,proto3" json:"job_size,omitempty"`     // fixed when first sent, so that a resend is the same request
-	Noop              bool                   `protobuf:"varint,10,opt,name=noop,proto3" json:"noop,omitempty"`                         // an undo of something that never took effect
-	Gateway           uint64                 `protobuf:"fixed64,11,opt,name=gateway,proto3" json:"gateway,omitempty"`                  // the preferred relay
+	NextUndo          uint64                 `protobuf:"varint,91,opt,name=next_undo,json=nextUndo,proto3" json:"next_undo,omitempty"`      // the undo that waits for it, unless it stalls
+	NewerUndo         uint64                 `protobuf:"varint,7600,opt,name=newer_undo,json=newerUndo,proto3" json:"newer_undo,omitempty"` // with the next two, the order of its attempt's undos after a restore: see outbox/undoorder.go
+	OlderUndo         uint64                 `protobuf:"varint,7601,opt,name=older_undo,json=olderUndo,proto3" json:"older_undo,omitempty"`
+	AwaitsNewerUndo   bool                   `protobuf:"varint,7602,opt,name=awaits_newer_undo,json=awaitsNewerUndo,proto3" json:"awaits_newer_undo,omitempty"`
+	Stalled           bool                   `protobuf:"varint,92,opt,name=stalled,proto3" json:"stalled,omitempty"`               // it is parked or has long been failing, or must follow such an effect
+	Overdue           bool                   `protobuf:"varint,860,opt,name=overdue,proto3" json:"overdue,omitempty"`              // it is a reversible call that a relay has handed back as overdue
+	Hold              *PendingCall           `protobuf:"bytes,93,opt,name=hold,proto3" json:"hold,omitempty"`                      // to be undone if it is given up
+	Batched           bool                   `protobuf:"varint,7,opt,name=batched,proto3" json:"batched,omitempty"`                // may share a job with its neighbours under its only ordering key
+	JobSize           uint32                 `protobuf:"varint,9,opt,name=job_size,json=jobSize,proto3" json:"job_size,omitempty"` // fixed when first sent, so that a resend is the same request
+	Noop              bool                   `protobuf:"varint,10,opt,name=noop,proto3" json:"noop,omitempty"`                     // an undo of something that never took effect
+	Gateway           uint64                 `protobuf:"fixed64,11,opt,name=gateway,proto3" json:"gateway,omitempty"`              // the preferred relay
 	Resources         []string               `protobuf:"bytes,12,rep,name=resources,proto3" json:"resources,omitempty"`
 	ExactResources    []string               `protobuf:"bytes,871,rep,name=exact_resources,json=exactResources,proto3" json:"exact_resources,omitempty"` // if a first segment stands for any of them in resources
 	TracedBefore      uint64                 `protobuf:"varint,872,opt,name=traced_before,json=tracedBefore,proto3" json:"traced_before,omitempty"`      // the highest bound of a trace that has reached it: see outbox/trace.go
@@ -9884,7 +9972,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9896,7 +9984,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9909,7 +9997,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Links) GetLost() *Confirmed {
@@ -9933,9 +10021,9 @@ func (x *Links) GetInherited() bool {
 	return false
 }
 
-func (x *Links) GetInheritedEarlier() bool {
+func (x *Links) GetNeverResent() bool {
 	if x != nil {
-		return x.InheritedEarlier
+		return x.NeverResent
 	}
 	return false
 }
@@ -10148,6 +10236,27 @@ func (x *Links) GetNextUndo() uint64 {
 		return x.NextUndo
 	}
 	return 0
+}
+
+func (x *Links) GetNewerUndo() uint64 {
+	if x != nil {
+		return x.NewerUndo
+	}
+	return 0
+}
+
+func (x *Links) GetOlderUndo() uint64 {
+	if x != nil {
+		return x.OlderUndo
+	}
+	return 0
+}
+
+func (x *Links) GetAwaitsNewerUndo() bool {
+	if x != nil {
+		return x.AwaitsNewerUndo
+	}
+	return false
 }
 
 func (x *Links) GetStalled() bool {
@@ -10414,7 +10523,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10426,7 +10535,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10439,7 +10548,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Write) GetResource() string {
@@ -10475,7 +10584,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10487,7 +10596,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10500,7 +10609,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -10547,7 +10656,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10559,7 +10668,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10572,7 +10681,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -10629,7 +10738,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10641,7 +10750,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10654,7 +10763,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -10694,7 +10803,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10706,7 +10815,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10719,7 +10828,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -10781,7 +10890,7 @@ type AskPermit struct {
 
 func (x *AskPermit) Reset() {
 	*x = AskPermit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10793,7 +10902,7 @@ func (x *AskPermit) String() string {
 func (*AskPermit) ProtoMessage() {}
 
 func (x *AskPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10806,7 +10915,7 @@ func (x *AskPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskPermit.ProtoReflect.Descriptor instead.
 func (*AskPermit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *AskPermit) GetService() string {
@@ -10876,7 +10985,7 @@ type Throttled struct {
 
 func (x *Throttled) Reset() {
 	*x = Throttled{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10888,7 +10997,7 @@ func (x *Throttled) String() string {
 func (*Throttled) ProtoMessage() {}
 
 func (x *Throttled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10901,7 +11010,7 @@ func (x *Throttled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throttled.ProtoReflect.Descriptor instead.
 func (*Throttled) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Throttled) GetSlowedUs() int64 {
@@ -10932,7 +11041,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10944,7 +11053,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10957,7 +11066,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Permit) GetGranted() bool {
@@ -11012,7 +11121,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11024,7 +11133,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11037,7 +11146,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -11113,7 +11222,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11125,7 +11234,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11138,7 +11247,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -11217,7 +11326,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11229,7 +11338,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11242,7 +11351,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{98}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -11342,7 +11451,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11354,7 +11463,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11367,7 +11476,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -11503,7 +11612,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11515,7 +11624,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11528,7 +11637,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -11578,7 +11687,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11590,7 +11699,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11603,7 +11712,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{101}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -11638,7 +11747,7 @@ type ServiceError struct {
 
 func (x *ServiceError) Reset() {
 	*x = ServiceError{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11650,7 +11759,7 @@ func (x *ServiceError) String() string {
 func (*ServiceError) ProtoMessage() {}
 
 func (x *ServiceError) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11663,7 +11772,7 @@ func (x *ServiceError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceError.ProtoReflect.Descriptor instead.
 func (*ServiceError) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{102}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *ServiceError) GetService() string {
@@ -11692,7 +11801,7 @@ type OwedTo struct {
 
 func (x *OwedTo) Reset() {
 	*x = OwedTo{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11704,7 +11813,7 @@ func (x *OwedTo) String() string {
 func (*OwedTo) ProtoMessage() {}
 
 func (x *OwedTo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11717,7 +11826,7 @@ func (x *OwedTo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedTo.ProtoReflect.Descriptor instead.
 func (*OwedTo) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{103}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *OwedTo) GetWorkflow() string {
@@ -11752,7 +11861,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11764,7 +11873,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11777,7 +11886,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{104}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *Wake) GetAsleep() []uint64 {
@@ -11807,7 +11916,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[107]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11819,7 +11928,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[107]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11874,7 +11983,7 @@ var File_internal_transport_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
-	"!internal/transport/wire/log.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\"internal/transport/wire/lost.proto\x1a&internal/transport/wire/schedule.proto\x1a%internal/transport/wire/promise.proto\"\x8d\x01\n" +
+	"!internal/transport/wire/log.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\"internal/transport/wire/lost.proto\x1a&internal/transport/wire/schedule.proto\x1a%internal/transport/wire/promise.proto\"\xac\x01\n" +
 	"\x05Entry\x12\x1d\n" +
 	"\n" +
 	"elapsed_us\x18\x01 \x01(\x03R\telapsedUs\x12\x17\n" +
@@ -11882,7 +11991,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\abatches\x18\x03 \x03(\v2\x12.sluice.wire.BatchR\abatches\x12\x1e\n" +
 	"\n" +
 	"leadership\x18d \x01(\x06R\n" +
-	"leadership\"S\n" +
+	"leadership\x12\x1d\n" +
+	"\tcommitted\x18\xb0; \x01(\x04R\tcommitted\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
 	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\x84\x17\n" +
@@ -12670,7 +12780,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x12\x1d\n" +
 	"\tthrowaway\x18\xf8\n" +
-	" \x01(\bR\tthrowaway\"\xa0\x05\n" +
+	" \x01(\bR\tthrowaway\"\xef\x05\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_us\x18\x01 \x01(\x03R\aleaseUs\x12$\n" +
 	"\x0erelay_lease_us\x18\x02 \x01(\x03R\frelayLeaseUs\x12\x17\n" +
@@ -12692,8 +12802,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tworkflows\x18\xf8\n" +
 	" \x03(\v2\x1b.sluice.wire.WorkflowLimitsR\tworkflows\x122\n" +
 	"\tschedules\x18\xf9\n" +
-	" \x03(\v2\x13.sluice.v1.ScheduleR\tschedules\x12\x15\n" +
-	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"O\n" +
+	" \x03(\v2\x13.sluice.v1.ScheduleR\tschedules\x12M\n" +
+	"\x12outcome_extensions\x18\xb0; \x03(\v2\x1d.sluice.wire.OutcomeExtensionR\x11outcomeExtensions\x12\x15\n" +
+	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"q\n" +
+	"\x10OutcomeExtension\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x13\n" +
+	"\x05at_us\x18\x02 \x01(\x03R\x04atUs\x12\x15\n" +
+	"\x06old_us\x18\x03 \x01(\x03R\x05oldUs\x12\x15\n" +
+	"\x06new_us\x18\x04 \x01(\x03R\x05newUs\"O\n" +
 	"\x12EmbeddedCollection\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eindexed_fields\x18\x02 \x03(\tR\rindexedFields\"\xe1\x01\n" +
@@ -12812,12 +12928,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\xc0\x13\n" +
+	"\x12_version_at_commit\"\xa3\x14\n" +
 	"\x05Links\x12+\n" +
 	"\x04lost\x18\x92\t \x01(\v2\x16.sluice.wire.ConfirmedR\x04lost\x123\n" +
 	"\breceipts\x18\xbc7 \x03(\v2\x16.sluice.wire.ConfirmedR\breceipts\x12\x1d\n" +
-	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12,\n" +
-	"\x11inherited_earlier\x18\xe6\x06 \x01(\bR\x10inheritedEarlier\x12 \n" +
+	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12\"\n" +
+	"\fnever_resent\x18\xe6\x06 \x01(\bR\vneverResent\x12 \n" +
 	"\vhold_waived\x18\xcc\x06 \x01(\bR\n" +
 	"holdWaived\x12\"\n" +
 	"\fhold_lingers\x18\xdd\x06 \x01(\bR\vholdLingers\x12 \n" +
@@ -12853,7 +12969,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"referenced\x18\x06 \x01(\bR\n" +
 	"referenced\x12)\n" +
 	"\x10referenced_paths\x18Z \x03(\tR\x0freferencedPaths\x12\x1b\n" +
-	"\tnext_undo\x18[ \x01(\x04R\bnextUndo\x12\x18\n" +
+	"\tnext_undo\x18[ \x01(\x04R\bnextUndo\x12\x1e\n" +
+	"\n" +
+	"newer_undo\x18\xb0; \x01(\x04R\tnewerUndo\x12\x1e\n" +
+	"\n" +
+	"older_undo\x18\xb1; \x01(\x04R\tolderUndo\x12+\n" +
+	"\x11awaits_newer_undo\x18\xb2; \x01(\bR\x0fawaitsNewerUndo\x12\x18\n" +
 	"\astalled\x18\\ \x01(\bR\astalled\x12\x19\n" +
 	"\aoverdue\x18\xdc\x06 \x01(\bR\aoverdue\x12,\n" +
 	"\x04hold\x18] \x01(\v2\x18.sluice.wire.PendingCallR\x04hold\x12\x18\n" +
@@ -13062,7 +13183,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 108)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 109)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(KeyForm)(0),                        // 0: sluice.wire.KeyForm
 	(Base_State)(0),                     // 1: sluice.wire.Base.State
@@ -13149,100 +13270,101 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Leave)(nil),                       // 82: sluice.wire.Leave
 	(*Identity)(nil),                    // 83: sluice.wire.Identity
 	(*Settings)(nil),                    // 84: sluice.wire.Settings
-	(*EmbeddedCollection)(nil),          // 85: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 86: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 87: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 88: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 89: sluice.wire.Offers
-	(*Offer)(nil),                       // 90: sluice.wire.Offer
-	(*Forward)(nil),                     // 91: sluice.wire.Forward
-	(*Ticket)(nil),                      // 92: sluice.wire.Ticket
-	(*Grant)(nil),                       // 93: sluice.wire.Grant
-	(*Payload)(nil),                     // 94: sluice.wire.Payload
-	(*Effect)(nil),                      // 95: sluice.wire.Effect
-	(*Links)(nil),                       // 96: sluice.wire.Links
-	(*Write)(nil),                       // 97: sluice.wire.Write
-	(*Reference)(nil),                   // 98: sluice.wire.Reference
-	(*Job)(nil),                         // 99: sluice.wire.Job
-	(*Assigned)(nil),                    // 100: sluice.wire.Assigned
-	(*Send)(nil),                        // 101: sluice.wire.Send
-	(*AskPermit)(nil),                   // 102: sluice.wire.AskPermit
-	(*Throttled)(nil),                   // 103: sluice.wire.Throttled
-	(*Permit)(nil),                      // 104: sluice.wire.Permit
-	(*Report)(nil),                      // 105: sluice.wire.Report
-	(*Postponement)(nil),                // 106: sluice.wire.Postponement
-	(*Failing)(nil),                     // 107: sluice.wire.Failing
-	(*Result)(nil),                      // 108: sluice.wire.Result
-	(*Receipt)(nil),                     // 109: sluice.wire.Receipt
-	(*Digest)(nil),                      // 110: sluice.wire.Digest
-	(*ServiceError)(nil),                // 111: sluice.wire.ServiceError
-	(*OwedTo)(nil),                      // 112: sluice.wire.OwedTo
-	(*Wake)(nil),                        // 113: sluice.wire.Wake
-	nil,                                 // 114: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 115: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 116: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 117: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 118: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 119: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 120: sluice.v1.Release
-	(*Tick)(nil),                        // 121: sluice.wire.Tick
-	(*api.ResolveRequest)(nil),          // 122: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 123: sluice.v1.ApprovalDecision
-	(*Confirmed)(nil),                   // 124: sluice.wire.Confirmed
-	(*Lacking)(nil),                     // 125: sluice.wire.Lacking
-	(*Reached)(nil),                     // 126: sluice.wire.Reached
-	(*Replay)(nil),                      // 127: sluice.wire.Replay
-	(*api.GetOutcomeRequest)(nil),       // 128: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 129: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 130: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 131: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 132: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 133: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 134: sluice.v1.ListSubmissionsRequest
-	(*api.ListSchedulesRequest)(nil),    // 135: sluice.v1.ListSchedulesRequest
-	(*api.ListResolutionsRequest)(nil),  // 136: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 137: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 138: sluice.v1.ListApprovalsRequest
-	(*Audit)(nil),                       // 139: sluice.wire.Audit
-	(*api.Error)(nil),                   // 140: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 141: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 142: sluice.v1.Status
-	(*api.HotResource)(nil),             // 143: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 144: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 145: sluice.v1.ListWorkflowsResponse
-	(*AuditReply)(nil),                  // 146: sluice.wire.AuditReply
-	(*Timeline)(nil),                    // 147: sluice.wire.Timeline
-	(*Reach)(nil),                       // 148: sluice.wire.Reach
-	(*ReplayReply)(nil),                 // 149: sluice.wire.ReplayReply
-	(*api.Submission)(nil),              // 150: sluice.v1.Submission
-	(*api.ListSchedulesResponse)(nil),   // 151: sluice.v1.ListSchedulesResponse
-	(*DueSchedules)(nil),                // 152: sluice.wire.DueSchedules
-	(*Skip)(nil),                        // 153: sluice.wire.Skip
-	(*api.Assignment)(nil),              // 154: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 155: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 156: sluice.v1.ListApprovalsResponse
-	(*api.Owed)(nil),                    // 157: sluice.v1.Owed
-	(*Floor)(nil),                       // 158: sluice.wire.Floor
-	(*api.Preview)(nil),                 // 159: sluice.v1.Preview
-	(Reservation)(0),                    // 160: sluice.wire.Reservation
-	(*api.SubmitRequest)(nil),           // 161: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 162: sluice.v1.Take
-	(*LostPromises)(nil),                // 163: sluice.wire.LostPromises
-	(*Pass)(nil),                        // 164: sluice.wire.Pass
-	(*api.ConfigureRequest)(nil),        // 165: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 166: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 167: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 168: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 169: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 170: sluice.v1.Return
+	(*OutcomeExtension)(nil),            // 85: sluice.wire.OutcomeExtension
+	(*EmbeddedCollection)(nil),          // 86: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 87: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 88: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 89: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 90: sluice.wire.Offers
+	(*Offer)(nil),                       // 91: sluice.wire.Offer
+	(*Forward)(nil),                     // 92: sluice.wire.Forward
+	(*Ticket)(nil),                      // 93: sluice.wire.Ticket
+	(*Grant)(nil),                       // 94: sluice.wire.Grant
+	(*Payload)(nil),                     // 95: sluice.wire.Payload
+	(*Effect)(nil),                      // 96: sluice.wire.Effect
+	(*Links)(nil),                       // 97: sluice.wire.Links
+	(*Write)(nil),                       // 98: sluice.wire.Write
+	(*Reference)(nil),                   // 99: sluice.wire.Reference
+	(*Job)(nil),                         // 100: sluice.wire.Job
+	(*Assigned)(nil),                    // 101: sluice.wire.Assigned
+	(*Send)(nil),                        // 102: sluice.wire.Send
+	(*AskPermit)(nil),                   // 103: sluice.wire.AskPermit
+	(*Throttled)(nil),                   // 104: sluice.wire.Throttled
+	(*Permit)(nil),                      // 105: sluice.wire.Permit
+	(*Report)(nil),                      // 106: sluice.wire.Report
+	(*Postponement)(nil),                // 107: sluice.wire.Postponement
+	(*Failing)(nil),                     // 108: sluice.wire.Failing
+	(*Result)(nil),                      // 109: sluice.wire.Result
+	(*Receipt)(nil),                     // 110: sluice.wire.Receipt
+	(*Digest)(nil),                      // 111: sluice.wire.Digest
+	(*ServiceError)(nil),                // 112: sluice.wire.ServiceError
+	(*OwedTo)(nil),                      // 113: sluice.wire.OwedTo
+	(*Wake)(nil),                        // 114: sluice.wire.Wake
+	nil,                                 // 115: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 116: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 117: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 118: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 119: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 120: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 121: sluice.v1.Release
+	(*Tick)(nil),                        // 122: sluice.wire.Tick
+	(*api.ResolveRequest)(nil),          // 123: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 124: sluice.v1.ApprovalDecision
+	(*Confirmed)(nil),                   // 125: sluice.wire.Confirmed
+	(*Lacking)(nil),                     // 126: sluice.wire.Lacking
+	(*Reached)(nil),                     // 127: sluice.wire.Reached
+	(*Replay)(nil),                      // 128: sluice.wire.Replay
+	(*api.GetOutcomeRequest)(nil),       // 129: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 130: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 131: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 132: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 133: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 134: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 135: sluice.v1.ListSubmissionsRequest
+	(*api.ListSchedulesRequest)(nil),    // 136: sluice.v1.ListSchedulesRequest
+	(*api.ListResolutionsRequest)(nil),  // 137: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 138: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 139: sluice.v1.ListApprovalsRequest
+	(*Audit)(nil),                       // 140: sluice.wire.Audit
+	(*api.Error)(nil),                   // 141: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 142: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 143: sluice.v1.Status
+	(*api.HotResource)(nil),             // 144: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 145: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 146: sluice.v1.ListWorkflowsResponse
+	(*AuditReply)(nil),                  // 147: sluice.wire.AuditReply
+	(*Timeline)(nil),                    // 148: sluice.wire.Timeline
+	(*Reach)(nil),                       // 149: sluice.wire.Reach
+	(*ReplayReply)(nil),                 // 150: sluice.wire.ReplayReply
+	(*api.Submission)(nil),              // 151: sluice.v1.Submission
+	(*api.ListSchedulesResponse)(nil),   // 152: sluice.v1.ListSchedulesResponse
+	(*DueSchedules)(nil),                // 153: sluice.wire.DueSchedules
+	(*Skip)(nil),                        // 154: sluice.wire.Skip
+	(*api.Assignment)(nil),              // 155: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 156: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 157: sluice.v1.ListApprovalsResponse
+	(*api.Owed)(nil),                    // 158: sluice.v1.Owed
+	(*Floor)(nil),                       // 159: sluice.wire.Floor
+	(*api.Preview)(nil),                 // 160: sluice.v1.Preview
+	(Reservation)(0),                    // 161: sluice.wire.Reservation
+	(*api.SubmitRequest)(nil),           // 162: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 163: sluice.v1.Take
+	(*LostPromises)(nil),                // 164: sluice.wire.LostPromises
+	(*Pass)(nil),                        // 165: sluice.wire.Pass
+	(*api.ConfigureRequest)(nil),        // 166: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 167: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 168: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 169: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 170: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 171: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	10,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	11,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	24,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	15,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	114, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	115, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	115, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	116, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
 	35,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
 	25,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
 	28,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
@@ -13253,37 +13375,37 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	50,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
 	51,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
 	53,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	117, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	118, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	118, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	119, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
 	54,  // 18: sluice.wire.Command.signal:type_name -> sluice.wire.Signal
 	58,  // 19: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	119, // 20: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	120, // 20: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
 	30,  // 21: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
-	120, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	121, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
 	56,  // 23: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
 	55,  // 24: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
 	58,  // 25: sluice.wire.Command.unanswered_take:type_name -> sluice.wire.Take
-	121, // 26: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
-	113, // 27: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
+	122, // 26: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
+	114, // 27: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
 	69,  // 28: sluice.wire.Command.join:type_name -> sluice.wire.Join
 	70,  // 29: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
 	78,  // 30: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	91,  // 31: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	88,  // 32: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	93,  // 33: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	101, // 34: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	102, // 35: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
-	105, // 36: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	122, // 37: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	92,  // 31: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	89,  // 32: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	94,  // 33: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	102, // 34: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	103, // 35: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
+	106, // 36: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	123, // 37: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
 	12,  // 38: sluice.wire.Command.query:type_name -> sluice.wire.Query
 	82,  // 39: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
 	49,  // 40: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	123, // 41: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	124, // 41: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
 	64,  // 42: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	124, // 43: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
-	125, // 44: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
-	126, // 45: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
-	127, // 46: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
+	125, // 43: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
+	126, // 44: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
+	127, // 45: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
+	128, // 46: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
 	23,  // 47: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
 	16,  // 48: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
 	75,  // 49: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
@@ -13295,60 +13417,60 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	27,  // 55: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
 	44,  // 56: sluice.wire.Query.search:type_name -> sluice.wire.Search
 	32,  // 57: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	100, // 58: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	112, // 59: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
-	128, // 60: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	129, // 61: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	130, // 62: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	131, // 63: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	132, // 64: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	133, // 65: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	134, // 66: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	135, // 67: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
-	136, // 68: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	137, // 69: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	138, // 70: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	139, // 71: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	101, // 58: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	113, // 59: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
+	129, // 60: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	130, // 61: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	131, // 62: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	132, // 63: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	133, // 64: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	134, // 65: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	135, // 66: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	136, // 67: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
+	137, // 68: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	138, // 69: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	139, // 70: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	140, // 71: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
 	40,  // 72: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
 	14,  // 73: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	140, // 74: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	141, // 75: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	141, // 74: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	142, // 75: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
 	26,  // 76: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
 	36,  // 77: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	99,  // 78: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	100, // 78: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
 	47,  // 79: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	94,  // 80: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	95,  // 80: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
 	57,  // 81: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
 	41,  // 82: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
 	83,  // 83: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
 	74,  // 84: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	142, // 85: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	143, // 86: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	144, // 87: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	145, // 88: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	95,  // 89: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	146, // 90: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
-	147, // 91: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
-	148, // 92: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
-	149, // 93: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	143, // 85: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	144, // 86: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	145, // 87: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	146, // 88: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	96,  // 89: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	147, // 90: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	148, // 91: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
+	149, // 92: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
+	150, // 93: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
 	63,  // 94: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	150, // 95: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	150, // 96: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	151, // 97: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
-	152, // 98: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
-	153, // 99: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
-	154, // 100: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	155, // 101: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	156, // 102: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	151, // 95: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	151, // 96: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	152, // 97: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
+	153, // 98: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
+	154, // 99: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
+	155, // 100: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	156, // 101: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	157, // 102: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
 	15,  // 103: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
 	19,  // 104: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
 	23,  // 105: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
 	20,  // 106: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	110, // 107: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	104, // 108: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	157, // 109: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	111, // 107: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	105, // 108: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	158, // 109: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
 	33,  // 110: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
-	158, // 111: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
+	159, // 111: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
 	18,  // 112: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
 	16,  // 113: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
 	21,  // 114: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
@@ -13360,7 +13482,7 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	26,  // 120: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
 	29,  // 121: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
 	31,  // 122: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	119, // 123: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	120, // 123: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
 	43,  // 124: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
 	44,  // 125: sluice.wire.Watched.search:type_name -> sluice.wire.Search
 	24,  // 126: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
@@ -13368,13 +13490,13 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	61,  // 128: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
 	36,  // 129: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
 	39,  // 130: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	108, // 131: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	109, // 131: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
 	43,  // 132: sluice.wire.Seal.records:type_name -> sluice.wire.Access
 	32,  // 133: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
 	44,  // 134: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
 	46,  // 135: sluice.wire.Seal.held:type_name -> sluice.wire.Held
 	53,  // 136: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	140, // 137: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	141, // 137: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
 	42,  // 138: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
 	59,  // 139: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
 	57,  // 140: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
@@ -13383,109 +13505,110 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	24,  // 143: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
 	32,  // 144: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
 	39,  // 145: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	116, // 146: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	159, // 147: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	117, // 146: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	160, // 147: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
 	26,  // 148: sluice.wire.Access.base:type_name -> sluice.wire.Base
 	45,  // 149: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	160, // 150: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	161, // 150: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
 	2,   // 151: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
 	67,  // 152: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
 	48,  // 153: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	94,  // 154: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
-	140, // 155: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	94,  // 156: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	140, // 157: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	95,  // 154: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
+	141, // 155: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	95,  // 156: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	141, // 157: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
 	57,  // 158: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	161, // 159: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	162, // 159: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
 	15,  // 160: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
-	94,  // 161: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
-	120, // 162: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	95,  // 161: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
+	121, // 162: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
 	57,  // 163: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
 	32,  // 164: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	108, // 165: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	162, // 166: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	109, // 165: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	163, // 166: sluice.wire.Take.request:type_name -> sluice.v1.Take
 	3,   // 167: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
 	62,  // 168: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
 	61,  // 169: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	163, // 170: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
-	158, // 171: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
-	164, // 172: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	164, // 170: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
+	159, // 171: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
+	165, // 172: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
 	67,  // 173: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
 	61,  // 174: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
 	61,  // 175: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
 	66,  // 176: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
 	0,   // 177: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
 	45,  // 178: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	160, // 179: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	108, // 180: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	161, // 179: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	109, // 180: sluice.wire.Step.result:type_name -> sluice.wire.Result
 	4,   // 181: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
 	68,  // 182: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
 	84,  // 183: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
 	83,  // 184: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	165, // 185: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	166, // 185: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
 	84,  // 186: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
 	71,  // 187: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
 	81,  // 188: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
 	79,  // 189: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
 	72,  // 190: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	86,  // 191: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	166, // 192: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	87,  // 191: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	167, // 192: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
 	80,  // 193: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
 	81,  // 194: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
 	79,  // 195: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
 	71,  // 196: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
 	73,  // 197: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	167, // 198: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	168, // 198: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
 	75,  // 199: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
 	77,  // 200: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
 	76,  // 201: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
-	167, // 202: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	168, // 202: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
 	84,  // 203: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
 	79,  // 204: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	87,  // 205: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	86,  // 206: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	85,  // 207: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	88,  // 205: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	87,  // 206: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	86,  // 207: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
 	52,  // 208: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	168, // 209: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	89,  // 210: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	110, // 211: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	111, // 212: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	90,  // 213: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	169, // 214: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	170, // 215: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	105, // 216: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	101, // 217: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 218: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 219: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	97,  // 220: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	98,  // 221: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	108, // 222: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	107, // 223: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	96,  // 224: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	45,  // 225: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	124, // 226: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	124, // 227: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
-	36,  // 228: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 229: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	95,  // 230: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	60,  // 231: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	91,  // 232: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 233: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	103, // 234: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	108, // 235: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	106, // 236: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	107, // 237: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	108, // 238: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 239: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	67,  // 240: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 241: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 242: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	108, // 243: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	244, // [244:244] is the sub-list for method output_type
-	244, // [244:244] is the sub-list for method input_type
-	244, // [244:244] is the sub-list for extension type_name
-	244, // [244:244] is the sub-list for extension extendee
-	0,   // [0:244] is the sub-list for field type_name
+	169, // 209: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	85,  // 210: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
+	90,  // 211: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	111, // 212: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	112, // 213: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	91,  // 214: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	170, // 215: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	171, // 216: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	106, // 217: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	102, // 218: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 219: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 220: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	98,  // 221: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	99,  // 222: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	109, // 223: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	108, // 224: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	97,  // 225: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	45,  // 226: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	125, // 227: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	125, // 228: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
+	36,  // 229: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 230: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	96,  // 231: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	60,  // 232: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	92,  // 233: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 234: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	104, // 235: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	109, // 236: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	107, // 237: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	108, // 238: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	109, // 239: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 240: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	67,  // 241: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 242: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 243: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	109, // 244: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	245, // [245:245] is the sub-list for method output_type
+	245, // [245:245] is the sub-list for method input_type
+	245, // [245:245] is the sub-list for extension type_name
+	245, // [245:245] is the sub-list for extension extendee
+	0,   // [0:245] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -13579,17 +13702,17 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[27].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[29].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[36].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[86].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[87].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[96].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[99].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[88].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[97].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[100].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      9,
-			NumMessages:   108,
+			NumMessages:   109,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

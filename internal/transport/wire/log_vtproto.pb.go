@@ -52,6 +52,15 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Committed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Committed))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xdb
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Leadership != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Leadership))
@@ -9395,6 +9404,22 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OutcomeExtensions) > 0 {
+		for iNdEx := len(m.OutcomeExtensions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.OutcomeExtensions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xdb
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.MaxKeptMib != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxKeptMib))
 		i--
@@ -9542,6 +9567,59 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.LeaseUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseUs))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *OutcomeExtension) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *OutcomeExtension) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *OutcomeExtension) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NewUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewUs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.OldUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldUs))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.AtUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AtUs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Position != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Position))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -10739,6 +10817,38 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsNewerUndo {
+		i--
+		if m.AwaitsNewerUndo {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xdb
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.OlderUndo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OlderUndo))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xdb
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.NewerUndo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewerUndo))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xdb
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Receipts) > 0 {
 		for iNdEx := len(m.Receipts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Receipts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -10999,9 +11109,9 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xba
 		}
 	}
-	if m.InheritedEarlier {
+	if m.NeverResent {
 		i--
-		if m.InheritedEarlier {
+		if m.NeverResent {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -12750,6 +12860,9 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.Leadership != 0 {
 		n += 10
+	}
+	if m.Committed != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Committed))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16725,6 +16838,34 @@ func (m *Settings) SizeVT() (n int) {
 	if m.MaxKeptMib != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.MaxKeptMib))
 	}
+	if len(m.OutcomeExtensions) > 0 {
+		for _, e := range m.OutcomeExtensions {
+			l = e.SizeVT()
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *OutcomeExtension) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Position != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Position))
+	}
+	if m.AtUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AtUs))
+	}
+	if m.OldUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldUs))
+	}
+	if m.NewUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -17322,7 +17463,7 @@ func (m *Links) SizeVT() (n int) {
 	if m.HoldLingers {
 		n += 3
 	}
-	if m.InheritedEarlier {
+	if m.NeverResent {
 		n += 3
 	}
 	if len(m.ExactResources) > 0 {
@@ -17411,6 +17552,15 @@ func (m *Links) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NewerUndo != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.NewerUndo))
+	}
+	if m.OlderUndo != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.OlderUndo))
+	}
+	if m.AwaitsNewerUndo {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18016,6 +18166,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Leadership = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Committed", wireType)
+			}
+			m.Committed = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Committed |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -39783,6 +39952,167 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeExtensions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OutcomeExtensions = append(m.OutcomeExtensions, &OutcomeExtension{})
+			if err := m.OutcomeExtensions[len(m.OutcomeExtensions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *OutcomeExtension) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: OutcomeExtension: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: OutcomeExtension: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Position", wireType)
+			}
+			m.Position = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Position |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AtUs", wireType)
+			}
+			m.AtUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AtUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldUs", wireType)
+			}
+			m.OldUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewUs", wireType)
+			}
+			m.NewUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -43654,7 +43984,7 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 			m.HoldLingers = bool(v != 0)
 		case 870:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InheritedEarlier", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NeverResent", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -43671,7 +44001,7 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.InheritedEarlier = bool(v != 0)
+			m.NeverResent = bool(v != 0)
 		case 871:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExactResources", wireType)
@@ -44249,6 +44579,64 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewerUndo", wireType)
+			}
+			m.NewerUndo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewerUndo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7601:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OlderUndo", wireType)
+			}
+			m.OlderUndo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OlderUndo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7602:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsNewerUndo", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsNewerUndo = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
