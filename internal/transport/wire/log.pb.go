@@ -6620,6 +6620,7 @@ type Intents struct {
 	Issued        uint64                 `protobuf:"varint,6,opt,name=issued,proto3" json:"issued,omitempty"`                                       // the last number that has been given out
 	Awaited       []*ParticipantMark     `protobuf:"bytes,1100,rep,name=awaited,proto3" json:"awaited,omitempty"`                                   // the participants that the relay must ask until they answer
 	OrphansBefore uint64                 `protobuf:"varint,1320,opt,name=orphans_before,json=orphansBefore,proto3" json:"orphans_before,omitempty"` // as in LaneRow
+	LostPromises  []*LostPromises        `protobuf:"bytes,7200,rep,name=lost_promises,json=lostPromises,proto3" json:"lost_promises,omitempty"`     // which are no orphans until they are settled
 	Server        string                 `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`                                     // the one that gave the verdict on `decided`
 	Probe         bool                   `protobuf:"varint,1450,opt,name=probe,proto3" json:"probe,omitempty"`                                      // the relay must report whether the database answers
 	Floors        []*Floor               `protobuf:"bytes,7100,rep,name=floors,proto3" json:"floors,omitempty"`                                     // of the databases that `intents` use. One with nothing to show is left out
@@ -6712,6 +6713,13 @@ func (x *Intents) GetOrphansBefore() uint64 {
 		return x.OrphansBefore
 	}
 	return 0
+}
+
+func (x *Intents) GetLostPromises() []*LostPromises {
+	if x != nil {
+		return x.LostPromises
+	}
+	return nil
 }
 
 func (x *Intents) GetServer() string {
@@ -6999,16 +7007,19 @@ func (x *StoppedIntent) GetDatabases() []string {
 
 // Verdicts is a lane's relay's report.
 type Verdicts struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Grant         uint64                 `protobuf:"varint,3,opt,name=grant,proto3" json:"grant,omitempty"`
-	Verdicts      []*Verdict             `protobuf:"bytes,4,rep,name=verdicts,proto3" json:"verdicts,omitempty"`    // consecutive; none if the request failed
-	Trouble       string                 `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`      // why it failed, or why the service is slow
-	Diverged      bool                   `protobuf:"varint,6,opt,name=diverged,proto3" json:"diverged,omitempty"`   // the service's history of the lane is not the log's
-	Finished      *ParticipantMark       `protobuf:"bytes,1100,opt,name=finished,proto3" json:"finished,omitempty"` // in place of verdicts: these have committed, or with `diverged` never will
-	Server        string                 `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`     // the one that gave the verdicts
-	Probed        bool                   `protobuf:"varint,1450,opt,name=probed,proto3" json:"probed,omitempty"`    // in place of verdicts: the database has answered a probe, unless there is `trouble`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Service     string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Grant       uint64                 `protobuf:"varint,3,opt,name=grant,proto3" json:"grant,omitempty"`
+	Verdicts    []*Verdict             `protobuf:"bytes,4,rep,name=verdicts,proto3" json:"verdicts,omitempty"`    // consecutive; none if the request failed
+	Trouble     string                 `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`      // why it failed, or why the service is slow
+	Diverged    bool                   `protobuf:"varint,6,opt,name=diverged,proto3" json:"diverged,omitempty"`   // the service's history of the lane is not the log's
+	Finished    *ParticipantMark       `protobuf:"bytes,1100,opt,name=finished,proto3" json:"finished,omitempty"` // in place of verdicts: these have committed, or with `diverged` never will
+	Server      string                 `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`     // the one that gave the verdicts
+	// In place of verdicts: this database has so many of the LostPromises whose `before` is its number.
+	Searched      *ParticipantMark `protobuf:"bytes,7200,opt,name=searched,proto3" json:"searched,omitempty"`
+	LostPromises  uint64           `protobuf:"varint,7201,opt,name=lost_promises,json=lostPromises,proto3" json:"lost_promises,omitempty"`
+	Probed        bool             `protobuf:"varint,1450,opt,name=probed,proto3" json:"probed,omitempty"` // in place of verdicts: the database has answered a probe, unless there is `trouble`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7097,6 +7108,20 @@ func (x *Verdicts) GetServer() string {
 		return x.Server
 	}
 	return ""
+}
+
+func (x *Verdicts) GetSearched() *ParticipantMark {
+	if x != nil {
+		return x.Searched
+	}
+	return nil
+}
+
+func (x *Verdicts) GetLostPromises() uint64 {
+	if x != nil {
+		return x.LostPromises
+	}
+	return 0
 }
 
 func (x *Verdicts) GetProbed() bool {
@@ -12582,7 +12607,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04Kind\x12\b\n" +
 	"\x04LANE\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +
-	"\x04CALL\x10\x02\"\xa3\x03\n" +
+	"\x04CALL\x10\x02\"\xe4\x03\n" +
 	"\aIntents\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -12593,7 +12618,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06issued\x18\x06 \x01(\x04R\x06issued\x127\n" +
 	"\aawaited\x18\xcc\b \x03(\v2\x1c.sluice.wire.ParticipantMarkR\aawaited\x12&\n" +
 	"\x0eorphans_before\x18\xa8\n" +
-	" \x01(\x04R\rorphansBefore\x12\x17\n" +
+	" \x01(\x04R\rorphansBefore\x12?\n" +
+	"\rlost_promises\x18\xa08 \x03(\v2\x19.sluice.wire.LostPromisesR\flostPromises\x12\x17\n" +
 	"\x06server\x18\xe2\t \x01(\tR\x06server\x12\x15\n" +
 	"\x05probe\x18\xaa\v \x01(\bR\x05probe\x12+\n" +
 	"\x06floors\x18\xbc7 \x03(\v2\x12.sluice.wire.FloorR\x06floors\x12\x1e\n" +
@@ -12621,7 +12647,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\adecided\x18\x03 \x01(\x04R\adecided\x12\x10\n" +
 	"\x03ids\x18\x04 \x03(\x06R\x03ids\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1d\n" +
-	"\tdatabases\x18\xbc7 \x03(\tR\tdatabases\"\xb1\x02\n" +
+	"\tdatabases\x18\xbc7 \x03(\tR\tdatabases\"\x92\x03\n" +
 	"\bVerdicts\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -12630,7 +12656,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\x12\x1a\n" +
 	"\bdiverged\x18\x06 \x01(\bR\bdiverged\x129\n" +
 	"\bfinished\x18\xcc\b \x01(\v2\x1c.sluice.wire.ParticipantMarkR\bfinished\x12\x17\n" +
-	"\x06server\x18\xe2\t \x01(\tR\x06server\x12\x17\n" +
+	"\x06server\x18\xe2\t \x01(\tR\x06server\x129\n" +
+	"\bsearched\x18\xa08 \x01(\v2\x1c.sluice.wire.ParticipantMarkR\bsearched\x12$\n" +
+	"\rlost_promises\x18\xa18 \x01(\x04R\flostPromises\x12\x17\n" +
 	"\x06probed\x18\xaa\v \x01(\bR\x06probed\"b\n" +
 	"\x05Steps\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.sluice.wire.StepR\x05steps\x120\n" +
@@ -13321,13 +13349,14 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Reservation)(0),                    // 161: sluice.wire.Reservation
 	(*api.SubmitRequest)(nil),           // 162: sluice.v1.SubmitRequest
 	(*api.Take)(nil),                    // 163: sluice.v1.Take
-	(*Pass)(nil),                        // 164: sluice.wire.Pass
-	(*api.ConfigureRequest)(nil),        // 165: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 166: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 167: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 168: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 169: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 170: sluice.v1.Return
+	(*LostPromises)(nil),                // 164: sluice.wire.LostPromises
+	(*Pass)(nil),                        // 165: sluice.wire.Pass
+	(*api.ConfigureRequest)(nil),        // 166: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 167: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 168: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 169: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 170: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 171: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	10,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -13500,84 +13529,86 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	3,   // 167: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
 	62,  // 168: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
 	61,  // 169: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	159, // 170: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
-	164, // 171: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	67,  // 172: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	61,  // 173: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	66,  // 174: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 175: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	45,  // 176: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	161, // 177: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	109, // 178: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 179: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	68,  // 180: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	84,  // 181: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	83,  // 182: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	165, // 183: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	84,  // 184: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	71,  // 185: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	81,  // 186: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 187: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	72,  // 188: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	87,  // 189: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	166, // 190: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	80,  // 191: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	81,  // 192: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 193: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	71,  // 194: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	73,  // 195: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	167, // 196: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	75,  // 197: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
-	77,  // 198: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
-	76,  // 199: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
-	167, // 200: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	84,  // 201: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	79,  // 202: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	88,  // 203: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	87,  // 204: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	86,  // 205: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	52,  // 206: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	168, // 207: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	85,  // 208: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
-	90,  // 209: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	111, // 210: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	112, // 211: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	91,  // 212: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	169, // 213: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	170, // 214: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	106, // 215: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	102, // 216: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 217: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 218: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	98,  // 219: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	99,  // 220: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	109, // 221: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	108, // 222: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	97,  // 223: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	45,  // 224: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	125, // 225: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	125, // 226: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
-	36,  // 227: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 228: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	96,  // 229: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	60,  // 230: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	92,  // 231: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 232: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	104, // 233: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	109, // 234: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	107, // 235: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	108, // 236: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	109, // 237: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 238: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	67,  // 239: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 240: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 241: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	109, // 242: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	243, // [243:243] is the sub-list for method output_type
-	243, // [243:243] is the sub-list for method input_type
-	243, // [243:243] is the sub-list for extension type_name
-	243, // [243:243] is the sub-list for extension extendee
-	0,   // [0:243] is the sub-list for field type_name
+	164, // 170: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
+	159, // 171: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
+	165, // 172: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	67,  // 173: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	61,  // 174: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	61,  // 175: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
+	66,  // 176: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 177: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	45,  // 178: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	161, // 179: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	109, // 180: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 181: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	68,  // 182: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	84,  // 183: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	83,  // 184: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	166, // 185: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	84,  // 186: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	71,  // 187: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	81,  // 188: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 189: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	72,  // 190: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	87,  // 191: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	167, // 192: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	80,  // 193: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	81,  // 194: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 195: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	71,  // 196: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	73,  // 197: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	168, // 198: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	75,  // 199: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
+	77,  // 200: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
+	76,  // 201: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
+	168, // 202: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	84,  // 203: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	79,  // 204: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	88,  // 205: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	87,  // 206: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	86,  // 207: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	52,  // 208: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	169, // 209: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	85,  // 210: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
+	90,  // 211: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	111, // 212: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	112, // 213: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	91,  // 214: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	170, // 215: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	171, // 216: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	106, // 217: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	102, // 218: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 219: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 220: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	98,  // 221: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	99,  // 222: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	109, // 223: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	108, // 224: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	97,  // 225: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	45,  // 226: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	125, // 227: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	125, // 228: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
+	36,  // 229: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 230: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	96,  // 231: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	60,  // 232: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	92,  // 233: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 234: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	104, // 235: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	109, // 236: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	107, // 237: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	108, // 238: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	109, // 239: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 240: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	67,  // 241: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 242: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 243: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	109, // 244: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	245, // [245:245] is the sub-list for method output_type
+	245, // [245:245] is the sub-list for method input_type
+	245, // [245:245] is the sub-list for extension type_name
+	245, // [245:245] is the sub-list for extension extendee
+	0,   // [0:245] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }

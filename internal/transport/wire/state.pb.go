@@ -156,6 +156,7 @@ type ClusterRow struct {
 	Repairs               uint64                 `protobuf:"varint,10,opt,name=repairs,proto3" json:"repairs,omitempty"`
 	Commands              uint64                 `protobuf:"varint,11,opt,name=commands,proto3" json:"commands,omitempty"`
 	Resolutions           []*api.Resolution      `protobuf:"bytes,12,rep,name=resolutions,proto3" json:"resolutions,omitempty"`                                                         // the latest, oldest first
+	LostPromises          []*LostPromises        `protobuf:"bytes,7200,rep,name=lost_promises,json=lostPromises,proto3" json:"lost_promises,omitempty"`                                 // one for each restore
 	ResolveCommands       []uint64               `protobuf:"fixed64,910,rep,packed,name=resolve_commands,json=resolveCommands,proto3" json:"resolve_commands,omitempty"`                // the gateway plus the id of each of the latest that took effect
 	OutcomeHorizon        uint64                 `protobuf:"varint,300,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"`                           // the last decision that has gone to a home, and that the orderer has forgotten
 	TracesArchivedUntilUs int64                  `protobuf:"varint,1000,opt,name=traces_archived_until_us,json=tracesArchivedUntilUs,proto3" json:"traces_archived_until_us,omitempty"` // when the last trace that is only on disk expires
@@ -326,6 +327,13 @@ func (x *ClusterRow) GetCommands() uint64 {
 func (x *ClusterRow) GetResolutions() []*api.Resolution {
 	if x != nil {
 		return x.Resolutions
+	}
+	return nil
+}
+
+func (x *ClusterRow) GetLostPromises() []*LostPromises {
+	if x != nil {
+		return x.LostPromises
 	}
 	return nil
 }
@@ -3471,6 +3479,7 @@ type Promise struct {
 	DueUs         int64                  `protobuf:"varint,4,opt,name=due_us,json=dueUs,proto3" json:"due_us,omitempty"`             // before this, its second pass does not join the lane
 	Result        []byte                 `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`                         // of its call
 	Verdict       *Verdict               `protobuf:"bytes,6,opt,name=verdict,proto3" json:"verdict,omitempty"`                       // with which it ends once it is released
+	Guarded       bool                   `protobuf:"varint,7200,opt,name=guarded,proto3" json:"guarded,omitempty"`                   // its databases list it in their guards, which keep its reads and their schemas
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3545,6 +3554,13 @@ func (x *Promise) GetVerdict() *Verdict {
 		return x.Verdict
 	}
 	return nil
+}
+
+func (x *Promise) GetGuarded() bool {
+	if x != nil {
+		return x.Guarded
+	}
+	return false
 }
 
 // PhaseRow is an attempt that has waited for promises, and that new ones wait for in turn: see txn/intents/phases.go.
@@ -6460,7 +6476,7 @@ var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\"\xb3\b\n" +
+	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a%internal/transport/wire/promise.proto\"\xf4\b\n" +
 	"\n" +
 	"ClusterRow\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12!\n" +
@@ -6489,7 +6505,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\arepairs\x18\n" +
 	" \x01(\x04R\arepairs\x12\x1a\n" +
 	"\bcommands\x18\v \x01(\x04R\bcommands\x127\n" +
-	"\vresolutions\x18\f \x03(\v2\x15.sluice.v1.ResolutionR\vresolutions\x12*\n" +
+	"\vresolutions\x18\f \x03(\v2\x15.sluice.v1.ResolutionR\vresolutions\x12?\n" +
+	"\rlost_promises\x18\xa08 \x03(\v2\x19.sluice.wire.LostPromisesR\flostPromises\x12*\n" +
 	"\x10resolve_commands\x18\x8e\a \x03(\x06R\x0fresolveCommands\x12(\n" +
 	"\x0foutcome_horizon\x18\xac\x02 \x01(\x04R\x0eoutcomeHorizon\x128\n" +
 	"\x18traces_archived_until_us\x18\xe8\a \x01(\x03R\x15tracesArchivedUntilUs\x12?\n" +
@@ -6812,7 +6829,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\apromise\x18\xa8\n" +
 	" \x01(\v2\x14.sluice.wire.PromiseR\apromise\x12!\n" +
 	"\voverwritten\x18\xbc7 \x03(\x06R\voverwritten\x12\x1d\n" +
-	"\twithdrawn\x18\xbd7 \x01(\bR\twithdrawn\"\x97\x02\n" +
+	"\twithdrawn\x18\xbd7 \x01(\bR\twithdrawn\"\xb2\x02\n" +
 	"\aPromise\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.sluice.wire.Promise.StageR\x05stage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -6820,7 +6837,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"overdue_us\x18\x03 \x01(\x03R\toverdueUs\x12\x15\n" +
 	"\x06due_us\x18\x04 \x01(\x03R\x05dueUs\x12\x16\n" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12.\n" +
-	"\averdict\x18\x06 \x01(\v2\x14.sluice.wire.VerdictR\averdict\"L\n" +
+	"\averdict\x18\x06 \x01(\v2\x14.sluice.wire.VerdictR\averdict\x12\x19\n" +
+	"\aguarded\x18\xa08 \x01(\bR\aguarded\"L\n" +
 	"\x05Stage\x12\r\n" +
 	"\tPROMISING\x10\x00\x12\v\n" +
 	"\aCALLING\x10\x01\x12\f\n" +
@@ -7218,33 +7236,34 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*Settings)(nil),             // 71: sluice.wire.Settings
 	(*Mark)(nil),                 // 72: sluice.wire.Mark
 	(*api.Resolution)(nil),       // 73: sluice.v1.Resolution
-	(*ErasingTools)(nil),         // 74: sluice.wire.ErasingTools
-	(*Digest)(nil),               // 75: sluice.wire.Digest
-	(*Attempt)(nil),              // 76: sluice.wire.Attempt
-	(*Standing)(nil),             // 77: sluice.wire.Standing
-	(api.Priority)(0),            // 78: sluice.v1.Priority
-	(api.Submission_State)(0),    // 79: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 80: sluice.v1.Question
-	(api.After)(0),               // 81: sluice.v1.After
-	(*Signal)(nil),               // 82: sluice.wire.Signal
-	(*api.Offer)(nil),            // 83: sluice.v1.Offer
-	(*Told)(nil),                 // 84: sluice.wire.Told
-	(*BuriedRead)(nil),           // 85: sluice.wire.BuriedRead
-	(*api.Ending)(nil),           // 86: sluice.v1.Ending
-	(*api.ApprovalDecision)(nil), // 87: sluice.v1.ApprovalDecision
-	(*Payload)(nil),              // 88: sluice.wire.Payload
-	(*Base)(nil),                 // 89: sluice.wire.Base
-	(*Watched)(nil),              // 90: sluice.wire.Watched
-	(*api.Error)(nil),            // 91: sluice.v1.Error
-	(*Verdict)(nil),              // 92: sluice.wire.Verdict
-	(*ParticipantMark)(nil),      // 93: sluice.wire.ParticipantMark
-	(*Ask)(nil),                  // 94: sluice.wire.Ask
-	(*Op)(nil),                   // 95: sluice.wire.Op
-	(*Command)(nil),              // 96: sluice.wire.Command
-	(*api.Outcome)(nil),          // 97: sluice.v1.Outcome
-	(*Effect)(nil),               // 98: sluice.wire.Effect
-	(Result_Kind)(0),             // 99: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 100: sluice.wire.Offers
+	(*LostPromises)(nil),         // 74: sluice.wire.LostPromises
+	(*ErasingTools)(nil),         // 75: sluice.wire.ErasingTools
+	(*Digest)(nil),               // 76: sluice.wire.Digest
+	(*Attempt)(nil),              // 77: sluice.wire.Attempt
+	(*Standing)(nil),             // 78: sluice.wire.Standing
+	(api.Priority)(0),            // 79: sluice.v1.Priority
+	(api.Submission_State)(0),    // 80: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 81: sluice.v1.Question
+	(api.After)(0),               // 82: sluice.v1.After
+	(*Signal)(nil),               // 83: sluice.wire.Signal
+	(*api.Offer)(nil),            // 84: sluice.v1.Offer
+	(*Told)(nil),                 // 85: sluice.wire.Told
+	(*BuriedRead)(nil),           // 86: sluice.wire.BuriedRead
+	(*api.Ending)(nil),           // 87: sluice.v1.Ending
+	(*api.ApprovalDecision)(nil), // 88: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 89: sluice.wire.Payload
+	(*Base)(nil),                 // 90: sluice.wire.Base
+	(*Watched)(nil),              // 91: sluice.wire.Watched
+	(*api.Error)(nil),            // 92: sluice.v1.Error
+	(*Verdict)(nil),              // 93: sluice.wire.Verdict
+	(*ParticipantMark)(nil),      // 94: sluice.wire.ParticipantMark
+	(*Ask)(nil),                  // 95: sluice.wire.Ask
+	(*Op)(nil),                   // 96: sluice.wire.Op
+	(*Command)(nil),              // 97: sluice.wire.Command
+	(*api.Outcome)(nil),          // 98: sluice.v1.Outcome
+	(*Effect)(nil),               // 99: sluice.wire.Effect
+	(Result_Kind)(0),             // 100: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 101: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	70,  // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
@@ -7252,72 +7271,73 @@ var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	71,  // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
 	72,  // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
 	73,  // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	74,  // 5: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
-	75,  // 6: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
-	13,  // 7: sluice.wire.ClusterRow.unclaimed:type_name -> sluice.wire.Unclaimed
-	4,   // 8: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
-	5,   // 9: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	76,  // 10: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
-	45,  // 11: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	77,  // 12: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	78,  // 13: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
-	79,  // 14: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	32,  // 15: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
-	80,  // 16: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
-	15,  // 17: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
-	11,  // 18: sluice.wire.SubmissionRow.stage:type_name -> sluice.wire.Stage
-	14,  // 19: sluice.wire.SubmissionRow.joins:type_name -> sluice.wire.Listener
-	81,  // 20: sluice.wire.Stage.after:type_name -> sluice.v1.After
-	82,  // 21: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
-	15,  // 22: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	83,  // 23: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
-	84,  // 24: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
-	19,  // 25: sluice.wire.TraceRow.undone:type_name -> sluice.wire.UndoneCall
-	21,  // 26: sluice.wire.CoverRow.covers:type_name -> sluice.wire.Cover
-	21,  // 27: sluice.wire.CoverRow.changes:type_name -> sluice.wire.Cover
-	85,  // 28: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	86,  // 29: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
-	14,  // 30: sluice.wire.BlobRow.listener:type_name -> sluice.wire.Listener
-	44,  // 31: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	44,  // 32: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	53,  // 33: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	43,  // 34: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	87,  // 35: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	53,  // 36: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	28,  // 37: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
-	0,   // 38: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
-	31,  // 39: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	87,  // 40: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	88,  // 41: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	87,  // 42: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	54,  // 43: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	89,  // 44: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	90,  // 45: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	91,  // 46: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	45,  // 47: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	92,  // 48: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
-	37,  // 49: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
-	1,   // 50: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
-	92,  // 51: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
-	69,  // 52: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
-	41,  // 53: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	93,  // 54: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
-	94,  // 55: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	95,  // 56: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	96,  // 57: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	52,  // 58: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	97,  // 59: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	42,  // 60: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	18,  // 61: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	98,  // 62: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	99,  // 63: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	100, // 64: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	63,  // 65: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	66,  // [66:66] is the sub-list for method output_type
-	66,  // [66:66] is the sub-list for method input_type
-	66,  // [66:66] is the sub-list for extension type_name
-	66,  // [66:66] is the sub-list for extension extendee
-	0,   // [0:66] is the sub-list for field type_name
+	74,  // 5: sluice.wire.ClusterRow.lost_promises:type_name -> sluice.wire.LostPromises
+	75,  // 6: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
+	76,  // 7: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	13,  // 8: sluice.wire.ClusterRow.unclaimed:type_name -> sluice.wire.Unclaimed
+	4,   // 9: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
+	5,   // 10: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
+	77,  // 11: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	45,  // 12: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
+	78,  // 13: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	79,  // 14: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
+	80,  // 15: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	32,  // 16: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
+	81,  // 17: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	15,  // 18: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
+	11,  // 19: sluice.wire.SubmissionRow.stage:type_name -> sluice.wire.Stage
+	14,  // 20: sluice.wire.SubmissionRow.joins:type_name -> sluice.wire.Listener
+	82,  // 21: sluice.wire.Stage.after:type_name -> sluice.v1.After
+	83,  // 22: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
+	15,  // 23: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
+	84,  // 24: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	85,  // 25: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	19,  // 26: sluice.wire.TraceRow.undone:type_name -> sluice.wire.UndoneCall
+	21,  // 27: sluice.wire.CoverRow.covers:type_name -> sluice.wire.Cover
+	21,  // 28: sluice.wire.CoverRow.changes:type_name -> sluice.wire.Cover
+	86,  // 29: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	87,  // 30: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
+	14,  // 31: sluice.wire.BlobRow.listener:type_name -> sluice.wire.Listener
+	44,  // 32: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	44,  // 33: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	53,  // 34: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	43,  // 35: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	88,  // 36: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	53,  // 37: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	28,  // 38: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
+	0,   // 39: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
+	31,  // 40: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
+	88,  // 41: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	89,  // 42: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	88,  // 43: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	54,  // 44: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	90,  // 45: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	91,  // 46: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	92,  // 47: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	45,  // 48: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	93,  // 49: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	37,  // 50: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
+	1,   // 51: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
+	93,  // 52: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
+	69,  // 53: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
+	41,  // 54: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
+	94,  // 55: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
+	95,  // 56: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	96,  // 57: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	97,  // 58: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	52,  // 59: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	98,  // 60: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	42,  // 61: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	18,  // 62: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
+	99,  // 63: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	100, // 64: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	101, // 65: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	63,  // 66: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	67,  // [67:67] is the sub-list for method output_type
+	67,  // [67:67] is the sub-list for method input_type
+	67,  // [67:67] is the sub-list for extension type_name
+	67,  // [67:67] is the sub-list for extension extendee
+	0,   // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }
@@ -7326,6 +7346,7 @@ func file_internal_transport_wire_state_proto_init() {
 		return
 	}
 	file_internal_transport_wire_log_proto_init()
+	file_internal_transport_wire_promise_proto_init()
 	file_internal_transport_wire_state_proto_msgTypes[43].OneofWrappers = []any{}
 	file_internal_transport_wire_state_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}

@@ -331,7 +331,8 @@ func (in *Table) Defer(t *attempts.Attempt, gateway uint64, command *wire.Comman
 func (in *Table) Answered(e *wire.Effect, result *wire.Result) {
 	t := in.attempts.BornAt(e.Links.Intent)
 	if t == nil || in.rows.Get(t.Born).GetEffect() != e.Id {
-		return // the attempt ended in a restore
+		in.settleLostPromises(e) // the attempt ended in a restore
+		return
 	}
 	v := result.Verdict
 	if v == nil {
@@ -348,7 +349,8 @@ func (in *Table) Answered(e *wire.Effect, result *wire.Result) {
 
 // Discard forgets every intent, so that a restore can abort its attempt. The lanes start afresh.
 // The decider may have applied an intent, and nothing else would show that, so each leaves a parked effect.
-func (in *Table) Discard() {
+func (in *Table) Discard(certain uint64) {
+	lost := in.noteLostPromises(certain)
 	for _, t := range in.unsealed {
 		in.discardUnsealed(t)
 	}
@@ -356,7 +358,11 @@ func (in *Table) Discard() {
 	for _, t := range slices.SortedFunc(maps.Values(in.byTimestamp), attempts.ByBirth) {
 		intent := in.End(t)
 		in.Unpin(intent)
-		in.parkInDoubt(in.standIn(t, intent), t.Seal())
+		e := in.standIn(t, intent)
+		in.parkInDoubt(e, t.Seal())
+		if lost != nil && intent.Promise != nil {
+			lost.Parked = append(lost.Parked, &wire.LostPromises_Parked{Effect: e.Id, Promise: intent.Promise.Id})
+		}
 	}
 	clear(in.returning)
 	for _, l := range in.allLanes() {

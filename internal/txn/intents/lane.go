@@ -103,6 +103,7 @@ func (in *Table) pushIntents(l *lane, attempts ...*attempts.Attempt) {
 	}
 	intents := &wire.Intents{Service: l.Service, Incarnation: l.Incarnation, Decided: l.Decided, DecidedId: l.DecidedId, Server: l.Server}
 	intents.Issued, intents.Probe = l.Decided+uint64(len(l.intents)), l.ProbedUs != 0
+	intents.LostPromises = in.lostPromises()
 	intents.OrphansBefore, intents.Floors = l.OrphansBefore, in.floorsFor(l, attempts)
 	if len(l.held) > 0 && losses.ProvesHistories(in.log) {
 		intents.FirstHeld = in.rows.Get(l.held[0].Born).Number
@@ -196,6 +197,10 @@ func (in *Table) TakeVerdicts(report *wire.Verdicts) {
 	defer in.returnToLanes()
 	if report.Finished != nil {
 		in.finishSubordinates(l, report)
+		return
+	}
+	if report.Searched != nil {
+		in.takeSearch(report)
 		return
 	}
 	if report.Probed {
