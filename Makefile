@@ -1,5 +1,5 @@
 # `make test` is all that CI runs.
-.PHONY: build test quick same-traces soak test-full-load outside prerequisites postgres chromium spin shellcheck
+.PHONY: build test quick same-traces soak test-full-load test-slow-stories outside prerequisites postgres chromium spin shellcheck
 .PHONY: lint lint-go lint-shell generate generated vulnerabilities peers mutants fuzz fuzz-fixed
 
 install = GOBIN=$(CURDIR)/bin go install
@@ -44,6 +44,10 @@ packages_with = $(addprefix ./,$(sort $(dir $(shell git grep -l $(1) -- '*.go'))
 # Tidewater's full load on PostgreSQL. It measures a wait, so it needs an idle machine of 32 cores, and is not part of `make test`.
 test-full-load: postgres
 	go test -count 1 -timeout 30m -tags repro,large ./internal/lab/repro -run PostgresBacklog
+
+# The slow scripts of fixed bugs, whose quicker tests are in `make test`. Two need PostgreSQL 18, whose programs PG_BIN must name.
+test-slow-stories: build postgres sdk/python/.venv/installed typescript
+	go test -count 1 -timeout 60m -parallel 4 -tags repro,large ./internal/lab/repro/stories -run SlowStories
 
 # Checks the promises from outside, while real nodes fail under load: see internal/lab/outside/README.md. For example,
 # make outside ARGS="--trials chaos expiry --minutes 1"

@@ -126,7 +126,7 @@ func TestADatabaseGoesDownInTheMiddleOfACommit(t *testing.T) {
 			follower := c.begin("follower")
 			follower.call(map[string]string{"a": "add_b", "b": "add_a"}[victim], "{'key':'y','n':1}")
 			followed := commitAside(follower)
-			c.await("the follower waits for the commit in doubt", c.waitsForALateCommit)
+			c.await("the follower waits for the commit in doubt", func() bool { return c.staysBehind("follower") })
 			if lastWords == "COMMIT" {
 				c.await("the status shows the transaction", func() bool {
 					prepared := c.curl("GetStatus", "{'members':true}").Get("prepared.0")

@@ -6,13 +6,14 @@
 //		}
 //		...
 //
-// The name is that of the bug in docs/known-issues.md, and of its file in journal/bugs. The text is a part of the
+// The name is that of the bug among the known issues of README.md, and of its file in journal/bugs. The text is a part of the
 // message with which the bug fails the test, so that a broken harness does not pass for the bug.
 // With SLUICE_KNOWN_BUGS=fail the mark has no effect, so the test fails plainly.
 package knownbug
 
 import (
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -21,6 +22,24 @@ import (
 )
 
 const plainly = "SLUICE_KNOWN_BUGS"
+
+// FailPlainly reports whether the tests of open bugs are to fail like any others.
+func FailPlainly() bool { return os.Getenv(plainly) == "fail" }
+
+var knownIssue = regexp.MustCompile(`(?m)^- .*?journal/bugs/([^.]+)\.md`)
+
+// Listed returns the open bugs in the text of README.md.
+func Listed(readme string) (bugs []string) {
+	for _, match := range knownIssue.FindAllStringSubmatch(readme, -1) {
+		bugs = append(bugs, match[1])
+	}
+	return bugs
+}
+
+// OfScript returns the bug that a script in a folder of internal/lab/repro/scripts shows. Such a script needs no mark.
+func OfScript(path string) string {
+	return strings.ReplaceAll(strings.TrimSuffix(filepath.Base(path), ".py"), "_", "-")
+}
 
 // Open runs the calling test in a child process, which the bug may crash. It fails unless the test fails there, and says
 // failure once for each subtest that fails. It reports whether it has run the test, in which case the caller must return.
@@ -37,7 +56,7 @@ func Sometimes(t *testing.T, bug, failure string) bool {
 
 func expectFailure(t *testing.T, bug, failure string, onPass func(format string, args ...any)) bool {
 	t.Helper()
-	if os.Getenv(plainly) == "fail" {
+	if FailPlainly() {
 		return false
 	}
 	t.Parallel()

@@ -1,11 +1,13 @@
 """A scripted model behind OpenAI's chat completions, on loopback."""
 
 import json
+
 import _lab
 
 
 def scripted(calls, answer):
-    """Returns a LangChain model that makes these calls, one in each turn, and then answers. Also returns the list of the results that it was shown."""
+    """Returns a LangChain model that makes these calls, one in each turn, and then
+    answers. Also returns the list of the results that it was shown."""
     from langchain_openai import ChatOpenAI
 
     shown = []

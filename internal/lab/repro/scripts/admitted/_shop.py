@@ -1,11 +1,13 @@
 """A stub that stands for a carrier, a mail service and a shop, and pieces of configuration."""
 
 import threading
+
 import _lab
 
 
 class Services:
-    """Takes POST /OP once for each key, and refuses a body with "refuse". While `slow` is set, /book takes effect and withholds its answer."""
+    """Takes POST /OP once for each key, and refuses a body with "refuse". While
+    `slow` is set, /book takes effect and withholds its answer."""
 
     def __init__(self):
         self.effects, self.slow, self.handlers, seen, lock = [], False, {}, {}, threading.Lock()

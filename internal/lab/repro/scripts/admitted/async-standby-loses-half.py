@@ -1,12 +1,12 @@
-"""Database a has a standby with PostgreSQL's default, asynchronous replication, which `sluice tools check` mentions and accepts. While the standby lags,
-a workflow takes stock in a, takes money in b and mails. After a failover the stock is back, while the money and the mail stand. Sluice parks
+"""Database a has a standby with PostgreSQL's default, asynchronous replication, which
+`sluice tools check` mentions and accepts. While the standby lags,
+a workflow takes stock in a, takes money in b and mails. After a failover the
+stock is back, while the money and the mail stand. Sluice parks
 the workflow as lost. Another program then sells the unit that has come back, so `sluice replay` cannot mend it.
 --control: the standby lags just as much, but is synchronous."""
 
-import sys
 import time
 
-sys.dont_write_bytecode = True
 import _lab
 import _shop
 
@@ -52,7 +52,10 @@ def story(lab):
     _lab.until(lambda: ended != "committed" or "o2" in web.made("mail"), 10)
     primary.process.stop(), standby.promote()
     time.sleep(5)
-    state = lambda: (standby.one("SELECT qty FROM stock"), b.one("SELECT cents FROM accounts"), len(web.made("mail")))
+
+    def state():
+        return (standby.one("SELECT qty FROM stock"), b.one("SELECT cents FROM accounts"), len(web.made("mail")))
+
     whole = _lab.until(lambda: state() == (0, 0, 2) or ended != "committed" and state() == (1, 100, 1), 10)
     got = (
         f"o2: {ended}; after the failover stock %s, cents %s, %s mails, parked {_shop.brief(gateway.parked())}"

@@ -1,10 +1,9 @@
-"""The workflow "first" adds an order in database a and takes stock in b. A proxy breaks b's connections at COMMIT PREPARED, so that half stays prepared.
-"second" finds first's order by a search, mails, and commits with an earlier epoch than first. A snapshot that begins after that lacks first's take.
+"""The workflow "first" adds an order in database a and takes stock in b. A proxy
+breaks b's connections at COMMIT PREPARED, so that half stays prepared.
+"second" finds first's order by a search, mails, and commits with an earlier epoch
+than first. A snapshot that begins after that lacks first's take.
 No other program writes. --control: the proxy breaks nothing."""
 
-import sys
-
-sys.dont_write_bytecode = True
 import _lab
 import _shop
 

@@ -1,10 +1,8 @@
 """Over plain HTTP, a workflow reads a balance of 100 in a snapshot that names it as its caller, and puts back 10 more.
-Another workflow has added 50 in between. The commit leaves out the optional `covered`, is accepted, and the 50 are lost.
+Another workflow has added 50 in between. The commit leaves out the optional
+`covered`, is accepted, and the 50 are lost.
 --control: the commit passes `covered`."""
 
-import sys
-
-sys.dont_write_bytecode = True
 import _lab
 import _shop
 
@@ -13,7 +11,10 @@ def story(lab):
     lab.configure("[records.accounts]\n" + _shop.record_tools("accounts"))
     gateway = _lab.Cluster(lab).gateway()
     client, post = gateway.client(), gateway.post
-    read = lambda tx: tx.call("get_accounts", {"key": "ann"})
+
+    def read(tx):
+        return tx.call("get_accounts", {"key": "ann"})
+
     _lab.commit(client, "open", lambda tx: tx.call("put_accounts", {"key": "ann", "value": 100}))
 
     caller, snapshot = dict(workflow="ten", attempt=1), dict(workflow="ten-snapshot", attempt=1)

@@ -1,10 +1,9 @@
-"""A workflow takes stock, inserts an order, books a carrier that decides, and mails. While the call is out, a migration adds a CHECK
-that every stored row passes and the promised order does not. The booking stands, and the stock, the order and the mail are parked.
+"""A workflow takes stock, inserts an order, books a carrier that decides, and
+mails. While the call is out, a migration adds a CHECK
+that every stored row passes and the promised order does not. The booking
+stands, and the stock, the order and the mail are parked.
 --control: the migration comes after the workflow, and PostgreSQL refuses it."""
 
-import sys
-
-sys.dont_write_bytecode = True
 import _lab
 import _shop
 
@@ -49,7 +48,8 @@ def story(lab):
     return (
         got == (["o1"], 4, 1, ["o1"], []),
         "the booking with stock 4, its order and its mail, and nothing parked",
-        "bookings %s, stock %s, %s orders, mails %s, parked %s" % got + f", the migration was {migration.get(5)}",
+        "bookings {}, stock {}, {} orders, mails {}, parked {}".format(*got)
+        + f", the migration was {migration.get(5)}",
     )
 
 

@@ -1,11 +1,10 @@
-"""A cluster's gateway has tokens, and a worker there waits for an operator's yes. A second gateway is started on loopback, and its --tokens
+"""A cluster's gateway has tokens, and a worker there waits for an operator's
+yes. A second gateway is started on loopback, and its --tokens
 is forgotten. It joins, and `sluice approve` with no token at all commits the payment through it.
 --control: the second gateway has the tokens too."""
 
 import re
-import sys
 
-sys.dont_write_bytecode = True
 import _lab
 import _shop
 

@@ -1,11 +1,10 @@
-"""A workflow books a carrier that decides, mails booking.ref("id") and returns it. The mail has the id, and the caller gets the raw
+"""A workflow books a carrier that decides, mails booking.ref("id") and returns
+it. The mail has the id, and the caller gets the raw
 placeholder with no error, also when it asks again after the mail has gone.
 --control: it returns a plain text."""
 
-import sys
 import time
 
-sys.dont_write_bytecode = True
 import _lab
 import _shop
 

@@ -1,10 +1,9 @@
-"""A workflow reads that a customer's account is open, inserts an order and books a carrier that decides. While the call is out, another
-program, at SERIALIZABLE and with the row locked, closes the account if it has no orders. Both commit, which neither serial order allows.
+"""A workflow reads that a customer's account is open, inserts an order and
+books a carrier that decides. While the call is out, another
+program, at SERIALIZABLE and with the row locked, closes the account if it has
+no orders. Both commit, which neither serial order allows.
 --control: the other program runs after the workflow."""
 
-import sys
-
-sys.dont_write_bytecode = True
 import _lab
 import _shop
 
@@ -40,7 +39,7 @@ def story(lab):
     return (
         got == (True, 1, 1) or got == (False, 0, 0) and not lab.control,
         "an open account with its order and booking, or a closed one with neither",
-        "open %s, %s order, %s booking" % got + f"; the workflow: {ended}; the other program: {closing}",
+        "open {}, {} order, {} booking".format(*got) + f"; the workflow: {ended}; the other program: {closing}",
     )
 
 

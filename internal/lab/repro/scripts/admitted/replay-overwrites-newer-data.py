@@ -1,10 +1,8 @@
-"""A workflow puts a customer's address, and an asynchronous standby that lacks that commit is promoted. Another program then stores a
+"""A workflow puts a customer's address, and an asynchronous standby that lacks
+that commit is promoted. Another program then stores a
 newer address there. `sluice replay` overwrites it with the older one, and reports full success.
 --control: the other program changes another customer."""
 
-import sys
-
-sys.dont_write_bytecode = True
 import _lab
 import _shop
 
@@ -21,13 +19,19 @@ def story(lab):
     lab.configure(CONFIG + _lab.database("a", primary, standby, lossy=True), a=primary)
     gateway = _lab.Cluster(lab).gateway()
     client = gateway.client()
-    move = lambda tx: tx.call("put_customers", {"key": "ann", "value": {"address": tx.id}})
+
+    def move(tx):
+        return tx.call("put_customers", {"key": "ann", "value": {"address": tx.id}})
+
     _lab.commit(client, "second", move)
     standby.catch_up(primary)
     standby.wal.held = True
     confirmed = _lab.attempt(client, "third", move, 15) == "committed"
     primary.process.stop(), standby.promote()
-    address = lambda name: standby.one(f"SELECT address FROM customers WHERE name = '{name}'")
+
+    def address(name):
+        return standby.one(f"SELECT address FROM customers WHERE name = '{name}'")
+
     assert _lab.until(lambda: gateway.parked() or address("ann") == "third", 30) or not confirmed
     name = "bob" if lab.control else "ann"
     standby.sql(f"UPDATE customers SET address = 'newest' WHERE name = '{name}'")

@@ -1,10 +1,9 @@
-"""One pallet is in stock. A workflow reserves it and books a carrier that decides, and a backup is taken while the carrier's answer is on its way.
-The cluster is lost, and restored. It parks that workflow, since its booking may stand, and yet releases its pallet, which a second workflow books.
+"""One pallet is in stock. A workflow reserves it and books a carrier that decides,
+and a backup is taken while the carrier's answer is on its way.
+The cluster is lost, and restored. It parks that workflow, since its booking may
+stand, and yet releases its pallet, which a second workflow books.
 --control: the backup is taken after the first workflow has committed."""
 
-import sys
-
-sys.dont_write_bytecode = True
 import _lab
 import _shop
 

@@ -1,11 +1,11 @@
-"""Production's backup is restored under the name "staging", as docs/operations.md advises, while production runs on. The first workflow that
-is run on staging writes production's database and mails through production's service. Production's next workflow then shows whether its lane has stopped.
+"""Production's backup is restored under the name "staging", as
+docs/operations.md advises, while production runs on. The first workflow that
+is run on staging writes production's database and mails through production's service.
+Production's next workflow then shows whether its lane has stopped.
 --control: staging is first given a database and a mail service of its own."""
 
-import sys
 import time
 
-sys.dont_write_bytecode = True
 import _lab
 import _shop
 

@@ -1,11 +1,11 @@
-"""A dump is taken, a standby is promoted, and the dump is restored on it. No commit falls between, so nothing is lost, and workflows go on.
-But the dump lacks Sluice's mark. After the gateway's next restart it takes the only live server for a rival, and commits nothing there.
+"""A dump is taken, a standby is promoted, and the dump is restored on it. No
+commit falls between, so nothing is lost, and workflows go on.
+But the dump lacks Sluice's mark. After the gateway's next restart it takes the
+only live server for a rival, and commits nothing there.
 --control: the dump is taken after the promotion, and has the mark."""
 
-import sys
 import time
 
-sys.dont_write_bytecode = True
 import _lab
 import _shop
 
@@ -28,8 +28,12 @@ def story(lab):
     cluster = _lab.Cluster(lab)
     gateway = cluster.gateway()
     client = gateway.client()
-    read = lambda tx: tx.call("get_stock", {"key": "pallet"})
-    sell = lambda tx: tx.call("take", {"key": "pallet", "n": 1})
+
+    def read(tx):
+        return tx.call("get_stock", {"key": "pallet"})
+
+    def sell(tx):
+        return tx.call("take", {"key": "pallet", "n": 1})
 
     _lab.commit(client, "before", sell)
     dump = primary.dump()

@@ -1,10 +1,9 @@
-"""A primary and two standbys share a WAL archive. The primary dies, one standby is promoted, and two workflows commit there and mail.
-Then the other standby is promoted too, and gets timeline 3. Sluice leaves the live server that has those commits, and parks them as lost.
+"""A primary and two standbys share a WAL archive. The primary dies, one standby
+is promoted, and two workflows commit there and mail.
+Then the other standby is promoted too, and gets timeline 3. Sluice leaves the
+live server that has those commits, and parks them as lost.
 --control: the second standby is not promoted."""
 
-import sys
-
-sys.dont_write_bytecode = True
 import _lab
 import _shop
 
@@ -41,7 +40,10 @@ def story(lab):
         rival.promote()
         assert rival.one("SELECT pg_walfile_name(pg_current_wal_lsn())").startswith("00000003")
     lost = _lab.until(lambda: [p for p in gateway.parked() if p.get("workflow") in ("o1", "o2")], 12)
-    look = lambda tx: tx.snapshot(lambda tx: tx.call("get_orders", {"key": "o1"}))
+
+    def look(tx):
+        return tx.snapshot(lambda tx: tx.call("get_orders", {"key": "o1"}))
+
     reading = _lab.Later(lambda: client.run(look, id="look"))
     read = reading.get(8)
     return (

@@ -1,13 +1,12 @@
-"""A scripted model, in the LangChain adapter, adds a crate to a service's cart, checks out, adds a pallet and checks out again. Both tools name
-the cart in their resources. The second checkout is answered as a repeat, and the workflow commits with the pallet unpaid.
+"""A scripted model, in the LangChain adapter, adds a crate to a service's cart,
+checks out, adds a pallet and checks out again. Both tools name
+the cart in their resources. The second checkout is answered as a repeat, and
+the workflow commits with the pallet unpaid.
 --control: each checkout has an argument that differs."""
 
-import sys
-
-sys.dont_write_bytecode = True
 import _lab
-import _shop
 import _model
+import _shop
 
 CONFIG = "".join(
     f'''
@@ -27,6 +26,7 @@ schema.properties = {{ key.type = "string", item.type = "string" }}
 
 def story(lab):
     from langchain.agents import create_agent
+
     from sluice.langchain import SluiceMiddleware
 
     web, cart, paid = _shop.Services(), [], []

@@ -1,10 +1,8 @@
-"""A workflow reads a balance of 100 in a snapshot, and writes back 10 more with a SQL tool that names the same resource.
+"""A workflow reads a balance of 100 in a snapshot, and writes back 10 more with
+a SQL tool that names the same resource.
 Another workflow has added 50 in between. Both commit, and the 50 are lost.
 --control: it reads with its own tx, and is repaired."""
 
-import sys
-
-sys.dont_write_bytecode = True
 import _lab
 
 CONFIG = """
@@ -28,7 +26,9 @@ def story(lab):
     )
     lab.configure(CONFIG, a=db)
     client, steps = _lab.Cluster(lab).gateway().client(), []
-    read = lambda tx: tx.call("balance", {"name": "ann"})["rows"][0]["cents"]
+
+    def read(tx):
+        return tx.call("balance", {"name": "ann"})["rows"][0]["cents"]
 
     def add_ten(tx):
         cents = read(tx) if lab.control else tx.snapshot(read)

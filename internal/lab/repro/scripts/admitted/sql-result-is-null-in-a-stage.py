@@ -1,9 +1,7 @@
-"""A workflow runs INSERT ... RETURNING id. A stage after EFFECTS asks for that call's answer, and is given None with no error.
+"""A workflow runs INSERT ... RETURNING id. A stage after EFFECTS asks for that
+call's answer, and is given None with no error.
 --control: the statement has tier = "irreversible", and the same stage gets the rows."""
 
-import sys
-
-sys.dont_write_bytecode = True
 import _lab
 
 CONFIG = """

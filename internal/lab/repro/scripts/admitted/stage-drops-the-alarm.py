@@ -1,10 +1,8 @@
-"""A workflow charges, books a carrier with may_refuse, and submits a stage after EFFECTS that never looks at tx.woke. The carrier refuses.
+"""A workflow charges, books a carrier with may_refuse, and submits a stage
+after EFFECTS that never looks at tx.woke. The carrier refuses.
 The stage commits, the charge stands with no booking, and nothing is parked or failed.
 --control: there is no stage, so the refusal is parked."""
 
-import sys
-
-sys.dont_write_bytecode = True
 import _lab
 import _shop
 
@@ -38,8 +36,13 @@ def story(lab):
 
     app.start()
     ship.start().result()
-    stage = lambda: "absent" if lab.control else app.status("archive").state
-    told = lambda: gateway.parked() or stage() in ("PARKED", "FAILED")
+
+    def stage():
+        return "absent" if lab.control else app.status("archive").state
+
+    def told():
+        return gateway.parked() or stage() in ("PARKED", "FAILED")
+
     assert _lab.until(lambda: told() or stage() == "COMMITTED", 90), stage()
     return (
         bool(_lab.until(told, 5)),

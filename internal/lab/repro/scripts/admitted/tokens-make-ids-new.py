@@ -1,10 +1,8 @@
-"""The id order/17 charges and mails. The gateway is restarted with --tokens, and the caller retries the same id, which commits again.
+"""The id order/17 charges and mails. The gateway is restarted with --tokens,
+and the caller retries the same id, which commits again.
 The token's entry is then renamed, and a retry with the very same token commits a third time.
 --control: the gateway is restarted just as often, with the same tokens from the start."""
 
-import sys
-
-sys.dont_write_bytecode = True
 import _lab
 import _shop
 
@@ -14,7 +12,10 @@ def story(lab):
     lab.configure(web.config)
     token, file = lab.token("agents", "worker", "--tools", "*"), lab.dir / "tokens.toml"
     cluster, steps = _lab.Cluster(lab), []
-    order = lambda tx: (tx.call("charge", {"key": "ann"}), tx.call("mail", {"key": "order/17"}))
+
+    def order(tx):
+        return (tx.call("charge", {"key": "ann"}), tx.call("mail", {"key": "order/17"}))
+
     for step in "at first", "with tokens", "renamed":
         if step == "renamed" and not lab.control:
             file.write_text(file.read_text().replace("agents", "shop"))

@@ -1,19 +1,19 @@
-"""A scripted model, in the LangChain adapter, charges a card and calls a transactional function that books, which raises. LangChain's own
-ToolRetryMiddleware shows the model the error, and the model apologises. With no `require`, the charge commits without the booking.
+"""A scripted model, in the LangChain adapter, charges a card and calls a
+transactional function that books, which raises. LangChain's own
+ToolRetryMiddleware shows the model the error, and the model apologises. With no
+`require`, the charge commits without the booking.
 --control: the function does not raise."""
 
-import sys
-
-sys.dont_write_bytecode = True
 import _lab
-import _shop
 import _model
+import _shop
 
 
 def story(lab):
-    import sluice
     from langchain.agents import create_agent
     from langchain.agents.middleware import ToolRetryMiddleware
+
+    import sluice
     from sluice.langchain import SluiceMiddleware, tools
 
     web = _shop.Services()

@@ -1,11 +1,10 @@
-"""Two services have the same url, and `sluice tools check` finds no mistake. A workflow puts an invoice's line through one, and sums the lines
-into the invoice with a statement of the other. It commits with a total that lacks its own line. A second workflow updates one row through both,
+"""Two services have the same url, and `sluice tools check` finds no mistake. A
+workflow puts an invoice's line through one, and sums the lines
+into the invoice with a statement of the other. It commits with a total that lacks
+its own line. A second workflow updates one row through both,
 waits for its own lock until retry_timeout, and blames another program.
 --control: all the tools use one service."""
 
-import sys
-
-sys.dont_write_bytecode = True
 import _lab
 import _shop
 
@@ -48,7 +47,7 @@ def story(lab):
     return (
         got == ((500, 500) if first == "committed" or lab.control else (0, 0)) and "another program" not in second,
         "lines of 500 and a total of 500, or a refusal that blames no other program",
-        "lines of %s and a total of %s" % got
+        "lines of {} and a total of {}".format(*got)
         + f", that workflow: {first}; the one that updates a row through both: {second}",
     )
 

@@ -1,10 +1,9 @@
-"""Two workflows each keep the rule "at most one order for a customer": they count with a SQL read, insert an order, and book a carrier that decides.
-The count goes through a view. The second runs while the first one's call is out, and both commit. No other program writes.
+"""Two workflows each keep the rule "at most one order for a customer": they count
+with a SQL read, insert an order, and book a carrier that decides.
+The count goes through a view. The second runs while the first one's call is
+out, and both commit. No other program writes.
 --control: the same tool, with the same resources, names the table and not the view."""
 
-import sys
-
-sys.dont_write_bytecode = True
 import _lab
 import _shop
 

@@ -16,7 +16,8 @@ def note(n: int) -> str:
 
 
 class Old(http.server.BaseHTTPRequestHandler):
-    """Revision 2025-11-25, with sessions. Like release 1.30 of the official Python SDK, it answers 400 to a request that has none."""
+    """Revision 2025-11-25, with sessions. Like release 1.30 of the official
+    Python SDK, it answers 400 to a request that has none."""
 
     def do_POST(self):
         request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))

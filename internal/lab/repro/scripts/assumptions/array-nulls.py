@@ -3,9 +3,6 @@
 With --control the setting is on.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 import _lab
 import _shipping
 

@@ -5,10 +5,8 @@ With --control the same service gets a fixed token in `headers`, and its other t
 
 import itertools
 import os
-import sys
 import time
 
-sys.dont_write_bytecode = True
 import _lab
 
 

@@ -1,11 +1,10 @@
-"""On PostgreSQL 18, the SQL that `sluice tools check` prints for a table of pins fails for two kinds of foreign key, and is wrong for a third.
+"""On PostgreSQL 18, the SQL that `sluice tools check` prints for a table of pins
+fails for two kinds of foreign key, and is wrong for a third.
 
-Needs PostgreSQL 18, in $PG_BIN. With --control each table has an ordinary foreign key, or none in place of the unenforced one.
+Needs PostgreSQL 18, in $PG_BIN. With --control each table has an ordinary
+foreign key, or none in place of the unenforced one.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 import _lab
 import _shipping
 

@@ -1,6 +1,7 @@
 """For a few seconds a service rejects Sluice's client certificate. Effects that it never saw are parked in doubt.
 
-In TLS 1.3 a client's handshake ends before the server has judged its certificate. With --control the service speaks TLS 1.2,
+In TLS 1.3 a client's handshake ends before the server has judged its
+certificate. With --control the service speaks TLS 1.2,
 and every effect is delivered once the certificate has been replaced. Needs `openssl`.
 """
 
@@ -8,10 +9,8 @@ import json
 import os
 import ssl
 import subprocess
-import sys
 import time
 
-sys.dont_write_bytecode = True
 import _lab
 
 

@@ -1,12 +1,11 @@
 """A snapshot finds a full table empty, and commits, if another program rewrites or reloads that table meanwhile.
 
-The table has the same three rows in every committed state. With --control it is reloaded with DELETE, and altered with no rewrite.
+The table has the same three rows in every committed state. With --control it is
+reloaded with DELETE, and altered with no rewrite.
 """
 
-import sys
 import threading
 
-sys.dont_write_bytecode = True
 import _lab
 
 ROWS = "INSERT INTO invoices VALUES ('a', 100), ('b', 200), ('c', 300)"

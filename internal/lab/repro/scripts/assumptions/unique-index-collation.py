@@ -1,12 +1,11 @@
-"""Two inserts are promised whose keys a case-insensitive unique index takes as equal. Both are booked, and one is parked.
+"""Two inserts are promised whose keys a case-insensitive unique index takes as
+equal. Both are booked, and one is parked.
 
 With --control the same rule is an index on lower(ref), and both workflows are refused before they book.
 """
 
-import sys
 from concurrent.futures import ThreadPoolExecutor
 
-sys.dont_write_bytecode = True
 import _lab
 import _shipping
 

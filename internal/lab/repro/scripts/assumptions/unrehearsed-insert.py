@@ -1,14 +1,14 @@
-"""An insert that is refused when its workflow runs alone is promised when it shares a fold. It is booked, and then parked.
+"""An insert that is refused when its workflow runs alone is promised when it
+shares a fold. It is booked, and then parked.
 
-One bad order has half of a MATCH FULL foreign key, and another a value that is too long for a UNIQUE constraint's index.
+One bad order has half of a MATCH FULL foreign key, and another a value that is
+too long for a UNIQUE constraint's index.
 With --control the same workflows run one at a time.
 """
 
 import random
-import sys
 from concurrent.futures import ThreadPoolExecutor
 
-sys.dont_write_bytecode = True
 import _lab
 import _shipping
 

@@ -1,12 +1,10 @@
-"""A take from a row that an old NOT VALID foreign key does not hold for: the carrier is booked, and the stock is never taken.
+"""A take from a row that an old NOT VALID foreign key does not hold for: the
+carrier is booked, and the stock is never taken.
 
 PostgreSQL lets such a row be updated, but checks the key at a second update in one transaction. The apply makes two.
 With --control the row's supplier exists.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 import _lab
 import _shipping
 

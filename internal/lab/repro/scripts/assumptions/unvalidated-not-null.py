@@ -1,11 +1,10 @@
-"""A credit to a row that a NOT NULL ... NOT VALID constraint does not hold for: the carrier is booked, and the credit is never made.
+"""A credit to a row that a NOT NULL ... NOT VALID constraint does not hold for:
+the carrier is booked, and the credit is never made.
 
-Needs PostgreSQL 18, in $PG_BIN. With --control the same rule is a CHECK ... NOT VALID, and the workflow is refused before it books.
+Needs PostgreSQL 18, in $PG_BIN. With --control the same rule is a CHECK ... NOT
+VALID, and the workflow is refused before it books.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 import _lab
 import _shipping
 

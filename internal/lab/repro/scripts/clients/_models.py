@@ -8,7 +8,8 @@ FRAMEWORKS = ("pydantic_ai", "langchain", "openai_agents")
 
 
 def serve(script):
-    """`script` is given the messages. It returns a final answer, or a list of calls, each a tool and the text of its arguments."""
+    """`script` is given the messages. It returns a final answer, or a list of
+    calls, each a tool and the text of its arguments."""
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self):
@@ -41,6 +42,7 @@ def run_agent(tx, framework, url, functions, prompt, **settings):
         from pydantic_ai import Agent
         from pydantic_ai.models.openai import OpenAIChatModel
         from pydantic_ai.providers.openai import OpenAIProvider
+
         from sluice.pydantic_ai import run_sync, tools
 
         model = OpenAIChatModel("scripted", provider=OpenAIProvider(base_url=url, api_key="none"))
@@ -48,6 +50,7 @@ def run_agent(tx, framework, url, functions, prompt, **settings):
     if framework == "langchain":
         from langchain.agents import create_agent
         from langchain_openai import ChatOpenAI
+
         from sluice.langchain import SluiceMiddleware, tools
 
         middleware = SluiceMiddleware()
@@ -60,6 +63,7 @@ def run_agent(tx, framework, url, functions, prompt, **settings):
         ]
     import agents
     from openai import AsyncOpenAI
+
     from sluice.openai_agents import SluiceRunner, tools
 
     agents.set_tracing_disabled(True)

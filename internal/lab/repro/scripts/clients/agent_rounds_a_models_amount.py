@@ -6,8 +6,10 @@
 import time
 from decimal import Decimal
 
-import _rig
 import _models
+import _rig
+from launch import CONTROL
+
 import sluice
 
 AMOUNT = "1.123456789012345678"
@@ -21,7 +23,7 @@ def trial():
         paid[to] = str(amount)
 
     def script(messages):
-        amount = f'"{AMOUNT}"' if _rig.CONTROL else AMOUNT
+        amount = f'"{AMOUNT}"' if CONTROL else AMOUNT
         return (
             "Done."
             if messages[-1]["role"] == "tool"

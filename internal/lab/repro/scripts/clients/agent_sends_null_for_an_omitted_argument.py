@@ -1,4 +1,5 @@
-"""A model changes only a customer's email. Through an adapter, the service is sent "phone": null too, which a PATCH takes as "erase it".
+"""A model changes only a customer's email. Through an adapter, the service is
+sent "phone": null too, which a PATCH takes as "erase it".
 
 docs/python.md says of @app.configured: "A default of None is not sent." --control has code make the same call.
 """
@@ -8,8 +9,10 @@ import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-import _rig
 import _models
+import _rig
+from launch import CONTROL
+
 import sluice
 
 CONFIG = """
@@ -54,7 +57,7 @@ def trial():
 
     url = _models.serve(script)
     for name in _models.FRAMEWORKS:
-        if _rig.CONTROL:
+        if CONTROL:
             app.run(lambda tx: bool(change_customer(tx, name, email="ada@example.com")))
         else:
             app.run(lambda tx: bool(_models.run_agent(tx, name, url, [change_customer], name)))

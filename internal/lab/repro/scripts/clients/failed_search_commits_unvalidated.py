@@ -1,15 +1,18 @@
-"""On the embedded store, a search that finds over 1 MiB fails, and a run that goes on from that failure commits unvalidated.
+"""On the embedded store, a search that finds over 1 MiB fails, and a run that
+goes on from that failure commits unvalidated.
 
 Here every record is deleted before that commit, so no serial order gives the failure. An adapter shows such an error to
 its model, which goes on. --control keeps the records in PostgreSQL, where the run cannot commit.
 """
 
 import _rig
+from launch import CONTROL
+
 import sluice
 
 
 def trial():
-    app = sluice.App(_rig.dev(*(["--records", _rig.postgres()] if _rig.CONTROL else [])))
+    app = sluice.App(_rig.dev(*(["--records", _rig.postgres()] if CONTROL else [])))
     tickets, notes = app.records("tickets", str), app.records("notes", str)
     app.run(lambda tx: [tickets.set(tx, str(i), "x" * 10_000) for i in range(120)])
 

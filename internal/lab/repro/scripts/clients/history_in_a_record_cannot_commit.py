@@ -1,11 +1,15 @@
-"""docs/frameworks.md: "To make the two atomic, keep the messages in a record." That cannot commit once the agent has sent a mail.
+"""docs/frameworks.md: "To make the two atomic, keep the messages in a record."
+That cannot commit once the agent has sent a mail.
 
-The adapter tells the model "Held: ... {{sluice:...}} stands for its result", and the gateway refuses a put with that text.
+The adapter tells the model "Held: ... {{sluice:...}} stands for its result",
+and the gateway refuses a put with that text.
 --control gives the agent a tool that is not held.
 """
 
-import _rig
 import _models
+import _rig
+from launch import CONTROL
+
 import sluice
 
 
@@ -16,9 +20,7 @@ def trial():
     def send_mail(text: str) -> None: ...
 
     tool = (
-        app.read(send_mail)
-        if _rig.CONTROL
-        else app.irreversible(never_refuses=True, dedupe="key", resources=[])(send_mail)
+        app.read(send_mail) if CONTROL else app.irreversible(never_refuses=True, dedupe="key", resources=[])(send_mail)
     )
     url = _models.serve(
         lambda messages: "Done." if messages[-1]["role"] == "tool" else [("send_mail", '{"text": "Thanks"}')]

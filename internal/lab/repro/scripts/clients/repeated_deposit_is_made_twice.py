@@ -5,8 +5,10 @@ docs/contract.md: "If a model repeats one, it is given the first result." --cont
 
 import json
 
-import _rig
 import _models
+import _rig
+from launch import CONTROL
+
 import sluice
 
 JS = """
@@ -44,7 +46,7 @@ def trial():
     def script(messages):
         account = messages[0]["content"]
         paying = [("deposit", json.dumps(dict(account=account, amount=10, cheque=7)))]
-        return [paying, [("note", json.dumps(dict(account="other" if _rig.CONTROL else account)))], paying, "Done."][
+        return [paying, [("note", json.dumps(dict(account="other" if CONTROL else account)))], paying, "Done."][
             len(messages) // 2
         ]
 
@@ -54,7 +56,7 @@ def trial():
             app.run(lambda tx: bool(_models.run_agent(tx, framework, url, [deposit, note], framework)))
         except sluice.AbortedError as error:  # which would be safe too
             print(error)
-    _rig.output(_rig.node_command(_models.VERCEL + JS), gateway, str(_rig.CONTROL))
+    _rig.output(_rig.node_command(_models.VERCEL + JS), gateway, str(CONTROL))
     doubled = {
         name: each["balance"]
         for name, each in app.run(lambda tx: accounts.find(tx)).value.items()

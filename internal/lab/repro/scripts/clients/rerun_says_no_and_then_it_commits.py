@@ -1,4 +1,5 @@
-"""After an UnknownOutcomeError the caller runs the same id again, as told. It gets a final error, and then the id commits.
+"""After an UnknownOutcomeError the caller runs the same id again, as told. It
+gets a final error, and then the id commits.
 
 The first attempt's commit is with a slow carrier that decides. The second attempt does not wait for that verdict:
   declined: its model, asked anew, says no.
@@ -11,6 +12,8 @@ import threading
 import time
 
 import _rig
+from launch import CONTROL
+
 import sluice
 
 
@@ -48,7 +51,7 @@ def trial():
             raise AssertionError("the carrier was not slow")
         except sluice.UnknownOutcomeError:
             pass
-        if _rig.CONTROL:
+        if CONTROL:
             answers.set()
             while app.client.outcome(id).state == "OPEN":
                 time.sleep(0.1)

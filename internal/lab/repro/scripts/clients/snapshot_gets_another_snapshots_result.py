@@ -13,6 +13,8 @@ import time
 from typing import TypedDict
 
 import _rig
+from launch import CONTROL, PYTHON
+
 import sluice
 
 BALANCES = {"ada": 1, "bob": 20, "cy": 300, "dee": 4000, "eve": 50000, "fay": 600000}
@@ -80,7 +82,7 @@ def trial():
 
     def worker(seed):  # two processes differ in their hash seeds anyway. These make the script repeat
         child = _rig.spawn(
-            [_rig.PYTHON, "-c", WORKER, gateway, str(_rig.CONTROL)],
+            [PYTHON, "-c", WORKER, gateway, str(CONTROL)],
             stdout=subprocess.PIPE,
             env={**os.environ, "PYTHONHASHSEED": seed},
         )
@@ -96,6 +98,7 @@ def trial():
     app.result(id, 60)
 
     from langgraph.graph import START, StateGraph
+
     from sluice.langchain import SluiceMiddleware, node
 
     class State(TypedDict, total=False):
@@ -121,7 +124,7 @@ def trial():
     )
 
     def report(tx):
-        slow[:] = ["bob" if tx.run == 1 or _rig.CONTROL else "ada"]
+        slow[:] = ["bob" if tx.run == 1 or CONTROL else "ada"]
         for name, owed in middleware.invoke(tx, graph, {}).items():
             statements.set(tx, f"langgraph/{name}", owed)
         sent = balances.get(tx, "reports", 0)
@@ -130,7 +133,7 @@ def trial():
         balances.set(tx, "reports", sent + 1)
 
     app.run(report)
-    _rig.output(_rig.go_command(GO), gateway, _rig.json.dumps(BALANCES), str(_rig.CONTROL))
+    _rig.output(_rig.go_command(GO), gateway, _rig.json.dumps(BALANCES), str(CONTROL))
 
     written = app.run(lambda tx: statements.find(tx)).value
     assert len(written) == 9 * len(BALANCES) + 2, written

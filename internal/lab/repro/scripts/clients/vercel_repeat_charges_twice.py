@@ -5,8 +5,10 @@ docs/protocol/sdks.md: "A function that has charged or sent anything never runs 
 --control takes `repeat` off the inner tool.
 """
 
-import _rig
 import _models
+import _rig
+from launch import CONTROL
+
 import sluice
 
 JS = """
@@ -28,7 +30,7 @@ def trial():
     app = sluice.App(gateway)
 
     @app.reversible(
-        repeat=not _rig.CONTROL,
+        repeat=not CONTROL,
         undo=lambda key, cents: charged.pop(key),
         undo_leaves_trace=False,
         dedupe="key",
@@ -48,7 +50,7 @@ def trial():
     app.run(lambda tx: bool(_models.run_agent(tx, "pydantic_ai", url, [pay_order], "Go.")))
     got = {
         "python": sum(charged.values()),
-        "vercel": _rig.output(_rig.node_command(_models.VERCEL + JS), gateway, str(_rig.CONTROL)),
+        "vercel": _rig.output(_rig.node_command(_models.VERCEL + JS), gateway, str(CONTROL)),
     }
     return {"python": 500, "vercel": 500}, got
 

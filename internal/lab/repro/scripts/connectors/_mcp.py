@@ -1,4 +1,5 @@
-"""A small MCP server of revision 2025-06-18, with one tool. As a program it serves stdio: _mcp.py LOG START_SECONDS CALL_SECONDS [EXIT_SECONDS]."""
+"""A small MCP server of revision 2025-06-18, with one tool. As a program it serves
+stdio: _mcp.py LOG START_SECONDS CALL_SECONDS [EXIT_SECONDS]."""
 
 import json
 import sys

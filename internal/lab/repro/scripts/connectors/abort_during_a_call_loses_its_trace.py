@@ -1,12 +1,14 @@
-"""A supplier answers a repeated order number with the order that it has, even a cancelled one. The tool says undo_leaves_trace = true,
-and its undo names {@result.id}, just as the manual asks. The worker stalls while the supplier takes 6 s over its first answer, so the attempt
-aborts before the call has a result. The order is cancelled, and the SDK tries again. In the control the supplier answers at once."""
+"""A supplier answers a repeated order number with the order that it has, even a
+cancelled one. The tool says undo_leaves_trace = true,
+and its undo names {@result.id}, just as the manual asks. The worker stalls while
+the supplier takes 6 s over its first answer, so the attempt
+aborts before the call has a result. The order is cancelled, and the SDK tries
+again. In the control the supplier answers at once."""
 
 import signal
 import sys
 import time
 
-sys.dont_write_bytecode = True
 from _rig import main, until
 
 WORKER = """

@@ -1,10 +1,9 @@
 """A service has a rate for each carrier, and concurrency = 16, which is the default for MCP. 60 workflows reserve with
-one carrier. A workflow for another carrier, whose rate is unused, should go at once. The control has 5 in place of 60."""
+one carrier. A workflow for another carrier, whose rate is unused, should go at
+once. The control has 5 in place of 60."""
 
-import sys
 import time
 
-sys.dont_write_bytecode = True
 from _rig import main, spawn
 
 

@@ -1,6 +1,9 @@
-"""A supplier takes orders under the buyer's own number, and answers a repeated number with the order that it has, even a cancelled one.
-The tool truly says undo_leaves_trace = true, and its undo is POST /orders/{number}/cancel. The worker is paused for 6 s, so its
-attempt aborts, the order is cancelled, and the SDK tries again. The control's undo spells the same request as {@result.number}.
+"""A supplier takes orders under the buyer's own number, and answers a repeated
+number with the order that it has, even a cancelled one.
+The tool truly says undo_leaves_trace = true, and its undo is POST
+/orders/{number}/cancel. The worker is paused for 6 s, so its
+attempt aborts, the order is cancelled, and the SDK tries again. The control's
+undo spells the same request as {@result.number}.
 With --function, the tool is a hosted function, whose undo takes the number from its result.
 With --repair there is no fault: another workflow changes the quantity that was read, and the repair orders again."""
 
@@ -8,7 +11,6 @@ import signal
 import sys
 import time
 
-sys.dont_write_bytecode = True
 from _rig import main, until
 
 WORKER = """

@@ -2,10 +2,8 @@
 A hold that has waited its turn counts as expired the moment that it is made. The control has 30 workflows."""
 
 import collections
-import sys
 import time
 
-sys.dont_write_bytecode = True
 from _rig import main, spawn, until
 
 
@@ -42,7 +40,7 @@ buy = {{ service = "venue", resources = ["seat/{{seat}}"], hold = "hold", reques
     until(lambda: ends.total() == count, 140)
     parked = rig.parked()
     if parked and ages:
-        print(parked[0]["reason"], "\n%.1f s after the venue made its hold: %s" % min(ages))
+        print(parked[0]["reason"], "\n{:.1f} s after the venue made its hold: {}".format(*min(ages)))
     return (
         not parked and not ends["failed"],
         f"{count} commits, and nothing parked",

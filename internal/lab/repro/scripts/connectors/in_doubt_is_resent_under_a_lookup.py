@@ -1,9 +1,6 @@
 """A broker with a lookup passes a booking on, loses its own connection, and says so with the declared sign in_doubt.
 It has no record of that booking, so only a person can tell. The control has dedupe = "key"."""
 
-import sys
-
-sys.dont_write_bytecode = True
 from _rig import main, until
 
 

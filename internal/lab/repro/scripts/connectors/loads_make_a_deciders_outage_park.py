@@ -1,11 +1,11 @@
-"""A store that decides is read-only for 25 s, with retry_for = "10s": every decision gets a 503 page, while loads are answered.
-Nothing of that kind succeeds, so it is an outage, to be waited out. In the control no new order loads a record meanwhile."""
+"""A store that decides is read-only for 25 s, with retry_for = "10s": every
+decision gets a 503 page, while loads are answered.
+Nothing of that kind succeeds, so it is an outage, to be waited out. In the
+control no new order loads a record meanwhile."""
 
-import sys
 import threading
 import time
 
-sys.dont_write_bytecode = True
 from _rig import main, spawn, until
 
 
@@ -33,7 +33,10 @@ load = {{ path = "/records/{{@record}}", absent = {{ status = [404], body.error 
 [tools]
 take = {{ records = "stock", op = "add", key = "{{sku}}", amount = 1, negate = true, min = 0 }}
 """)
-    order = lambda n: committed.append(client.run(lambda tx: tx.call("take", {"sku": n}), id=f"order/{n}"))
+
+    def order(n):
+        return committed.append(client.run(lambda tx: tx.call("take", {"sku": n}), id=f"order/{n}"))
+
     for n in range(25):  # the same orders, all at the start or one each second
         spawn(order, n)
         time.sleep(0 if rig.control else 1)

@@ -1,13 +1,13 @@
-"""An MCP server over HTTP takes 5 requests a second, and answers the rest with 429 and Retry-After. 40 effects are owed to it.
-A call and its ping are two requests, so they need about 16 s. In the control the same limit counts only tools/call, at half the rate."""
+"""An MCP server over HTTP takes 5 requests a second, and answers the rest with
+429 and Retry-After. 40 effects are owed to it.
+A call and its ping are two requests, so they need about 16 s. In the control
+the same limit counts only tools/call, at half the rate."""
 
 import collections
-import sys
 import threading
 import time
 import uuid
 
-sys.dont_write_bytecode = True
 from _mcp import reply
 from _rig import main, until
 

@@ -1,10 +1,9 @@
 """A mail host answers 503 with Retry-After: 3600. The operator applies the url of a healthy host.
-The five mails that are owed stay asleep, and so does a new one with the same ordering key. The control has no Retry-After."""
+The five mails that are owed stay asleep, and so does a new one with the same
+ordering key. The control has no Retry-After."""
 
-import sys
 import time
 
-sys.dont_write_bytecode = True
 from _rig import main, until
 
 
@@ -22,9 +21,10 @@ done.has = ["id"]
 [tools]
 mail = {{ service = "mail", resources = [], order = "mail/{{order}}", never_refuses = true, request.path = "/messages" }}
 """)
-    mail = lambda order, text: client.run(
-        lambda tx: tx.call("mail", {"order": order, "text": text}) and None, id=f"{text}/{order}"
-    )
+
+    def mail(order, text):
+        return client.run(lambda tx: tx.call("mail", {"order": order, "text": text}) and None, id=f"{text}/{order}")
+
     for order in range(5):
         mail(order, "booked")
     assert until(lambda: len(turned_away) == 5, 15)

@@ -1,10 +1,8 @@
 """A service's quota is used up, and it is owed three effects. After 110 s it should still get one request every 8 s.
 In the control it is owed 30, so none has yet had six 429s."""
 
-import sys
 import time
 
-sys.dont_write_bytecode = True
 from _rig import main
 
 

@@ -1,11 +1,10 @@
-"""A service has rate = 10. Workflows wait their turns for a reversible call while the cluster has no leader for 6 s, since two
+"""A service has rate = 10. Workflows wait their turns for a reversible call
+while the cluster has no leader for 6 s, since two
 replicas are paused. The requests whose turns came meanwhile then leave together. The control pauses only a follower."""
 
 import signal
-import sys
 import time
 
-sys.dont_write_bytecode = True
 from _rig import main, spawn, until
 
 RATE = 10
@@ -34,7 +33,10 @@ undo.path = "/cancel"
     victims = [rig.replicas[(leader + i) % 3].process for i in ([1] if rig.control else [0, 1])]
     [v.send_signal(signal.SIGSTOP) for v in victims], time.sleep(6), [v.send_signal(signal.SIGCONT) for v in victims]
     [t.join() for t in threads]
-    most = lambda span: max(sum(t <= u < t + span for u in times) for t in times)
+
+    def most(span):
+        return max(sum(t <= u < t + span for u in times) for t in times)
+
     return (
         most(1) <= RATE + 3,
         f"at most {RATE + 3} requests in any second at rate = {RATE}",

@@ -1,5 +1,7 @@
-"""An MCP server on stdio does not exit when its input ends, as a Node server with a timer does not. An operator changes its service.
-About a minute later the gateway closes the old server, and /ready hangs meanwhile. In the control the server exits at once."""
+"""An MCP server on stdio does not exit when its input ends, as a Node server
+with a timer does not. An operator changes its service.
+About a minute later the gateway closes the old server, and /ready hangs
+meanwhile. In the control the server exits at once."""
 
 import json
 import os
@@ -7,7 +9,6 @@ import sys
 import time
 import urllib.request
 
-sys.dont_write_bytecode = True
 from _rig import main, until
 
 

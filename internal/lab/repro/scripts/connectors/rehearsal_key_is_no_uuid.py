@@ -1,10 +1,9 @@
-"""A store that decides keeps its verdicts under a uuid. A workflow puts 5, and is refused a take of 9, which it handles.
+"""A store that decides keeps its verdicts under a uuid. A workflow puts 5, and
+is refused a take of 9, which it handles.
 Sluice first rehearses the put under a key that is no UUID. The control takes 3, and so needs no rehearsal."""
 
-import sys
 import uuid
 
-sys.dont_write_bytecode = True
 from _rig import main
 
 

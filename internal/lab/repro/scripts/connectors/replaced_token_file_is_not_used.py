@@ -1,10 +1,9 @@
-"""A token_file is replaced while its service is idle. Ten seconds later a committed message still goes with the old token.
+"""A token_file is replaced while its service is idle. Ten seconds later a
+committed message still goes with the old token.
 The service answers as Slack does, with 200 {"ok": false}. The control has steady traffic meanwhile."""
 
-import sys
 import time
 
-sys.dont_write_bytecode = True
 from _rig import main, until
 
 
@@ -32,7 +31,10 @@ resources = []
 never_refuses = true
 request.path = "/messages"
 """)
-    post = lambda text: client.run(lambda tx: tx.call("post", {"text": text}) and None, id=text)
+
+    def post(text):
+        return client.run(lambda tx: tx.call("post", {"text": text}) and None, id=text)
+
     post("before")
     assert until(lambda: posted, 10)
     valid.add("second-token")

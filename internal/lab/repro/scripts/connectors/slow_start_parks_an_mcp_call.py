@@ -1,11 +1,11 @@
 """An MCP server on stdio needs 9 s to start, as with npx, and 2 s for a call. The timeout is the default 10 s.
-The call is sent with what is left of that, takes effect, and is parked in doubt. In the control it starts in 12 s, which is even slower."""
+The call is sent with what is left of that, takes effect, and is parked in
+doubt. In the control it starts in 12 s, which is even slower."""
 
 import json
 import os
 import sys
 
-sys.dont_write_bytecode = True
 from _rig import main, until
 
 
@@ -31,7 +31,10 @@ never_refuses = true
 request.tool = "notify"
 """)
     client.run(lambda tx: [tx.call("notify", {"n": n}) for n in (1, 2)] and None, id="order")
-    made = lambda: len(rig.read("calls").splitlines())
+
+    def made():
+        return len(rig.read("calls").splitlines())
+
     until(lambda: made() == 2, 35)
     return made() == 2, "both of the workflow's effects", f"{made()}, and parked: {[p['reason'] for p in rig.parked()]}"
 

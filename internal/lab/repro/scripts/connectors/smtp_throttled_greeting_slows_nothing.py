@@ -1,10 +1,8 @@
 """A mail server is owed 50 mails, and greets every connection with 421 4.4.5, which "counts as a 429".
 The control gives the same reply to MAIL FROM."""
 
-import sys
 import time
 
-sys.dont_write_bytecode = True
 import _smtp
 from _rig import main
 

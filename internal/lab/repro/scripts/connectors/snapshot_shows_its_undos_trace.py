@@ -1,12 +1,13 @@
-"""A supplier still lists a cancelled order, and the tool truly says undo_leaves_trace = true. A workflow orders unless the list has its
-order. Its worker is paused for 6 s, so the order is cancelled, and the SDK tries again. The list is read with isolation = "snapshot".
+"""A supplier still lists a cancelled order, and the tool truly says
+undo_leaves_trace = true. A workflow orders unless the list has its
+order. Its worker is paused for 6 s, so the order is cancelled, and the SDK
+tries again. The list is read with isolation = "snapshot".
 The control has isolation = "claim". With --block, that same tool is read inside tx.snapshot."""
 
 import signal
 import sys
 import time
 
-sys.dont_write_bytecode = True
 from _rig import main, until
 
 WORKER = """

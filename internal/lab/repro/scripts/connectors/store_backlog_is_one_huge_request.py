@@ -1,10 +1,9 @@
-"""An HTTP store takes requests of up to 128 writes, the documented size of a batch, and 100 kB, which is Express's default.
+"""An HTTP store takes requests of up to 128 writes, the documented size of a
+batch, and 100 kB, which is Express's default.
 It is down while 300 workflows each add 1 to one record. The control has no outage."""
 
-import sys
 import threading
 
-sys.dont_write_bytecode = True
 from _rig import main, until
 
 
@@ -41,7 +40,10 @@ op = "add"
 key = "{{sku}}"
 amount = 1
 """)
-    restock = lambda n: client.run(lambda tx: tx.call("restock", {"sku": "7"}), id=f"w{n}")
+
+    def restock(n):
+        return client.run(lambda tx: tx.call("restock", {"sku": "7"}), id=f"w{n}")
+
     restock(0)
     assert until(lambda: record["value"] == 1, 10)
     if not rig.control:
@@ -49,7 +51,10 @@ amount = 1
     for n in range(1, 301):
         restock(n)
     down.clear()
-    settled = lambda: record["value"] == 301 or rig.parked()
+
+    def settled():
+        return record["value"] == 301 or rig.parked()
+
     until(settled, 40)
     got = f"{record['value']}, with a largest request of {max(sizes)[0]} writes"
     if not (parked := rig.parked()):

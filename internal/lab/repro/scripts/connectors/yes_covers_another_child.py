@@ -1,11 +1,11 @@
-"""A workflow that needs approval submits a child whose id says whom it pays, as docs/stages.md does with "delivery/{order}".
-While the person is asked, the record that names the payee changes. The repair submits another child, and commits on the old yes.
+"""A workflow that needs approval submits a child whose id says whom it pays, as
+docs/stages.md does with "delivery/{order}".
+While the person is asked, the record that names the payee changes. The repair
+submits another child, and commits on the old yes.
 The control has the payee in the child's input too."""
 
 import json
-import sys
 
-sys.dont_write_bytecode = True
 from _rig import main, spawn, until
 
 
@@ -32,7 +32,9 @@ def test(rig):
         close(tx, "17")
         payout.options(id=f"payout/{payee}").submit(tx, payee if rig.control else "")
 
-    waiting = lambda: json.loads(rig.command("approvals", "--json")).get("pending", [])
+    def waiting():
+        return json.loads(rig.command("approvals", "--json")).get("pending", [])
+
     app.start()
     app.run(lambda tx: claims.set(tx, "17", "ann"))
     spawn(lambda: app.run(settle, id="claim/17"))
@@ -40,7 +42,10 @@ def test(rig):
     print(first["preview"])
     app.run(lambda tx: claims.set(tx, "17", "bob"))
     print(rig.command("approve", "claim/17", first["digest"]))
-    asked_again = lambda: any(a["digest"] != first["digest"] for a in waiting())
+
+    def asked_again():
+        return any(a["digest"] != first["digest"] for a in waiting())
+
     assert until(lambda: paid or asked_again(), 20)
     return (
         not paid,

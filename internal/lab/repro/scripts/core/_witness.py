@@ -1,8 +1,10 @@
-"""A healthy worker whose one workflow thinks until a file appears, and then commits. It shares no record with anybody."""
+"""A healthy worker whose one workflow thinks until a file appears, and then
+commits. It shares no record with anybody."""
 
 import os
 import sys
 import time
+
 import sluice
 
 app = sluice.App(sys.argv[1])

@@ -1,18 +1,21 @@
-"""A healthy worker runs one long submitted workflow, and also awaits the results of a batch of 67,000 that have not run yet.
+"""A healthy worker runs one long submitted workflow, and also awaits the
+results of a batch of 67,000 that have not run yet.
 It should keep its lease, and so start its workflow once. The control awaits 63,000."""
 
 import asyncio
+import os
 import sys
+import time
 
-sys.dont_write_bytecode = True
-from _lab import *
+from _lab import Cluster, Http, Stream, main, until
+from launch import CHECKOUT, CONTROL
 
-use_sdk()
 COUNT = 63_000 if CONTROL else 67_000
 
 
 async def worker():
     import gc
+
     import sluice
 
     gc.disable()  # so that no pause of its own can cost the lease
@@ -59,10 +62,13 @@ def test():
                     for n in some
                 ]
             )
-            left += [n for n, f in zip(some, answers) if f.result(60).HasField("error")]
+            left += [n for n, f in zip(some, answers, strict=False) if f.result(60).HasField("error")]
         s.close()
         h.post("Submit", workflow="long", name="long", input={})
-        status = lambda: h.post("GetSubmission", workflow="long")
+
+        def status():
+            return h.post("GetSubmission", workflow="long")
+
         until(lambda: status().get("state") == "RUNNING", 10, "the long workflow")
         open(c.dir + "/go", "w").close()
         until(lambda: "awaiting" in w.log() or not w.alive(), 80, "the waits")

@@ -1,12 +1,13 @@
-"""A closes the inbox if it is overfull, which it learns from its search's TOO_LARGE. B empties the inbox unless it is closed. B commits while A thinks.
-Serially, the inbox ends closed and full, or open and empty. In the control, A learns the same from a search with a limit."""
+"""A closes the inbox if it is overfull, which it learns from its search's TOO_LARGE.
+B empties the inbox unless it is closed. B commits while A thinks.
+Serially, the inbox ends closed and full, or open and empty. In the control, A
+learns the same from a search with a limit."""
 
-import sys
+import threading
 
-sys.dont_write_bytecode = True
-from _lab import *
+from _lab import Cluster, Http, main, until
+from launch import CONTROL
 
-use_sdk()
 import sluice
 
 

@@ -1,11 +1,14 @@
-"""A collection has 1,000 records of 58 kB. 400 callers search it with no limit, so each is refused as TOO_LARGE. That should be quick,
+"""A collection has 1,000 records of 58 kB. 400 callers search it with no limit,
+so each is refused as TOO_LARGE. That should be quick,
 and should neither hold up other collections nor move the lead. The control's limit of 20 gets the very same refusal."""
 
 import base64
-import sys
+import os
+import random
+import time
 
-sys.dont_write_bytecode = True
-from _lab import *
+from _lab import Bystander, Cluster, Http, committed, in_threads, main, until
+from launch import CONTROL
 
 
 def test():
@@ -22,7 +25,10 @@ def test():
                 )[1]
             )
         time.sleep(9)  # until they are in a checkpoint
-        moves = lambda: sum(n.log().count("handing over") for n in c.replicas)
+
+        def moves():
+            return sum(n.log().count("handing over") for n in c.replicas)
+
         callers = [Http(c.address, 100) for _ in range(400)]
         for i, caller in enumerate(callers):
             until(lambda: "http" not in caller.post("Begin", workflow=f"w{i}", attempt=1), 30, "a Begin")

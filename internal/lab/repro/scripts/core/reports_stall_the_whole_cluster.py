@@ -1,12 +1,16 @@
-"""Thirty workflows each list 50,000 small embedded records, which is within every limit, while ten of those change a second.
-Work on another collection, through another gateway, should go on, and no healthy worker should lose its lease. The control has no changes."""
+"""Thirty workflows each list 50,000 small embedded records, which is within
+every limit, while ten of those change a second.
+Work on another collection, through another gateway, should go on, and no healthy
+worker should lose its lease. The control has no changes."""
 
-import sys
+import json
+import random
+import threading
+import time
 
-sys.dont_write_bytecode = True
-from _lab import *
+from _lab import Bystander, Cluster, Http, Stream, in_threads, main, witness, write_many
+from launch import CONTROL
 
-use_sdk()
 RECORDS, REPORTS = 50_000, 30
 
 

@@ -1,11 +1,14 @@
-"""max_kept_mib = 64 says that open workflows may keep 64 MiB in a replica before no new one starts, and suits a replica of 256 MiB.
-Workflows begin with a scope of 256 resources each, the documented most. They should be refused before each replica has 2 GiB.
+"""max_kept_mib = 64 says that open workflows may keep 64 MiB in a replica
+before no new one starts, and suits a replica of 256 MiB.
+Workflows begin with a scope of 256 resources each, the documented most. They
+should be refused before each replica has 2 GiB.
 The control declares no scope."""
 
-import sys
+import random
+import time
 
-sys.dont_write_bytecode = True
-from _lab import *
+from _lab import Cluster, Http, in_threads, main
+from launch import CONTROL
 
 MOST = 2048
 
@@ -13,7 +16,9 @@ MOST = 2048
 def test():
     with Cluster("[runtime]\nmax_kept_mib = 64\n[records.stock]\n[records.other]\n") as c:
         opened, refusals, end = [], [], time.time() + 100
-        largest = lambda: max(c.peak.get(n.name, 0) for n in c.replicas)
+
+        def largest():
+            return max(c.peak.get(n.name, 0) for n in c.replicas)
 
         def open_some(t):
             h = Http(c.address, 30)

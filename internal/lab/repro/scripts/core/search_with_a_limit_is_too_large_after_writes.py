@@ -1,12 +1,10 @@
-"""One workflow takes the first of 40 records of 50 kB with find(limit=1), deletes it, and does so 30 times. Each search finds 50 kB, and
+"""One workflow takes the first of 40 records of 50 kB with find(limit=1),
+deletes it, and does so 30 times. Each search finds 50 kB, and
 the run reads 1.5 MB: both are within the limits. The control deletes nothing, and pages on with `after`."""
 
-import sys
+from _lab import Cluster, main
+from launch import CONTROL
 
-sys.dont_write_bytecode = True
-from _lab import *
-
-use_sdk()
 import sluice
 
 

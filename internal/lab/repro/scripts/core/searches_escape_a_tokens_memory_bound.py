@@ -1,11 +1,13 @@
-"""A gateway has tokens and GOMEMLIMIT=512MiB, so a token's open attempts may keep 128 MiB before its new workflows are OVERLOADED.
-One token opens workflows that each list 2,000 small records and then think. It should be refused long before the gateway has twice
+"""A gateway has tokens and GOMEMLIMIT=512MiB, so a token's open attempts may
+keep 128 MiB before its new workflows are OVERLOADED.
+One token opens workflows that each list 2,000 small records and then think. It
+should be refused long before the gateway has twice
 its limit, at which a container would have been killed. The control's workflows read as many bytes with a get."""
 
-import sys
+import time
 
-sys.dont_write_bytecode = True
-from _lab import *
+from _lab import Cluster, Http, committed, in_threads, main
+from launch import CONTROL
 
 LIMIT = 512
 

@@ -28,12 +28,14 @@ request.path = "/mail"
 
 
 def start(lab, config, gateways=1, standby=None, lossy="", **schemas):
-    """Three replicas, gateways and one server for each schema, which `sluice tools check` finds sound. Returns a client and the servers."""
-    import _lab
+    """Three replicas, gateways and one server for each schema, which `sluice
+    tools check` finds sound. Returns a client and the servers."""
+    import database_lab
+
     import sluice
 
     lab.stubs()
-    dbs = [_lab.Postgres(lab, name, schema, standby) for name, schema in schemas.items()]
+    dbs = [database_lab.Postgres(lab, name, schema, standby) for name, schema in schemas.items()]
     lab.write_config(
         config
         + SERVICES

@@ -1,4 +1,4 @@
-"""A carrier and a mail service that record every effect, and a proxy whose links can be cut. Run by _lab.py."""
+"""A carrier and a mail service that record every effect, and a proxy whose links can be cut. Run by database_lab.py."""
 
 import asyncio
 import json
@@ -74,7 +74,7 @@ async def serve(reader, writer):
     try:
         while True:
             lines = (await reader.readuntil(b"\r\n\r\n")).decode().split("\r\n")
-            headers = {k.lower(): v.strip() for k, _, v in (l.partition(":") for l in lines[1:])}
+            headers = {k.lower(): v.strip() for k, _, v in (line.partition(":") for line in lines[1:])}
             raw = await reader.readexactly(int(headers.get("content-length", 0)))
             answer = await globals()[sys.argv[1]](lines[0].split()[1], headers, json.loads(raw or "{}"))
             if not answer:

@@ -1,12 +1,10 @@
-"""One workflow, alone, opens an account with a bufferable statement and credits it with a record tool. The credit fails for good
+"""One workflow, alone, opens an account with a bufferable statement and credits
+it with a record tool. The credit fails for good
 with "there is no record", although in call order there is one.
 --control: the other column has a default, so the call is not vetted against the missing row."""
 
-import sys
-
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 CONFIG = """
 [records]
@@ -35,4 +33,4 @@ def story(lab, control):
     return rows == [("ann", 15, "EUR")], "an account of 15 EUR cents", f"{rows}; {ended}"
 
 
-_lab.main(story)
+database_lab.main(story)

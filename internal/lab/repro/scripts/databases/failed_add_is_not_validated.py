@@ -1,13 +1,13 @@
-"""Two workflows each credit an account, and open it if the call says "there is no record". Both are told that, both open it, both
-commit and mail a receipt. The second put overwrites the first, and a confirmed deposit is gone. No fault, and no other program.
+"""Two workflows each credit an account, and open it if the call says "there is
+no record". Both are told that, both open it, both
+commit and mail a receipt. The second put overwrites the first, and a confirmed
+deposit is gone. No fault, and no other program.
 --control: the other column has a default, so the add makes the row itself."""
 
-import sys
 import threading
 
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 CONFIG = (
     """
@@ -47,13 +47,13 @@ def story(lab, control):
 
         return client.run(workflow, id=f"deposit-{cents}", give_up_after=30)
 
-    slow = _lab.Later(deposit, 30, True)
+    slow = database_lab.Later(deposit, 30, True)
     assert asked.wait(20)
     first = deposit(500, False)
     go.set()
     second = slow.get(30)
     assert second, slow.error
-    _lab.until(lambda: len(_shop.made(lab, "mail")) == 2, 10)
+    database_lab.until(lambda: len(_shop.made(lab, "mail")) == 2, 10)
     cents = db.sql("SELECT cents FROM accounts")[0][0]
     return (
         cents == 530,
@@ -62,4 +62,4 @@ def story(lab, control):
     )
 
 
-_lab.main(story)
+database_lab.main(story)

@@ -1,14 +1,16 @@
-"""A workflow gets a popular row, thinks for 0.2 s and mails. Other Sluice workflows take from that row with a bufferable SQL tool.
-No other program runs. The reader's repairs claim the row, but statements pass that claim, so all its attempts abort and blame
-"another program". The tool may not name the row among its resources. With --trigger the others insert a record, whose trigger takes.
+"""A workflow gets a popular row, thinks for 0.2 s and mails. Other Sluice
+workflows take from that row with a bufferable SQL tool.
+No other program runs. The reader's repairs claim the row, but statements pass
+that claim, so all its attempts abort and blame
+"another program". The tool may not name the row among its resources. With
+--trigger the others insert a record, whose trigger takes.
 --control: the others take with a record tool."""
 
 import sys
 import time
 
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 SCHEMA = """CREATE TABLE stock (sku text PRIMARY KEY, qty bigint NOT NULL); INSERT INTO stock VALUES ('pallet', 1000000);
 CREATE TABLE picks (id text PRIMARY KEY, n bigint NOT NULL);
@@ -53,10 +55,10 @@ def story(lab, control):
         time.sleep(0.2)
         tx.call("mail", {"key": f"{row['qty']} left"})
 
-    _lab.Later(others, "x"), _lab.Later(others, "y"), time.sleep(1)
+    database_lab.Later(others, "x"), database_lab.Later(others, "y"), time.sleep(1)
     began = time.time()
     ended = _shop.attempt(client, "count", count, 100, scope=["stock/pallet"] * ("--scope" in sys.argv))
     return ended == "committed", "the reader to commit", f"after {time.time() - began:.0f} s, {ended}"
 
 
-_lab.main(story)
+database_lab.main(story)

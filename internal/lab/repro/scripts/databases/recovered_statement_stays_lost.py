@@ -1,15 +1,15 @@
-"""A lagging standby is promoted, and a workflow's row and its irreversible statement are named as lost. The operator recovers the newest
+"""A lagging standby is promoted, and a workflow's row and its irreversible
+statement are named as lost. The operator recovers the newest
 state by going back to the old primary, and replays, as docs/services.md says. The replay finds the row there after all.
-But Sluice still says of the statement, which is there too, "has lost it: make it yourself". To obey is to invoice twice.
+But Sluice still says of the statement, which is there too, "has lost it: make
+it yourself". To obey is to invoice twice.
 --control: the statement is bufferable."""
 
 import signal
-import sys
 import time
 
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 CONFIG = """
 [records]
@@ -29,20 +29,27 @@ def story(lab, control):
     client, db = _shop.start(
         lab,
         config,
-        standby="async", lossy="a",
+        standby="async",
+        lossy="a",
         a="CREATE TABLE orders (id text PRIMARY KEY, cents bigint); CREATE TABLE invoices (id text)",
     )
-    order = lambda tx: (
-        [tx.call("put_orders", {"key": tx.id, "value": {"cents": 100}}), tx.call("invoice", {"key": tx.id})] and None
-    )
-    invoices = lambda: [r[0] for r in db.sql("SELECT id FROM invoices ORDER BY 1")]
+
+    def order(tx):
+        return [
+            tx.call("put_orders", {"key": tx.id, "value": {"cents": 100}}),
+            tx.call("invoice", {"key": tx.id}),
+        ] and None
+
+    def invoices():
+        return [r[0] for r in db.sql("SELECT id FROM invoices ORDER BY 1")]
+
     client.run(order, id="1"), time.sleep(1)
     old = db.primary
     lab.cut("wal", [old], [db.standby])
     client.run(order, id="2")
-    assert _lab.until(lambda: invoices() == ["1", "2"], 10)
+    assert database_lab.until(lambda: invoices() == ["1", "2"], 10)
     time.sleep(1), lab.kill(old, number=signal.SIGQUIT), db.promote()
-    assert _lab.until(lambda: len(_shop.parked(lab)) == 2 - control, 20)
+    assert database_lab.until(lambda: len(_shop.parked(lab)) == 2 - control, 20)
 
     lab.kill(db.primary, number=signal.SIGQUIT)
     db.primary = old
@@ -56,4 +63,4 @@ def story(lab, control):
     return not parked and invoices() == ["1", "2"], "nothing said to be lost", f"invoices {invoices()}, parked {parked}"
 
 
-_lab.main(story)
+database_lab.main(story)

@@ -1,4 +1,5 @@
-"""At 1,000 orders a second, some credit one shared account and are then refused their charge. Orders that nobody can refuse wait for a minute.
+"""At 1,000 orders a second, some credit one shared account and are then refused
+their charge. Orders that nobody can refuse wait for a minute.
 
 With --control, the same orders make their charge before the credit. It needs about 16 idle cores.
 """
@@ -9,15 +10,15 @@ import subprocess
 import sys
 import tempfile
 
+from launch import CHECKOUT
+
 workload = (pathlib.Path(__file__).parent / "_short-payers.toml").read_text()
 if "--control" in sys.argv:
     workload = workload.replace('"credit revenue", "charge prepaid"', '"charge prepaid", "credit revenue"')
 with tempfile.TemporaryDirectory() as scratch:
     file, report = pathlib.Path(scratch, "short-payers.toml"), pathlib.Path(scratch, "report.json")
     file.write_text(workload)
-    subprocess.run(
-        [pathlib.Path(sys.argv[1], "bin/sluice").resolve(), "bench", file, "--for", "15s", "--report", report]
-    )
+    subprocess.run([pathlib.Path(CHECKOUT, "bin/sluice").resolve(), "bench", file, "--for", "15s", "--report", report])
     if not report.exists():
         print("expected a report; got none")
         sys.exit(2)

@@ -1,13 +1,12 @@
-"""A promise pins a row while its carrier decides. Another workflow deletes that row, and then has a take refused, which it handles.
+"""A promise pins a row while its carrier decides. Another workflow deletes that
+row, and then has a take refused, which it handles.
 It should wait for the promise. Instead it fails for good, on the foreign key of Sluice's own pins.
 --control: it makes the take before the delete, so nothing is rehearsed, and it waits."""
 
-import sys
 import time
 
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 CONFIG = """
 [records]
@@ -37,17 +36,17 @@ def story(lab, control):
 
     steps = [lambda tx: tx.call("retire", {"key": "pallet"}), take][:: -1 if control else 1]
     lab.stub("/set", stuck=["book"])
-    booking = _lab.Later(
+    booking = database_lab.Later(
         _shop.attempt,
         client,
         "ship",
         lambda tx: [tx.call("take", {"key": "pallet", "n": 1}), tx.call("book", {"key": "1"})] and None,
     )
-    assert _lab.until(lambda: "book" in lab.stub("/state")["arrivals"], 10, 0.02)
-    other = _lab.Later(_shop.attempt, client, "retire", lambda tx: [step(tx) for step in steps])
+    assert database_lab.until(lambda: "book" in lab.stub("/state")["arrivals"], 10, 0.02)
+    other = database_lab.Later(_shop.attempt, client, "retire", lambda tx: [step(tx) for step in steps])
     time.sleep(2), lab.stub("/set", stuck=[])
     assert booking.get(20) == "committed"
     return other.get(20) == "committed", "the second workflow to wait and commit", other.value
 
 
-_lab.main(story)
+database_lab.main(story)

@@ -1,14 +1,13 @@
-"""Eight workflows at a time each credit 5 points to one new account, and try to redeem 1,000, which is refused and which they handle.
+"""Eight workflows at a time each credit 5 points to one new account, and try to
+redeem 1,000, which is refused and which they handle.
 No serial order has an error. But some fail for good with "duplicate key value", since the rehearsal behind the refusal
 races the lane's insert of that row. No fault, no trigger and no other program.
 --control: the rows exist beforehand."""
 
-import sys
 import time
 
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 CONFIG = (
     """
@@ -41,7 +40,7 @@ def story(lab, control):
             failures.append(f"retryable={error.retryable}: {error}")
 
     for account in range(1000):
-        for thread in [_lab.Later(buy, account, i) for i in range(8)]:
+        for thread in [database_lab.Later(buy, account, i) for i in range(8)]:
             thread.get(40)
             assert not thread.error, thread.error
         if time.time() > end or len(failures) >= 10:
@@ -49,4 +48,4 @@ def story(lab, control):
     return not failures, "every workflow to commit", f"{len(failures)} of {8 * account + 8} failed {failures[:1]}"
 
 
-_lab.main(story)
+database_lab.main(story)

@@ -1,15 +1,15 @@
-"""Orders get their ids from a sequence. One insert is refused, and so skips a number. Ann and Bob order, a workflow looks Ann's number
+"""Orders get their ids from a sequence. One insert is refused, and so skips a
+number. Ann and Bob order, a workflow looks Ann's number
 up and mails it to her, and another cancels that number. An asynchronous standby that lacks all this is promoted.
-`sluice replay` reports full success, but the inserts have drawn other ids, so it has cancelled Bob's order and not Ann's.
+`sluice replay` reports full success, but the inserts have drawn other ids, so
+it has cancelled Bob's order and not Ann's.
 --control: no insert was refused, so the replay happens to draw the same ids."""
 
 import signal
-import sys
 import time
 
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 SCHEMA = "CREATE TABLE orders (id bigserial PRIMARY KEY, customer text NOT NULL, pallets int CHECK (pallets > 0), state text NOT NULL DEFAULT 'open')"
 CONFIG = """
@@ -35,9 +35,9 @@ request = { sql = "UPDATE orders SET state = 'cancelled' WHERE id = $1", params 
 def story(lab, control):
     lab.network()
     client, db = _shop.start(lab, CONFIG, standby="async", lossy="a", a=SCHEMA)
-    order = lambda name, pallets: _shop.attempt(
-        client, name, lambda tx: tx.call("order", {"customer": name, "pallets": pallets}) and None
-    )
+
+    def order(name, pallets):
+        return _shop.attempt(client, name, lambda tx: tx.call("order", {"customer": name, "pallets": pallets}) and None)
 
     def tell(tx):
         rows = tx.call("number", {"customer": "ann"})["rows"]
@@ -52,10 +52,13 @@ def story(lab, control):
     assert order("ann", 1) == order("bob", 1) == "committed"
     number = client.run(tell, id="tell").value
     client.run(lambda tx: tx.call("cancel", {"id": number}) and None, id="ann-cancels")
-    table = lambda: db.sql("SELECT id, customer, state FROM orders ORDER BY id")
+
+    def table():
+        return db.sql("SELECT id, customer, state FROM orders ORDER BY id")
+
     confirmed = table()
     lab.kill(db.primary, number=signal.SIGQUIT), db.promote()
-    assert _lab.until(lambda: len(_shop.parked(lab)) == 3, 20)
+    assert database_lab.until(lambda: len(_shop.parked(lab)) == 3, 20)
     said = lab.cli("replay", "a")[1].splitlines()[0]
     print("mails:", _shop.made(lab, "mail"))
     return (
@@ -65,4 +68,4 @@ def story(lab, control):
     )
 
 
-_lab.main(story)
+database_lab.main(story)

@@ -1,14 +1,14 @@
-"""A database is restored from a dump, on its running server. A lost workflow had put an order and made an irreversible SQL statement.
-Sluice names only the put. `sluice replay` restores that, and says that nothing stays parked. The statement is gone, and nobody is told.
+"""A database is restored from a dump, on its running server. A lost workflow
+had put an order and made an irreversible SQL statement.
+Sluice names only the put. `sluice replay` restores that, and says that nothing
+stays parked. The statement is gone, and nobody is told.
 --control: PostgreSQL is also restarted after the restore."""
 
 import signal
-import sys
 import time
 
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 CONFIG = """
 [records]
@@ -35,17 +35,19 @@ def story(lab, control):
 
         return _shop.attempt(client, id, workflow, 40)
 
-    rows = lambda table: [r[0] for r in db.sql(f"SELECT id FROM {table} ORDER BY 1")]
-    assert order("1") == "committed" and _lab.until(lambda: rows("invoices") == ["1"], 10)
+    def rows(table):
+        return [r[0] for r in db.sql(f"SELECT id FROM {table} ORDER BY 1")]
+
+    assert order("1") == "committed" and database_lab.until(lambda: rows("invoices") == ["1"], 10)
     dump = db.folder("dump") / "a.dump"
     db.tool("pg_dump", "-Fc", "-f", dump, db.url())
-    assert order("2") == "committed" and _lab.until(lambda: rows("invoices") == ["1", "2"], 10)
+    assert order("2") == "committed" and database_lab.until(lambda: rows("invoices") == ["1", "2"], 10)
     time.sleep(1)
     db.tool("pg_restore", "--clean", "--single-transaction", "-d", db.url(), dump)
     if control:
         lab.kill(db.primary, number=signal.SIGINT), lab.start(db.primary), db.wait()
-    third = _lab.Later(order, "3")
-    assert _lab.until(lambda: any(p["workflow"] == "2" for p in _shop.parked(lab)), 20)
+    third = database_lab.Later(order, "3")
+    assert database_lab.until(lambda: any(p["workflow"] == "2" for p in _shop.parked(lab)), 20)
     time.sleep(2)
     print(lab.cli("replay", "a")[1].strip())
     third.get(45), time.sleep(5)
@@ -57,4 +59,4 @@ def story(lab, control):
     )
 
 
-_lab.main(story)
+database_lab.main(story)

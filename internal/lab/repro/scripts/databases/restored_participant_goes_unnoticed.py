@@ -1,14 +1,14 @@
-"""The stock's database is restored from a dump, on its running server, with Sluice's own tables. It so loses a confirmed order over two
-databases, which the ledger had coordinated. Sluice parks nothing and stops nothing, and sells the same last pallet again.
+"""The stock's database is restored from a dump, on its running server, with
+Sluice's own tables. It so loses a confirmed order over two
+databases, which the ledger had coordinated. Sluice parks nothing and stops
+nothing, and sells the same last pallet again.
 --control: PostgreSQL is also restarted after the restore."""
 
 import signal
-import sys
 import time
 
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 CONFIG = (
     """
@@ -61,4 +61,4 @@ def story(lab, control):
     )
 
 
-_lab.main(story)
+database_lab.main(story)

@@ -1,18 +1,18 @@
-"""With runtime.records in a database whose encoding is SQL_ASCII, which initdb gives under LANG=C, or LATIN1 (--latin1),
+"""With runtime.records in a database whose encoding is SQL_ASCII, which initdb
+gives under LANG=C, or LATIN1 (--latin1),
 `tools check` finds no mistake, and puts and gets work. Every search fails.
 --control: the encoding is UTF8."""
 
 import sys
 
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 
 def story(lab, control):
     import sluice
 
-    db = _lab.Postgres(lab, "a")
+    db = database_lab.Postgres(lab, "a")
     db.sql(
         f"CREATE DATABASE shop TEMPLATE template0 ENCODING '{'UTF8' if control else 'LATIN1' if '--latin1' in sys.argv else 'SQL_ASCII'}'"
     )
@@ -27,4 +27,4 @@ def story(lab, control):
     return ended == "committed", "a search that works, or an objection to the encoding", ended
 
 
-_lab.main(story)
+database_lab.main(story)

@@ -1,15 +1,14 @@
-"""An order is set to placed, paid and then cancelled, with a backup after each of the first two. The operator restores the newer backup,
+"""An order is set to placed, paid and then cancelled, with a backup after each
+of the first two. The operator restores the newer backup,
 and then, before any replay, the older one. `sluice replay` reports full success, but applies "cancelled" before "paid".
 --control: the operator restores the older backup at once."""
 
 import shutil
 import signal
-import sys
 import time
 
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 CONFIG = """
 [records]
@@ -27,7 +26,7 @@ def story(lab, control):
         lab.kill(db.primary, number=signal.SIGINT)
         shutil.rmtree(lab.dir / db.primary), (lab.dir / backup).rename(lab.dir / db.primary)
         lab.start(db.primary), db.wait()
-        assert _lab.until(lambda: len(_shop.parked(lab)) == lost, 30)
+        assert database_lab.until(lambda: len(_shop.parked(lab)) == lost, 30)
 
     if not control:
         restore("paid", 1)
@@ -37,4 +36,4 @@ def story(lab, control):
     return state == "cancelled" or bool(_shop.parked(lab)), "the order to be cancelled", f'it is {state}, and "{said}"'
 
 
-_lab.main(story)
+database_lab.main(story)

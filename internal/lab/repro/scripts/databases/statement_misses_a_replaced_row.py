@@ -1,14 +1,14 @@
-"""Workflows each take one pallet with a bufferable SQL statement, and mail. Another program, such as an import, now and then replaces
-the row by an equal one, with a DELETE and an INSERT in one transaction. The row exists in every committed state. But a statement that waits
+"""Workflows each take one pallet with a bufferable SQL statement, and mail.
+Another program, such as an import, now and then replaces
+the row by an equal one, with a DELETE and an INSERT in one transaction. The row
+exists in every committed state. But a statement that waits
 for that transaction updates nothing, and its workflow commits and mails all the same.
 --control: the workflows take with a record tool, beside the same program."""
 
-import sys
 import time
 
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 CONFIG = """
 [records]
@@ -42,7 +42,7 @@ def story(lab, control):
         tx.call("take" if control else "take_by_sql", {"key": "pallet", "n": 1})
         tx.call("mail", {"key": tx.id})
 
-    other = _lab.Later(replace)
+    other = database_lab.Later(replace)
     for i in range(200):
         client.run(order, id=f"order-{i}", give_up_after=30)
     done = True
@@ -52,4 +52,4 @@ def story(lab, control):
     return qty == 800, "800 left after 200 commits", f"{qty} left"
 
 
-_lab.main(story)
+database_lab.main(story)

@@ -1,15 +1,15 @@
-"""The ledger fails over to a lagging standby, and its lane stops with one joint order pending, which it was to coordinate. The stock's database
-is healthy, has lost nothing, has nothing prepared and coordinates nothing. Yet no workflow commits there until an operator comes,
+"""The ledger fails over to a lagging standby, and its lane stops with one joint
+order pending, which it was to coordinate. The stock's database
+is healthy, has lost nothing, has nothing prepared and coordinates nothing. Yet
+no workflow commits there until an operator comes,
 even on another row. They hang at "(turn of lane) b".
 --control: the pending order uses only the ledger."""
 
 import signal
-import sys
 import time
 
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 CONFIG = (
     """
@@ -27,7 +27,8 @@ def story(lab, control):
     client, a, b = _shop.start(
         lab,
         CONFIG,
-        standby="async", lossy="a",
+        standby="async",
+        lossy="a",
         a="CREATE TABLE accounts (name text PRIMARY KEY, cents bigint NOT NULL); INSERT INTO accounts VALUES ('ann', 900)",
         b="CREATE TABLE stock (sku text PRIMARY KEY, qty bigint NOT NULL); INSERT INTO stock VALUES ('pallet', 9), ('crate', 9)",
     )
@@ -46,9 +47,9 @@ def story(lab, control):
         lab.kill(old, number=signal.SIGQUIT)
 
     old = a.primary
-    _lab.Later(lambda: client.run(order, id="pending")), time.sleep(2), a.promote()
-    assert _lab.until(lambda: len(_shop.parked(lab)) == 2, 20) and not b.sql("TABLE pg_prepared_xacts")
-    second = _lab.Later(_shop.attempt, client, "crate-2", crate, 30)
+    database_lab.Later(lambda: client.run(order, id="pending")), time.sleep(2), a.promote()
+    assert database_lab.until(lambda: len(_shop.parked(lab)) == 2, 20) and not b.sql("TABLE pg_prepared_xacts")
+    second = database_lab.Later(_shop.attempt, client, "crate-2", crate, 30)
     if not second.get(10):
         print(lab.cli("why", "crate-2")[1].strip())
     ended = second.get(40)
@@ -57,4 +58,4 @@ def story(lab, control):
     return ended == "committed", "a commit in the healthy database within 30 s", ended
 
 
-_lab.main(story)
+database_lab.main(story)

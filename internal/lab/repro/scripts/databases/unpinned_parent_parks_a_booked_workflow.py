@@ -1,12 +1,11 @@
-"""A workflow marks a load as booked, and books a carrier that decides. The load's driver is a foreign key with ON DELETE SET NULL,
-outside `columns`. No pin keeps that driver, so another program deletes it during the call. The table's check then refuses the promised put.
+"""A workflow marks a load as booked, and books a carrier that decides. The
+load's driver is a foreign key with ON DELETE SET NULL,
+outside `columns`. No pin keeps that driver, so another program deletes it
+during the call. The table's check then refuses the promised put.
 --control: `driver` is among the columns, so it is pinned, and the delete is refused."""
 
-import sys
-
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 SCHEMA = """CREATE TABLE drivers (id text PRIMARY KEY); INSERT INTO drivers VALUES ('dora');
 CREATE TABLE loads (id text PRIMARY KEY, state text NOT NULL, driver text REFERENCES drivers ON DELETE SET NULL,
@@ -27,8 +26,8 @@ def story(lab, control):
         tx.call("mail", {"key": "1"})
 
     lab.stub("/set", stuck=["book"])
-    booking = _lab.Later(_shop.attempt, client, "load-1", book, 10)
-    assert _lab.until(lambda: "book" in lab.stub("/state")["arrivals"], 10, 0.02)
+    booking = database_lab.Later(_shop.attempt, client, "load-1", book, 10)
+    assert database_lab.until(lambda: "book" in lab.stub("/state")["arrivals"], 10, 0.02)
     deleted = bool(db.tries("DELETE FROM drivers RETURNING id"))
     lab.stub("/set", stuck=[])
     booking.get(20)
@@ -44,4 +43,4 @@ def story(lab, control):
     )
 
 
-_lab.main(story)
+database_lab.main(story)

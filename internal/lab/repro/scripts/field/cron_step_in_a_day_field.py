@@ -3,13 +3,14 @@
 # A test cluster skips through a year, and its runs are compared with a calendar that is worked out here.
 # --control leaves out the two schedules with a day field such as */7, which crontab(5) does not count as restricted.
 # Sources: https://github.com/nats-io/nats-server/issues/8543 , https://github.com/kelektiv/node-cron/issues/881 ,
-#          https://github.com/robfig/cron/issues/70 , https://blog.healthchecks.io/2022/09/schedule-cron-job-the-funky-way
-import sys
-
-sys.dont_write_bytecode = True
-from _lab import *
+#          https://github.com/robfig/cron/issues/70 ,
+# https://blog.healthchecks.io/2022/09/schedule-cron-job-the-funky-way
 from datetime import UTC, datetime, timedelta
 from zoneinfo import ZoneInfo
+
+from _lab import verdict, write
+from launch import CONTROL
+from ports import free_port
 
 import sluice
 from sluice.testing import Cluster
@@ -56,8 +57,11 @@ for zone in [
     "Australia/Melbourne",
     "Australia/Lord_Howe",
 ]:
-    offset = lambda d: datetime(d.year, d.month, d.day, 12, tzinfo=ZoneInfo(zone)).utcoffset()
-    for eve, d in zip(days, days[1:]):
+
+    def offset(d):
+        return datetime(d.year, d.month, d.day, 12, tzinfo=ZoneInfo(zone)).utcoffset()
+
+    for eve, d in zip(days, days[1:], strict=False):
         if offset(eve) != offset(d):
             around = f"{eve.day},{d.day} {eve.month},{d.month} *"
             schedules += [(f"{times} {around}", zone) for times in ["0 0", "30 23", "15 2", "15,40 0-3", "30 *"]]
@@ -67,7 +71,7 @@ for zone in [
                 (f"30 23 {eve.day} {eve.month} *", zone),
             ]
 
-app, ran = sluice.App("127.0.0.1:%d" % port()), []  # the fixture gives it the real address
+app, ran = sluice.App("127.0.0.1:%d" % free_port()), []  # the fixture gives it the real address
 
 
 @app.workflow
@@ -90,7 +94,10 @@ for n, (cron, zone) in enumerate(schedules):
     want = calendar(cron, zone)
     total += len(want)
     if sorted(got) != sorted(want):
-        show = lambda ticks: [t.astimezone(ZoneInfo(zone)).isoformat(timespec="minutes") for t in sorted(ticks)][:3]
+
+        def show(ticks):
+            return [t.astimezone(ZoneInfo(zone)).isoformat(timespec="minutes") for t in sorted(ticks)][:3]
+
         print(f'"{cron}" in {zone} lacks {show(want - set(got))} and adds {show(set(got) - want)}')
         wrong.append(f'"{cron}" in {zone}: {len(got)} runs for {len(want)}')
 verdict(

@@ -1,12 +1,13 @@
 #!/usr/bin/env python3
-# A schedule ticks only in working hours. The cluster is off for a while outside them, and is back well before they begin.
+# A schedule ticks only in working hours. The cluster is off for a while outside them, and is back well before they
+# begin.
 # Seconds stand for hours here. --control leaves the cluster on.
 # Sources: https://github.com/node-schedule/node-schedule/issues/632 , https://github.com/kelektiv/node-cron/issues/671
-import sys
-
-sys.dont_write_bytecode = True
-from _lab import *
+import time
 from datetime import UTC, datetime
+
+from _lab import SPARE_TOOL, Nodes, need, until, verdict
+from launch import CONTROL
 
 import sluice
 

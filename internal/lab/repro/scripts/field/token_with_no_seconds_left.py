@@ -2,10 +2,14 @@
 # A provider hands out the same token until it ends, with the whole seconds that are left, so in the last second it says
 # "expires_in": 0. Its API reports an ended token in the body of a 200. --control never says less than 1.
 # Sources: https://github.com/rudderlabs/rudder-transformer/pull/2432 , https://github.com/n8n-io/n8n/issues/32423
-import sys
+import json
+import os
+import threading
+import time
 
-sys.dont_write_bytecode = True
-from _lab import *
+from _lab import Nodes, mock, need, until, verdict
+from launch import CONTROL
+
 import sluice
 
 LIFE, lock = 6, threading.Lock()

@@ -1,11 +1,16 @@
-"""`sluice parked FILTER` lists 100 effects, but prints a digest of all that match, so `resolve --listed` retries unseen ones (D10a).
+"""`sluice parked FILTER` lists 100 effects, but prints a digest of all that
+match, so `resolve --listed` retries unseen ones (D10a).
 
-101 mails are in doubt. The operator asks the service about each one that is listed, finds that none went out, and retries
+101 mails are in doubt. The operator asks the service about each one that is
+listed, finds that none went out, and retries
 with the printed digest. The one that was not listed had gone out. --control has 100 mails, so that one is listed.
 """
 
-from _lab import *
 import re
+import time
+
+from _lab import Cluster, Stub, main, until
+from launch import CONTROL
 
 
 def story():

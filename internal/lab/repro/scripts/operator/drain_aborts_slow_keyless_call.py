@@ -1,9 +1,13 @@
-"""SIGTERM aborts and parks an SDK workflow whose keyless reversible call needs over 10 s, though --drain is 30 s (D54, N204).
+"""SIGTERM aborts and parks an SDK workflow whose keyless reversible call needs
+over 10 s, though --drain is 30 s (D54, N204).
 
 The service answers after 15 s, within its timeout of 25 s. --control sends no SIGTERM.
 """
 
-from _lab import *
+import time
+
+from _lab import Cluster, Stub, log_of, main, say, until
+from launch import CONTROL
 
 WORKER = """
 import sluice

@@ -1,7 +1,9 @@
-"""A cluster of 0.1.0 is upgraded to 0.2.0, `upgrade finish` succeeds, and it is stopped cleanly. This release then refuses its data.
+"""A cluster of 0.1.0 is upgraded to 0.2.0, `upgrade finish` succeeds, and it is
+stopped cleanly. This release then refuses its data.
 
 0.2.0 cannot be mended, so the refusal must give a step that works. The script follows that step.
-With --control, 0.2.0 runs for 20 s more, and so happens to write a checkpoint. Both old releases are built from CHECKOUT's history.
+With --control, 0.2.0 runs for 20 s more, and so happens to write a checkpoint.
+Both old releases are built from CHECKOUT's history.
 """
 
 import contextlib
@@ -16,7 +18,9 @@ import tempfile
 import time
 import traceback
 
-checkout = pathlib.Path(sys.argv[1]).resolve()
+from launch import CHECKOUT
+
+checkout = pathlib.Path(CHECKOUT).resolve()
 with socket.socket() as free:
     free.bind(("127.0.0.1", 0))
     address = "127.0.0.1:%d" % free.getsockname()[1]

@@ -3,7 +3,10 @@
 docs/operations.md says that SDK workers then resume. --control leaves the token as it is.
 """
 
-from _lab import *
+import time
+
+from _lab import NEW, TMP, Cluster, Stub, log_of, main, run, until, write
+from launch import CONTROL
 
 WORKER = """
 import os, sluice

@@ -1,10 +1,13 @@
-"""A record of 0.2.0 with aliased models in a dict cannot be read after the upgrade, and `records rename` cannot mend it (N3, N4).
+"""A record of 0.2.0 with aliased models in a dict cannot be read after the
+upgrade, and `records rename` cannot mend it (N3, N4).
 
-The error sends the operator to `sluice records rename`, whose path passes through lists but not through a dict's keys. It exits with 0.
+The error sends the operator to `sluice records rename`, whose path passes
+through lists but not through a dict's keys. It exits with 0.
 --control keeps the same models in a list.
 """
 
-from _lab import *
+from _lab import NEW, Cluster, log_of, main, old_release, say, until
+from launch import CONTROL
 
 TYPES = f"""
 import sluice

@@ -1,9 +1,11 @@
-"""`sluice records rename` stops for good at a record of 25 KB that has markup, and renames none from its page on (docs/records.md).
+"""`sluice records rename` stops for good at a record of 25 KB that has markup,
+and renames none from its page on (docs/records.md).
 
 The limit for a value is 64 KiB. --control stores as many bytes of plain text.
 """
 
-from _lab import *
+from _lab import Cluster, main, say
+from launch import CONTROL
 
 
 def story():

@@ -1,10 +1,15 @@
 """After a restore, `sluice resend` takes a second hold for a purchase that the lost history had made (N216).
 
-A backup is taken while a card's capture is on its way. The capture and the receipt are delivered, and all disks are lost.
+A backup is taken while a card's capture is on its way. The capture and the
+receipt are delivered, and all disks are lost.
 The restore comes after the authorization's lifetime, as a real one nearly always does. --control restores within it.
 """
 
-from _lab import *
+import threading
+import time
+
+from _lab import Cluster, Stub, main, say, until
+from launch import CONTROL
 
 LIFETIME = 24
 
@@ -56,9 +61,10 @@ request.path = "/receipt"
     if c.post("ListOwed", workflow="w").get("effects") or "capture" in c.cli("why", "w").text:
         if not c.json("parked").get("parked"):
             say("resolve:", c.cli("resolve", f"{parked['effect']}.{parked['round'] + 1}", "done", check=False).text)
-    settled = lambda: (
-        c.json("parked").get("parked") or not any(x.get("owed") for x in c.json("status").get("services", []))
-    )
+
+    def settled():
+        return c.json("parked").get("parked") or not any(x.get("owed") for x in c.json("status").get("services", []))
+
     until(
         "it is delivered or parked, or a second hold appears",
         lambda: len(s.at("/authorize")) > 1 or settled(),

@@ -1,17 +1,24 @@
-"""A backup from between `homes add` and the home's first answer restores to a cluster that can never have a home (N215, N208, D49).
+"""A backup from between `homes add` and the home's first answer restores to a
+cluster that can never have a home (N215, N208, D49).
 
-The home is added while it cannot reach the orderer, so the backup leaves it out. --control takes the backup before `homes add`.
+The home is added while it cannot reach the orderer, so the backup leaves it
+out. --control takes the backup before `homes add`.
 """
 
-from _lab import *
+import shutil
+import socket
+
+from _lab import NEW, Cluster, main, run, say, until, write
+from launch import CONTROL
+from ports import free_port
 
 
 def story():
     c = Cluster("[records.orders]\n")
     home = c.found(1, NEW)
-    roster, nowhere = c.roster, write("nowhere", ",".join(f"{i}=127.0.0.1:{port()}" for i in (1, 2, 3)))
+    roster, nowhere = c.roster, write("nowhere", ",".join(f"{i}=127.0.0.1:{free_port()}" for i in (1, 2, 3)))
     held = [socket.socket() for _ in range(3)]  # these ports stay ours, and take no connection
-    for sock, entry in zip(held, open(nowhere).read().split(",")):
+    for sock, entry in zip(held, open(nowhere).read().split(","), strict=False):
         sock.bind(("127.0.0.1", int(entry.rsplit(":", 1)[1])))
     c.roster = lambda group: roster(group) if group else nowhere
     for n in home:

@@ -1,10 +1,13 @@
-"""A workflow that Python submitted under 0.2.0 with a `bytes` argument commits with other bytes after the upgrade (N3, N4, N7, D38a).
+"""A workflow that Python submitted under 0.2.0 with a `bytes` argument commits
+with other bytes after the upgrade (N3, N4, N7, D38a).
 
-0.2.0 stored bytes as text. Text that happens to be base64, as every SHA-256 in hex is, is now decoded, with no error. The same goes for a record.
+0.2.0 stored bytes as text. Text that happens to be base64, as every SHA-256 in hex
+is, is now decoded, with no error. The same goes for a record.
 --control declares both as `str`.
 """
 
-from _lab import *
+from _lab import NEW, Cluster, log_of, main, old_release, until
+from launch import CONTROL
 
 DIGEST = "9f86d081884c7d659a2feaa0c55ad015a3bf4f1b2b0b822cd15d6c15b0f00a08"
 KIND, VALUE = ("str", repr(DIGEST)) if CONTROL else ("bytes", repr(DIGEST.encode()))

@@ -22,11 +22,12 @@ request.path = "/mail"
 
 def start(lab, schema, config):
     """Three replicas, a gateway and one database, which `sluice tools check` finds sound."""
-    import _lab
+    import database_lab
+
     import sluice
 
     lab.stubs()
-    db = _lab.Postgres(lab, "a", schema)
+    db = database_lab.Postgres(lab, "a", schema)
     lab.write_config(SERVICES + config)
     sound, said = lab.prepare_tables()
     assert sound, said

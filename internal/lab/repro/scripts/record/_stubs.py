@@ -1,4 +1,4 @@
-"""Stub services that keep a record of every effect, and a proxy whose links can be cut. Run by _lab.py."""
+"""Stub services that keep a record of every effect, and a proxy whose links can be cut. Run by database_lab.py."""
 
 import asyncio
 import json
@@ -24,7 +24,10 @@ def apply(service, op, body):
         "ref": body.get("ref"),
         "t": time.time(),
     }
-    money = lambda k: {"key": k, "balance": bank[k][0], "version": bank[k][1]}
+
+    def money(k):
+        return {"key": k, "balance": bank[k][0], "version": bank[k][1]}
+
     if op == "undo":
         of = effects[body["id"] - 1]
         e["of"] = of["id"]
@@ -153,7 +156,7 @@ async def serve(reader, writer):
     try:
         while True:
             lines = (await reader.readuntil(b"\r\n\r\n")).decode().split("\r\n")
-            headers = {k.lower(): v.strip() for k, _, v in (l.partition(":") for l in lines[1:])}
+            headers = {k.lower(): v.strip() for k, _, v in (line.partition(":") for line in lines[1:])}
             raw = await reader.readexactly(int(headers.get("content-length", 0)))
             answer = await globals()[sys.argv[1]](lines[0].split()[1], headers, json.loads(raw or "{}"))
             if not answer:

@@ -1,13 +1,12 @@
-"""Two workflows each read a customer's total of open orders, see that 80 more fits a limit of 100, insert an order and book a carrier
+"""Two workflows each read a customer's total of open orders, see that 80 more
+fits a limit of 100, insert an order and book a carrier
 that decides. A trigger keeps the total. No other program runs, and nothing fails. Both commit on a total of 0.
 --control: the same race, with a mail in place of the deciding call."""
 
-import sys
 import threading
 
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 SCHEMA = """CREATE TABLE totals (customer text PRIMARY KEY, cents bigint NOT NULL); INSERT INTO totals VALUES ('ann', 0);
 CREATE TABLE orders (id text PRIMARY KEY, customer text NOT NULL, cents bigint NOT NULL);
@@ -39,7 +38,7 @@ def story(lab, control):
         return client.run(run, id=id).value
 
     first = {"one": True, "two": True}
-    runs = [_lab.Later(order, id) for id in list(first)]
+    runs = [database_lab.Later(order, id) for id in list(first)]
     saw = [run.get(60) for run in runs]
     assert None not in saw, [run.error for run in runs]
     total = db.sql("SELECT cents FROM totals")[0][0]
@@ -50,4 +49,4 @@ def story(lab, control):
     )
 
 
-_lab.main(story)
+database_lab.main(story)

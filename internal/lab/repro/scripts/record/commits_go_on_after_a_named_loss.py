@@ -1,13 +1,14 @@
-"""A seat is taken by a reversible SQL statement, and its workflow commits and mails. An asynchronous standby that lacks it is promoted.
-Sluice names the loss, and should stop all commits on that database. After it has, another workflow takes the same seat, commits and mails.
+"""A seat is taken by a reversible SQL statement, and its workflow commits and
+mails. An asynchronous standby that lacks it is promoted.
+Sluice names the loss, and should stop all commits on that database. After it
+has, another workflow takes the same seat, commits and mails.
 --no-row: only the statement is lost, and then even a workflow that writes a row commits.
 --control: the standby has everything."""
 
 import sys
 
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 SCHEMA = """CREATE TABLE seats (id text PRIMARY KEY, owner text); INSERT INTO seats VALUES ('1', NULL), ('2', NULL);
 CREATE TABLE orders (id text PRIMARY KEY, n bigint);"""
@@ -29,8 +30,11 @@ def story(lab, control):
     import sluice
 
     lab.stubs()
-    db = _lab.Postgres(lab, "a", SCHEMA, "async")
-    lab.write_config(_shop.SERVICES.replace('"${PG_A}"', '"${PG_A}", accept_lost_commits = true') + CONFIG), lab.cluster()
+    db = database_lab.Postgres(lab, "a", SCHEMA, "async")
+    (
+        lab.write_config(_shop.SERVICES.replace('"${PG_A}"', '"${PG_A}", accept_lost_commits = true') + CONFIG),
+        lab.cluster(),
+    )
     client = sluice.Client(lab.addr("g1"))
 
     def sell(owner, seat, order):
@@ -43,27 +47,30 @@ def story(lab, control):
         return client.run(run, id=owner)
 
     sell("zoe", "2", True)
-    assert _lab.until(lambda: db.sql("SELECT id FROM orders", db.standby), 20)
+    assert database_lab.until(lambda: db.sql("SELECT id FROM orders", db.standby), 20)
     if not control:
         lab.kill(db.standby)
     sell("ann", "1", "--no-row" not in sys.argv)
-    assert _lab.until(lambda: len(_shop.made(lab, "mail")) == 2, 20)
-    assert not control or _lab.until(lambda: len(db.sql("SELECT id FROM orders", db.standby)) == 2, 20)
+    assert database_lab.until(lambda: len(_shop.made(lab, "mail")) == 2, 20)
+    assert not control or database_lab.until(lambda: len(db.sql("SELECT id FROM orders", db.standby)) == 2, 20)
     lab.kill(db.primary), lab.start(db.standby)
-    assert _lab.until(lambda: db.tries("SELECT 1", db.standby), 30)
+    assert database_lab.until(lambda: db.tries("SELECT 1", db.standby), 30)
     db.promote()
-    lost = lambda: [
-        (p["workflow"], p.get("tool"))
-        for ps in lab.ask("ListParked").values()
-        if isinstance(ps, list)
-        for p in ps
-        if p.get("lost")
-    ]
-    assert control or _lab.until(lost, 40), "the loss was not named"
+
+    def lost():
+        return [
+            (p["workflow"], p.get("tool"))
+            for ps in lab.ask("ListParked").values()
+            if isinstance(ps, list)
+            for p in ps
+            if p.get("lost")
+        ]
+
+    assert control or database_lab.until(lost, 40), "the loss was not named"
     named = lost()
-    second = _lab.Later(sell, "bob", "1", "--no-row" in sys.argv)
+    second = database_lab.Later(sell, "bob", "1", "--no-row" in sys.argv)
     second.get(15)
-    _lab.until(lambda: len(_shop.made(lab, "mail")) == 3, 3)
+    database_lab.until(lambda: len(_shop.made(lab, "mail")) == 3, 3)
     mails = _shop.made(lab, "mail")[1:]
     return (
         len(mails) == 1 and not second.value,
@@ -72,4 +79,4 @@ def story(lab, control):
     )
 
 
-_lab.main(story)
+database_lab.main(story)

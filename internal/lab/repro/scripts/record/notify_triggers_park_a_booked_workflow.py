@@ -1,12 +1,11 @@
-"""One workflow, alone, inserts a row in each of two databases and books a carrier that decides. Both tables have a trigger that calls
-pg_notify. The manual says that such a workflow "fails with nothing applied". Instead the carrier is booked, and the rest is parked.
+"""One workflow, alone, inserts a row in each of two databases and books a
+carrier that decides. Both tables have a trigger that calls
+pg_notify. The manual says that such a workflow "fails with nothing applied".
+Instead the carrier is booked, and the rest is parked.
 --control: only one of the tables notifies."""
 
-import sys
-
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 TABLE = "CREATE TABLE entries (id text PRIMARY KEY, n bigint);"
 TRIGGER = """CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN PERFORM pg_notify('changes', NEW.id); RETURN NEW; END$$;
@@ -23,7 +22,7 @@ ledger = { service = "b", table = "entries", key_columns = ["id"], columns = ["n
 
 
 def story(lab, control):
-    b = _lab.Postgres(lab, "b", TABLE + TRIGGER)
+    b = database_lab.Postgres(lab, "b", TABLE + TRIGGER)
     a, client = _shop.start(lab, TABLE + ("" if control else TRIGGER), CONFIG)
 
     def ship(tx):
@@ -32,9 +31,12 @@ def story(lab, control):
         tx.call("book", {"key": "o1"})
         tx.call("mail", {"key": "o1"})
 
-    shipment = _lab.Later(lambda: client.run(ship, id="ship"))
-    parked = lambda: [p["reason"] for ps in lab.ask("ListParked").values() if isinstance(ps, list) for p in ps]
-    _lab.until(lambda: parked() or _shop.made(lab, "mail") or shipment.error, 45)
+    shipment = database_lab.Later(lambda: client.run(ship, id="ship"))
+
+    def parked():
+        return [p["reason"] for ps in lab.ask("ListParked").values() if isinstance(ps, list) for p in ps]
+
+    database_lab.until(lambda: parked() or _shop.made(lab, "mail") or shipment.error, 45)
     print("the caller's error:", shipment.error)
     counts = [
         len(_shop.made(lab, "pay")),
@@ -48,4 +50,4 @@ def story(lab, control):
     )
 
 
-_lab.main(story)
+database_lab.main(story)

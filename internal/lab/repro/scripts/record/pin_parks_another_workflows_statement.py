@@ -1,13 +1,12 @@
-"""A workflow promises an order that refers to a coupon (ON DELETE SET NULL), and waits for its carrier. Meanwhile another workflow
-commits an irreversible DELETE of that coupon, which the user's schema never refuses, and a mail. Sluice's own pin refuses the DELETE.
+"""A workflow promises an order that refers to a coupon (ON DELETE SET NULL),
+and waits for its carrier. Meanwhile another workflow
+commits an irreversible DELETE of that coupon, which the user's schema never
+refuses, and a mail. Sluice's own pin refuses the DELETE.
 It is parked for good with the mail behind it, though the pin goes a moment later.
 --control: the second workflow runs after the carrier has answered."""
 
-import sys
-
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 SCHEMA = """CREATE TABLE coupons (id text PRIMARY KEY); INSERT INTO coupons VALUES ('spring');
 CREATE TABLE orders (id text PRIMARY KEY, coupon text REFERENCES coupons ON DELETE SET NULL);"""
@@ -37,16 +36,18 @@ def story(lab, control):
         tx.call("withdraw", {"id": "spring"})
         tx.call("mail", {"key": "spring has ended"})
 
-    parked = lambda: [p["reason"] for p in lab.ask("ListParked")["parked"]]
+    def parked():
+        return [p["reason"] for p in lab.ask("ListParked")["parked"]]
+
     lab.stub("/set", stuck=[] if control else ["pay"])
-    shipment = _lab.Later(lambda: client.run(ship, id="ship"))
-    assert _lab.until(lambda: shipment.error if control else _shop.arrived(lab, "pay"), 30), shipment.error
-    ending = _lab.Later(lambda: client.run(end, id="end"))
-    _lab.until(lambda: parked() or _shop.made(lab, "mail"), 3)
+    shipment = database_lab.Later(lambda: client.run(ship, id="ship"))
+    assert database_lab.until(lambda: shipment.error if control else _shop.arrived(lab, "pay"), 30), shipment.error
+    ending = database_lab.Later(lambda: client.run(end, id="end"))
+    database_lab.until(lambda: parked() or _shop.made(lab, "mail"), 3)
     lab.stub("/set", stuck=[])
     shipment.get(30)
     assert "422" in str(shipment.error) and ending.get(30), (shipment.error, ending.error)
-    mails, coupons = _lab.until(lambda: _shop.made(lab, "mail"), 12), db.sql("SELECT id FROM coupons")
+    mails, coupons = database_lab.until(lambda: _shop.made(lab, "mail"), 12), db.sql("SELECT id FROM coupons")
     return (
         bool(mails) and not coupons and not parked(),
         "after the commit the coupon is gone and the mail is sent",
@@ -54,4 +55,4 @@ def story(lab, control):
     )
 
 
-_lab.main(story)
+database_lab.main(story)

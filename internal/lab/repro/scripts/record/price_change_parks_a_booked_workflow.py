@@ -1,13 +1,12 @@
-"""A workflow inserts an order, whose trigger fills in the list price, reads the order back, and books a carrier that decides.
-During the call another Sluice workflow changes the list price. Every declaration is true, no other program runs, and nothing fails.
+"""A workflow inserts an order, whose trigger fills in the list price, reads the
+order back, and books a carrier that decides.
+During the call another Sluice workflow changes the list price. Every
+declaration is true, no other program runs, and nothing fails.
 The booking stands, while the order and the mail are parked.
 --control: the price changes after the call."""
 
-import sys
-
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 SCHEMA = """CREATE TABLE prices (sku text PRIMARY KEY, cents bigint NOT NULL); INSERT INTO prices VALUES ('pallet', 100);
 CREATE TABLE orders (id text PRIMARY KEY, sku text NOT NULL, cents bigint);
@@ -37,13 +36,16 @@ def story(lab, control):
         )
 
     lab.stub("/set", stuck=["pay"])
-    shipment = _lab.Later(lambda: client.run(ship, id="ship"))
-    assert _lab.until(lambda: _shop.arrived(lab, "pay"), 30), shipment.error
+    shipment = database_lab.Later(lambda: client.run(ship, id="ship"))
+    assert database_lab.until(lambda: _shop.arrived(lab, "pay"), 30), shipment.error
     if not control:
-        _lab.Later(reprice).get(4)  # it may wait for the call, or commit
+        database_lab.Later(reprice).get(4)  # it may wait for the call, or commit
     lab.stub("/set", stuck=[])
-    parked = lambda: [p["reason"] for ps in lab.ask("ListParked").values() if isinstance(ps, list) for p in ps]
-    _lab.until(lambda: parked() or _shop.made(lab, "mail"), 30)
+
+    def parked():
+        return [p["reason"] for ps in lab.ask("ListParked").values() if isinstance(ps, list) for p in ps]
+
+    database_lab.until(lambda: parked() or _shop.made(lab, "mail"), 30)
     if control:
         reprice()
     bookings, orders, mails = _shop.made(lab, "pay"), db.sql("SELECT id, cents FROM orders"), _shop.made(lab, "mail")
@@ -54,4 +56,4 @@ def story(lab, control):
     )
 
 
-_lab.main(story)
+database_lab.main(story)

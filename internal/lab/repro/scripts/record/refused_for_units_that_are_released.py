@@ -1,12 +1,11 @@
-"""There are 10 in stock. A workflow holds 8 while a carrier decides, and the carrier will say no. Another workflow inserts a pick of 5,
-whose trigger takes them from the stock. It is refused for good by the CHECK that Sluice had added, though the stock was always 10.
+"""There are 10 in stock. A workflow holds 8 while a carrier decides, and the
+carrier will say no. Another workflow inserts a pick of 5,
+whose trigger takes them from the stock. It is refused for good by the CHECK
+that Sluice had added, though the stock was always 10.
 --control: the second workflow takes its 5 with a record tool, and so waits."""
 
-import sys
-
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 SCHEMA = """CREATE TABLE stock (sku text PRIMARY KEY, qty bigint NOT NULL CHECK (qty >= 0)); INSERT INTO stock VALUES ('crate', 10);
 CREATE TABLE picks (id text PRIMARY KEY, n bigint NOT NULL);
@@ -39,9 +38,9 @@ def story(lab, control):
         tx.call("take", {"key": "crate", "n": 5}) if control else tx.call("put_picks", {"key": "p1", "value": {"n": 5}})
 
     lab.stub("/set", stuck=["pay"])
-    shipment = _lab.Later(lambda: client.run(ship, id="ship"))
-    assert _lab.until(lambda: _shop.arrived(lab, "pay"), 30), shipment.error
-    picking = _lab.Later(lambda: client.run(pick, id="pick"))
+    shipment = database_lab.Later(lambda: client.run(ship, id="ship"))
+    assert database_lab.until(lambda: _shop.arrived(lab, "pay"), 30), shipment.error
+    picking = database_lab.Later(lambda: client.run(pick, id="pick"))
     picking.get(3)
     lab.stub("/set", stuck=[])
     shipment.get(30), picking.get(30)
@@ -54,4 +53,4 @@ def story(lab, control):
     )
 
 
-_lab.main(story)
+database_lab.main(story)

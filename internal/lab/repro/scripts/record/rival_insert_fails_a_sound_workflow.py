@@ -1,14 +1,14 @@
-"""Direct workflows each add 5 to a stock row that may not exist yet, try to take 1000, catch the refusal, and return. Each would commit
-in any serial order. When two race to create one row, one gets "duplicate key", which is not retried. Nothing else runs or fails.
+"""Direct workflows each add 5 to a stock row that may not exist yet, try to
+take 1000, catch the refusal, and return. Each would commit
+in any serial order. When two race to create one row, one gets "duplicate key",
+which is not retried. Nothing else runs or fails.
 --control: the rows exist beforehand."""
 
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 CONFIG = """
 [records]
@@ -55,4 +55,4 @@ def story(lab, control):
     return not errors, f"all {count} workflows commit", f"{len(errors)} did not {errors[:1]}"
 
 
-_lab.main(story)
+database_lab.main(story)

@@ -1,12 +1,10 @@
-"""The stock table has a trigger that skips updates which leave the quantity as it is. It never refuses anything. Sluice's update of
+"""The stock table has a trigger that skips updates which leave the quantity as
+it is. It never refuses anything. Sluice's update of
 `held` is skipped unnoticed, so two workflows are each promised 8 of 10, and both book the carrier. One is then parked.
 --control: the trigger skips nothing."""
 
-import sys
-
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 SCHEMA = """CREATE TABLE stock (sku text PRIMARY KEY, qty bigint NOT NULL); INSERT INTO stock VALUES ('crate', 10);
 CREATE FUNCTION skip_idle() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN IF NEW.qty = OLD.qty THEN RETURN %s; END IF; RETURN NEW; END$$;
@@ -34,9 +32,12 @@ def story(lab, control):
         tx.call("take", {"key": "crate", "n": 8})
         tx.call("book", {"key": tx.id})
 
-    runs = [_lab.Later(lambda id: client.run(ship, id=id), id) for id in ("one", "two")]
-    parked = lambda: [p["reason"] for p in lab.ask("ListParked")["parked"]]
-    assert _lab.until(lambda: parked() or not any(run.is_alive() for run in runs), 60)
+    runs = [database_lab.Later(lambda id: client.run(ship, id=id), id) for id in ("one", "two")]
+
+    def parked():
+        return [p["reason"] for p in lab.ask("ListParked")["parked"]]
+
+    assert database_lab.until(lambda: parked() or not any(run.is_alive() for run in runs), 60)
     bookings, left = _shop.made(lab, "pay"), db.sql("SELECT qty FROM stock")[0][0]
     return (
         left == 10 - 8 * len(bookings) and not parked(),
@@ -45,4 +46,4 @@ def story(lab, control):
     )
 
 
-_lab.main(story)
+database_lab.main(story)

@@ -2,12 +2,10 @@
 The snapshot waits for the migration's lock, then finds no rows at all, and the report commits and mails that.
 --control: the migration takes the same lock for as long, but only adds a column."""
 
-import sys
 import time
 
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 SCHEMA = "CREATE TABLE stock (sku text PRIMARY KEY, qty integer NOT NULL); INSERT INTO stock VALUES ('crate', 30), ('pallet', 70);"
 CONFIG = """
@@ -40,11 +38,11 @@ def story(lab, control):
         migration.execute(
             "ALTER TABLE stock ADD COLUMN note text" if control else "ALTER TABLE stock ALTER qty TYPE bigint"
         )
-        runs = [_lab.Later(lambda f: client.run(f, id="during " + f.__name__), f) for f in (total, crate)]
+        runs = [database_lab.Later(lambda f: client.run(f, id="during " + f.__name__), f) for f in (total, crate)]
         time.sleep(1.5)  # as a table of some size would take
     assert all(run.get(60) for run in runs), [run.error for run in runs]
     during = [run.value.value for run in runs]
-    _lab.until(lambda: len(_shop.made(lab, "mail")) == 2, 10)
+    database_lab.until(lambda: len(_shop.made(lab, "mail")) == 2, 10)
     return (
         during == before,
         f"the total and the record are {before}, as in every committed state",
@@ -52,4 +50,4 @@ def story(lab, control):
     )
 
 
-_lab.main(story)
+database_lab.main(story)

@@ -1,12 +1,11 @@
-"""One workflow, alone, deletes an order, whose lines go with it (ON DELETE CASCADE). It then sums the customer's lines with a SQL read,
-whose resources truly name those, and mails the sum. It commits on a sum that still has the deleted lines, with no error.
+"""One workflow, alone, deletes an order, whose lines go with it (ON DELETE
+CASCADE). It then sums the customer's lines with a SQL read,
+whose resources truly name those, and mails the sum. It commits on a sum that
+still has the deleted lines, with no error.
 --control: it deletes an order that has no lines."""
 
-import sys
-
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 SCHEMA = """CREATE TABLE orders (id text PRIMARY KEY, state text); INSERT INTO orders VALUES ('o1', 'open'), ('o2', 'open'), ('o3', 'open');
 CREATE TABLE lines (customer text, id text, of_order text REFERENCES orders ON DELETE CASCADE, cents bigint, PRIMARY KEY (customer, id));
@@ -48,8 +47,8 @@ def story(lab, control):
     return (
         told == right,
         f"the read gives {right}, or the call fails",
-        f"committed on {told}, mails {_lab.until(lambda: _shop.made(lab, 'mail'), 10)}",
+        f"committed on {told}, mails {database_lab.until(lambda: _shop.made(lab, 'mail'), 10)}",
     )
 
 
-_lab.main(story)
+database_lab.main(story)

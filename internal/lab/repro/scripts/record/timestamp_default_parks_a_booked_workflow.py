@@ -1,12 +1,11 @@
-"""One workflow, alone, inserts an order whose table has `created timestamptz(0) DEFAULT now()`, reads it back, and books a carrier
-that takes 2 s. The manual says that such a read aborts the workflow. Instead the booking stands, and the order and the mail are parked.
+"""One workflow, alone, inserts an order whose table has `created timestamptz(0)
+DEFAULT now()`, reads it back, and books a carrier
+that takes 2 s. The manual says that such a read aborts the workflow. Instead
+the booking stands, and the order and the mail are parked.
 --control: the column has full precision, and the workflow aborts whole."""
 
-import sys
-
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 CONFIG = """
 [records]
@@ -28,9 +27,12 @@ def story(lab, control):
         tx.call("book", {"key": "o1"})
         tx.call("mail", {"key": sku})
 
-    shipment = _lab.Later(lambda: client.run(ship, id="ship"))
-    parked = lambda: [p["reason"] for ps in lab.ask("ListParked").values() if isinstance(ps, list) for p in ps]
-    assert _lab.until(lambda: parked() or _shop.made(lab, "mail") or shipment.error, 60)
+    shipment = database_lab.Later(lambda: client.run(ship, id="ship"))
+
+    def parked():
+        return [p["reason"] for ps in lab.ask("ListParked").values() if isinstance(ps, list) for p in ps]
+
+    assert database_lab.until(lambda: parked() or _shop.made(lab, "mail") or shipment.error, 60)
     print("the caller's error:", shipment.error)
     counts = [len(_shop.made(lab, "pay")), len(db.sql("SELECT id FROM orders")), len(_shop.made(lab, "mail"))]
     return (
@@ -40,4 +42,4 @@ def story(lab, control):
     )
 
 
-_lab.main(story)
+database_lab.main(story)

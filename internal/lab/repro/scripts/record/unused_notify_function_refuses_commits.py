@@ -2,11 +2,8 @@
 The first database merely has an unused function that calls pg_notify. The workflow is refused for good.
 --control: there is no such function."""
 
-import sys
-
-sys.dont_write_bytecode = True
-import _lab
 import _shop
+import database_lab
 
 TABLE = "CREATE TABLE entries (id text PRIMARY KEY, n bigint);"
 FUNCTION = "CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN PERFORM pg_notify('changes', NEW.id); RETURN NEW; END$$;"
@@ -23,15 +20,15 @@ ledger = { service = "b", table = "entries", key_columns = ["id"], columns = ["n
 
 
 def story(lab, control):
-    _lab.Postgres(lab, "b", TABLE + FUNCTION + TRIGGER)
+    database_lab.Postgres(lab, "b", TABLE + FUNCTION + TRIGGER)
     _, client = _shop.start(lab, TABLE + ("" if control else FUNCTION), CONFIG)
 
     def sell(tx):
         tx.call("put_orders", {"key": "o1", "value": {"n": 1}})
         tx.call("put_ledger", {"key": "o1", "value": {"n": 100}})
 
-    sale = _lab.Later(lambda: client.run(sell, id="sell"))
+    sale = database_lab.Later(lambda: client.run(sell, id="sell"))
     return bool(sale.get(60)), "a commit", "a commit" if sale.value else repr(sale.error)
 
 
-_lab.main(story)
+database_lab.main(story)

@@ -1,6 +1,7 @@
 """A snapshot of two databases makes an unrelated order wait for another order's slow carrier call.
 
-Five orders on the rows 'a' have bookings of 8 s. A report starts meanwhile. Orders on the rows 'b' have instant bookings.
+Five orders on the rows 'a' have bookings of 8 s. A report starts meanwhile.
+Orders on the rows 'b' have instant bookings.
 In the control the report reads only one database.
 """
 

@@ -5,10 +5,8 @@ Meanwhile the stage is signalled, and commits. After the yes it exists again, ti
 --control has no home.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 import time
+
 from _rig import main, until
 
 CONFIGURATION = '[runtime]\ntimeout = "10s"\nmax_timeout = "10s"\noutcome_memory = "20s"\nrecord_memory = "1s"\n'
@@ -47,7 +45,10 @@ def test(rig, control):
     assert "failed" not in rig.ask("Judge", workflow="send/2", digest=request["digest"], kind="APPROVE")
     assert rig.state("send/2", 10).get("state") == "COMMITTED"
     shown = rig.state("delivery/7").get("state")
-    moved = lambda: list({n["key"]: n["what"] for n in rig.notes()}.values())
+
+    def moved():
+        return list({n["key"]: n["what"] for n in rig.notes()}.values())
+
     until(lambda: len(moved()) > 1, 45)
     return (
         moved() == ["capture"] and shown == "COMMITTED",

@@ -3,9 +3,6 @@
 --control makes the same read with the workflow's own tx.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 import _outage
 from _rig import main, until
 

@@ -3,9 +3,6 @@
 That is so for any timeout below retry_timeout, which is 30 s by default. --control has the read give up first.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 import _outage
 from _rig import main, until
 

@@ -3,10 +3,8 @@
 --control makes the same two submissions from outside a workflow, where the second is FORGOTTEN.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 import time
+
 from _rig import main, until
 
 CONFIGURATION = '[runtime]\ntimeout = "5s"\nmax_timeout = "5s"\noutcome_memory = "10s"\n'
@@ -39,7 +37,9 @@ def test(rig, control):
         rig.ask("Submit", workflow=f"sweep/{n}", name="sweep", input={"invoice": 7, "created": created})
         return rig.state(f"sweep/{n}", 10)
 
-    payments = lambda: len({n["key"] for n in rig.notes()})
+    def payments():
+        return len({n["key"] for n in rig.notes()})
+
     submit(1)
     assert until(lambda: payments() == 1, 10)
     assert until(lambda: rig.state("payout/7").get("failed") == 404, 60, 0.5), "the result was not forgotten"

@@ -1,12 +1,11 @@
 """While one home is down, workflows of the other home stop too, if they submit stages under ids of their own choice.
 
-Each such commit waits in its worker's slot for the stage's home, for all of its five minutes. --control lets the SDK name the stages.
+Each such commit waits in its worker's slot for the stage's home, for all of its
+five minutes. --control lets the SDK name the stages.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 import time
+
 from _rig import main, until
 
 WORKER = """
@@ -32,13 +31,17 @@ def test(rig, control):
     for name in rig.members(2):
         rig.kill(name)
     time.sleep(5)
-    taken = lambda id, name, **input: (
-        "failed" not in rig.ask("Submit", workflow=id, name=name, input=input)
-    )  # only home 1's ids are
+
+    def taken(id, name, **input):
+        return "failed" not in rig.ask("Submit", workflow=id, name=name, input=input)  # only home 1's ids are
+
     senders = [n for n in range(200) if taken(f"send/{n}", "send", stage=None if control else f"delivery-{n * 7919}")]
     bystanders = [f"other/{n}" for n in range(20) if taken(f"other/{n}", "bystander")]
     assert 0 < len(senders) < 200 and bystanders
-    done = lambda: sum(rig.state(id).get("state") == "COMMITTED" for id in bystanders)
+
+    def done():
+        return sum(rig.state(id).get("state") == "COMMITTED" for id in bystanders)
+
     until(lambda: done() == len(bystanders), 45, 1)
     return done() == len(bystanders), f"{len(bystanders)} bystanders of the healthy home to commit within 45 s", done()
 

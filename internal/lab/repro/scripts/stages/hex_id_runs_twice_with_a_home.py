@@ -4,11 +4,9 @@ Two orders of one customer each submit the bonus "bonus/<customer>", three secon
 --control writes the same UUID with its dashes.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 import time
 import uuid
+
 from _rig import main, until
 
 CONFIGURATION = '[runtime]\ntimeout = "10s"\nmax_timeout = "10s"\noutcome_memory = "30s"\nrecord_memory = "1s"\n'
@@ -42,7 +40,10 @@ def test(rig, control):
     again = time.time() - began
     assert again < 15, "the machine is too slow"
     shown = rig.state(f"bonus/{customer}").get("state")
-    payments = lambda: len({n["key"] for n in rig.notes()})
+
+    def payments():
+        return len({n["key"] for n in rig.notes()})
+
     until(lambda: payments() > 1, 50)
     return (
         payments() == 1 and shown == "COMMITTED",

@@ -3,10 +3,8 @@
 --control writes the same UUID with its dashes.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 import uuid
+
 from _rig import main
 
 WORKER = """

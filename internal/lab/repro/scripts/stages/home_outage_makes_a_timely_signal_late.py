@@ -1,14 +1,13 @@
-"""A signal that is sent long before its stage's timeout is LATE, and the stage refunds, if the id's home is down meanwhile.
+"""A signal that is sent long before its stage's timeout is LATE, and the stage
+refunds, if the id's home is down meanwhile.
 
 The signal waits for the home, while the orderer lets the timeout pass and grants a stage that cannot begin.
 --control has the orderer down instead, which costs only time.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 import time
 from concurrent.futures import ThreadPoolExecutor
+
 from _rig import main
 
 WORKER = """

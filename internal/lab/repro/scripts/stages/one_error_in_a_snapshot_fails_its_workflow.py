@@ -1,11 +1,9 @@
-"""A read function raises once inside `tx.snapshot`, and the submitted workflow is parked, or fails for good, at its first start.
+"""A read function raises once inside `tx.snapshot`, and the submitted workflow
+is parked, or fails for good, at its first start.
 
 --control makes the same read with the workflow's own tx, where it is retried.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 from _rig import main
 
 WORKER = """

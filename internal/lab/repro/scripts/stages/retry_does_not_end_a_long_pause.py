@@ -1,14 +1,14 @@
-"""After an outage whose 503s said `Retry-After: 3600`, a submitted workflow sleeps for that hour, and `submissions retry` does nothing.
+"""After an outage whose 503s said `Retry-After: 3600`, a submitted workflow
+sleeps for that hour, and `submissions retry` does nothing.
 
 --control leaves that header out.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 import http.server
+import sys
 import threading
 import time
+
 from _rig import main, until
 
 CONFIGURATION = """
@@ -43,7 +43,8 @@ class Rates(http.server.BaseHTTPRequestHandler):
         self.end_headers()
         self.wfile.write(b"5")
 
-    log_message = lambda *_: None
+    def log_message(*_):
+        return None
 
 
 def test(rig, control):

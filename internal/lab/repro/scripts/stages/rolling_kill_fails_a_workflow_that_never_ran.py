@@ -4,11 +4,9 @@ Sixteen idle workers are killed one a second, the oldest first, as in a rolling 
 throughout. --control stops them gracefully.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 import signal
 import time
+
 from _rig import main
 
 WORKER = """

@@ -3,9 +3,6 @@
 --control starts both by hand.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 from _rig import main, until
 
 LIMIT, SCHEDULE = (

@@ -3,12 +3,10 @@
 It uses the SDK's test cluster, which can skip time. --control has one tick in that hour, and one after it.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 import json
 import subprocess
 from datetime import date, timedelta
+
 from _rig import main
 
 PROGRAM = """

@@ -4,11 +4,9 @@ The carrier is down and the tool's path is wrong. The operator corrects the path
 No service has refused anything. --control has no stage.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 import http.server
 import threading
+
 from _rig import main, until
 
 CONFIGURATION = """
@@ -46,7 +44,8 @@ class Carrier(http.server.BaseHTTPRequestHandler):
         self.send_response(204)
         self.end_headers()
 
-    log_message = lambda *_: None
+    def log_message(*_):
+        return None
 
 
 def test(rig, control):

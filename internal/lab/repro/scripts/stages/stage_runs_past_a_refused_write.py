@@ -4,11 +4,9 @@ The store refuses the write, which is parked. The stage must see nothing until a
 --control makes the same write through a bufferable tool that is no record tool.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 import http.server
 import threading
+
 from _rig import main, until
 
 CONFIGURATION = """

@@ -4,9 +4,6 @@ A webhook is resent just before the stage is submitted again, and is told ACCEPT
 and the same value is LATE from then on. --control does not submit the stage a first time.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 from _rig import main, until
 
 CONFIGURATION = '[runtime]\ntimeout = "5s"\nmax_timeout = "5s"\noutcome_memory = "5s"\n'
@@ -21,7 +18,9 @@ def settle(tx) -> str:
 
 def test(rig, control):
     rig.boot(CONFIGURATION).worker(WORKER)
-    signal = lambda: rig.ask("Signal", workflow="delivery/7", value="signed")["result"]
+
+    def signal():
+        return rig.ask("Signal", workflow="delivery/7", value="signed")["result"]
 
     def stage():
         rig.ask("Submit", workflow="delivery/7", name="settle", input={}, after="SIGNAL", timeout_ms=1000)

@@ -1,11 +1,9 @@
-"""An outage that a submitted workflow meets inside `tx.snapshot` counts as lost attempts, so the workflow is parked or fails.
+"""An outage that a submitted workflow meets inside `tx.snapshot` counts as lost
+attempts, so the workflow is parked or fails.
 
 --control makes the same read with the workflow's own tx.
 """
 
-import sys
-
-sys.dont_write_bytecode = True
 import _outage
 from _rig import main
 

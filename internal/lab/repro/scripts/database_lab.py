@@ -6,51 +6,23 @@ import os
 import random
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import tempfile
 import threading
 import time
-import traceback
 import urllib.error
 import urllib.request
 from pathlib import Path
 
-HERE = Path(__file__).resolve().parent
-PGBIN = Path(os.environ.get("PGBIN") or sorted(glob.glob("/usr/lib/postgresql/*/bin"))[-1])
+from launch import CHECKOUT, CONTROL, PG_BIN, judge
+from ports import free_port
+
+HERE = Path(sys.argv[0]).resolve().parent  # which has the stub services
+PGBIN = Path(PG_BIN)
 OWNER = ["setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups"] if os.getuid() == 0 else []
-PORTS = [int(p) for p in os.environ.get("CHECK_PORTS", "30000-30999").split("-")]
+
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-_kept = []
-
-
-def use_sdk(checkout):
-    """Runs this program again under the checkout's own Python, which has psycopg."""
-    checkout = Path(checkout).resolve()
-    if os.environ.get("LAB_CHECKOUT") != str(checkout):
-        python = str(checkout / "sdk/python/.venv/bin/python")
-        env = {
-            "LAB_CHECKOUT": str(checkout),
-            "PYTHONPATH": str(checkout / "sdk/python/src"),
-            "PYTHONDONTWRITEBYTECODE": "1",
-        }
-        os.execve(python, [python, *sys.argv], os.environ | env)
-    return checkout
-
-
-def free_port():
-    while True:
-        port = random.SystemRandom().randint(*PORTS)
-        try:
-            with socket.socket() as probe:
-                probe.bind(("127.0.0.1", port))
-            twin = socket.socket(type=socket.SOCK_DGRAM)
-            twin.bind(("127.0.0.1", port))
-            _kept.append(twin)
-            return port
-        except OSError:
-            pass
 
 
 def until(f, limit, pause=0.1):
@@ -76,7 +48,7 @@ def post(url, body, patience=5):
 class Lab:
     def __init__(self, checkout, keep=None):
         self.checkout, self.binary, self.keep = Path(checkout), str(Path(checkout) / "bin/sluice"), keep
-        self.dir = Path(keep or tempfile.mkdtemp(prefix="sluice-databases-"))
+        self.dir = Path(keep or tempfile.mkdtemp(prefix="sluice-record-"))
         self.dir.mkdir(parents=True, exist_ok=True)
         self.dir.chmod(0o755)
         self.procs, self.commands, self.addresses, self.gateways, self.replicas = {}, {}, {}, [], []
@@ -157,7 +129,11 @@ class Lab:
         post(self.addr("net") + "/cut", [p for ps in list(self.cuts.values()) for p in ps], 30)
 
     def stubs(self):
-        self.run("stubs", sys.executable, HERE / "_stubs.py", "services", self.addr("stubs"))
+        program = [sys.executable, HERE / "_stubs.py"]
+        if (source := HERE / "testdata/stubs").exists():
+            program = [self.dir / "stubs"]
+            subprocess.run(["go", "build", "-buildvcs=false", "-o", *program, source], cwd=CHECKOUT, check=True)
+        self.run("stubs", *program, "services", self.addr("stubs"))
         assert until(lambda: "failed" not in self.stub("/set"), 30), self.tail("stubs")
 
     def stub(self, path, **body):
@@ -175,7 +151,7 @@ class Lab:
         """Runs the statements that `sluice tools check` prints."""
         lines = self.cli("tools", "check", self.dir / "sluice.toml")[1].splitlines()
         for name, db in self.databases.items():
-            for head, statement in zip(lines, lines[1:]):
+            for head, statement in zip(lines, lines[1:], strict=False):
                 if head.startswith("-- ") and head.endswith(" " + name):
                     db.sql(statement)
         return self.cli("tools", "check", self.dir / "sluice.toml")
@@ -335,7 +311,8 @@ class Postgres:
         )
 
     def url(self, source="", hosts=None):
-        return f"postgres://postgres@{','.join(self.lab.link(source, h) for h in hosts or self.hosts)}/postgres?sslmode=disable"
+        addresses = ",".join(self.lab.link(source, host) for host in hosts or self.hosts)
+        return f"postgres://postgres@{addresses}/postgres?sslmode=disable"
 
     def connect(self, host=None):
         import psycopg
@@ -380,22 +357,5 @@ class Postgres:
 
 def main(story):
     """story(lab, control) returns (right, expected, got)."""
-    code, lab = 2, None
-    try:
-        checkout = use_sdk([a for a in sys.argv[1:] if not a.startswith("--")][0])
-
-        def late(*_):
-            raise TimeoutError("out of time")
-
-        signal.signal(signal.SIGALRM, late), signal.signal(signal.SIGTERM, late), signal.alarm(170)
-        lab = Lab(checkout)
-        right, expected, got = story(lab, "--control" in sys.argv)
-        code, line = 0 if right else 1, f"expected: {expected}; got: {got}"
-    except BaseException as error:
-        traceback.print_exc()
-        line = f"expected: the script to run; got: {error!r}"
-    signal.alarm(0)
-    if lab:
-        lab.close()
-    print(line, flush=True)
-    os._exit(code)
+    lab = Lab(CHECKOUT)
+    judge(lambda: story(lab, CONTROL), lab.close)

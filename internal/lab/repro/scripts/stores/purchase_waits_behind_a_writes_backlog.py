@@ -1,0 +1,66 @@
+"""D13, B1, B11. No fault and no outage. A CRM takes 2 requests a second, and is
+owed 120 notes. An order then buys a seat whose hold
+lasts 10 s, charges a card, and makes a note, which is bufferable with
+may_refuse. Another customer asks the venue for that seat each
+second, and buys it if it is free. The control's CRM has no backlog."""
+
+import time
+
+import _venue
+import database_lab
+
+MORE = """
+note = { service = "crm", tier = "bufferable", may_refuse = true, resources = ["customer/{key}"], request = { path = "/note" } }
+charge = { service = "card", tier = "reversible", undo_leaves_trace = false, resources = ["card/{key}"], request = { path = "/charge" }, undo = { path = "/undo", body = { id = "{@result.id}" } } }
+[services.crm]
+url = "${STUBS}/crm"
+rate = 2
+dedupe = "key"
+done.has = ["id"]
+[services.card]
+url = "${STUBS}/card"
+dedupe = "key"
+done.has = ["id"]
+"""
+
+
+def story(lab, control):
+    import sluice
+
+    _venue.start(lab, 10, more=MORE)
+
+    def effects():
+        return lab.stub("/state")["effects"]
+
+    def order(tx):
+        for tool in ("buy", "charge", "note"):
+            tx.call(tool, {"key": "ann"})
+
+    with sluice.App([lab.addr("g1")]) as app:
+        for i in range(0 if control else 120):
+            app.run(lambda tx: tx.call("note", {"key": f"c{i}"}) and None)
+        began = time.time()
+        try:
+            app.run(order, id="order")
+        except sluice.AbortedError as error:
+            return True, "all or nothing", f"nothing: {error}"
+        print(f"committed after {time.time() - began:.2f} s")
+    sold = False
+    while time.time() < began + 140:
+        if any(e["op"] == "ebook" and e["memo"] != "rival" for e in effects()):
+            return True, "the committed order gets its seat", f"bought after {time.time() - began:.0f} s"
+        if not sold and "id" in (lab.stub("/arena/ehold", key="ann", memo="rival")):
+            sold = lab.stub("/set", lifetime=1e6) == {}  # the rival keeps it
+            print(f"the hold had run out, and another customer took the seat, after {time.time() - began:.0f} s")
+        if parked := lab.ask("ListParked").get("parked"):
+            break
+        time.sleep(1)
+    mine = [(e["op"], round(e["t"] - began)) for e in effects() if e["key"] in ("ann", "") and e["memo"] != "rival"]
+    return (
+        False,
+        "the committed order gets its seat",
+        f"its effects, by second, are {mine}; parked: {[p['reason'][:70] for p in parked or []]}",
+    )
+
+
+database_lab.main(story)

@@ -1,0 +1,51 @@
+"""B8, D29, D30, N14. A healthy venue has rate = 10, and keeps a hold for 16 s.
+200 customers buy three seats each, all different,
+which needs 1,200 requests, or 120 s. The control's holds last for ten minutes."""
+
+import asyncio
+import time
+from collections import Counter
+
+import _venue
+import database_lab
+
+BUYERS, WAIT = 200, 160
+
+
+def story(lab, control):
+    import sluice
+
+    _venue.start(lab, 600 if control else 16, rate=10)
+    ends, runs = Counter(), Counter()
+
+    async def buyer(app, i):
+        async def buy(tx):
+            runs[i] += 1
+            for seat in "abc":
+                await tx.call("buy", {"key": f"{seat}{i}"})
+
+        try:
+            await app.run_async(buy, id=f"order/{i}")
+            ends["committed"] += 1
+        except sluice.SluiceError as error:
+            ends[str(error).replace(f"order/{i}", "ID")[:150]] += 1
+
+    async def rush():
+        async with sluice.App([lab.addr("g1")]) as app:
+            tasks, began = [asyncio.create_task(buyer(app, i)) for i in range(BUYERS)], time.time()
+            while tasks and time.time() < began + WAIT:
+                tasks = (await asyncio.wait(tasks, timeout=10))[1]
+                sent = dict(Counter(e["op"] for e in lab.stub("/state")["effects"]))
+                print(
+                    got
+                    := f"after {time.time() - began:.0f} s {dict(ends)}, requests {sent}, up to {max(runs.values())} runs",
+                    flush=True,
+                )
+            right = ends["committed"] == BUYERS
+            [t.cancel() for t in tasks]
+            return right, f"all {BUYERS} commit within the 120 s that their requests need", got
+
+    return asyncio.run(rush())
+
+
+database_lab.main(story)
