@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"sluice/internal/gateway/driver"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -104,4 +105,11 @@ func TestAStatementMissesNoRowThatIsDeletedAndInsertedAgain(t *testing.T) {
 		},
 		"by itself": func(l *lab) { replaceDuring(l, "irreversible", update) },
 	})
+}
+
+func TestAFunctionMissesNoRowThatIsDeletedAndInsertedAgain(t *testing.T) {
+	if knownbug.Sometimes(t, "function-misses-a-replaced-row", `want "99;99"`) { // a first try that runs out of time is made again
+		return
+	}
+	runAll(t, map[string]func(*lab){"in the lane": func(l *lab) { replaceDuring(l, "bufferable", "SELECT take($1)") }})
 }

@@ -1,0 +1,10 @@
+# function-misses-a-replaced-row: an UPDATE inside a function changes nothing
+
+**Open.** Found by the model that fixed [statement-misses-a-replaced-row](statement-misses-a-replaced-row.md).
+
+A statement calls a function that updates a row, while another program deletes that row and inserts it again. The workflow commits, and the row is unchanged.
+By reading, the same goes for a trigger, a `MERGE`, a view, and a condition that is volatile or uses its `WITH` clause.
+
+**Cause.** The rows are locked first only if the statement's own text shows them. That entry has the other ways that were weighed.
+
+**Test.** `TestAFunctionMissesNoRowThatIsDeletedAndInsertedAgain` is expected to fail.
