@@ -34,7 +34,6 @@ nav:
       - Overview: README.md
       - Tutorial: tutorial.md
       - Guarantees: guarantees.md
-      - Known issues: known-issues.md
       - Performance and sizing: performance.md
       - DBOS, Restate and Temporal: comparison.md
   - Write workflows:

@@ -84,7 +84,7 @@ Which of the issue's forms it was is not established. The record has no reads of
 
 The check also excused 28,207 direct runs that ended as `OVERLOADED`, 3,135 that passed their deadline, and 32 workflows that ended because a function without a key was in doubt.
 
-Most of [the known issues](../docs/known-issues.md) break a promise in a case that the check does not make, so some promises that are *held* here are not held in general.
+Most of [the known issues](../README.md#known-issues) break a promise in a case that the check does not make, so some promises that are *held* here are not held in general.
 
 | | verdict | limits of the check |
 | --- | --- | --- |
@@ -305,7 +305,7 @@ The fourth is a PostgreSQL row, which was not traced, since the record lacks tha
 These violations break 21 more promises. They show no lost or half-applied commit, and the rules of those promises found nothing in the other 59 trials.
 The trial was not run again, and no rule or limit was changed.
 
-**Each of [the known issues](../docs/known-issues.md) breaks a promise in a case that the check does not make.** [Finding 5](bugs/overload-backoff-outlasts-drain.md) has since been fixed. So some promises that are *held* here are not held in general.
+**Each of [the known issues](../README.md#known-issues) breaks a promise in a case that the check does not make.** [Finding 5](bugs/overload-backoff-outlasts-drain.md) has since been fixed. So some promises that are *held* here are not held in general.
 The check also excuses a direct run that ends as `OVERLOADED`, as 16,682 did, or at its deadline, as 2,343 did. It excuses a workflow that ends because a function without a key is in doubt, as 40 did.
 
 ## The runs that led up to it

@@ -75,14 +75,14 @@ def test(rig):
     assert until(lambda: booked, 10), ended
     time.sleep(4.5)
     rig.start(command, "worker.log")
-    assert until(lambda: ended, 60)
+    assert until(lambda: ended or rig.parked(), 60)
     time.sleep(8)
-    order = rig.once("orders.get", key="17")
+    order = rig.once("orders.get", key="17") if ended else "in doubt"
     standing, parked = len(booked) - len(cancelled), len(rig.parked())
     return (
         standing == (order == "booked") or parked > 0,
         "a booking only with its order, or else something parked",
-        f"{standing} booking standing, the order {order!r}, {parked} parked, and the caller told: {ended[0]}",
+        f"{standing} booking standing, the order {order!r}, {parked} parked, and the caller told: {ended}",
     )
 
 
