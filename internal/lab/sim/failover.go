@@ -366,6 +366,12 @@ func (c replicatedCaller) Decide(ctx context.Context, deadline time.Time, batch 
 		if kind := w.primary.lanes[batch.Lane].check(batch); kind != driver.Done {
 			return nil, kind
 		}
+		if isReplay && w.plan.LockedReplay {
+			w.plan.LockedReplay = false
+			for leaf := range leaves {
+				w.lockForAWhile(leaf)
+			}
+		}
 		for _, intent := range batch.Intents[:1+w.rand.IntN(len(batch.Intents))] {
 			verdicts = append(verdicts, c.decideOrRecall(batch, intent))
 		}

@@ -43,6 +43,7 @@ type plan struct {
 
 	Crowd        bool // see crowd.go
 	Failovers    bool // see failover.go
+	LockedReplay bool // another program has locked the rows when the first replay comes. Only a scenario sets it
 	OldPrimaries bool // see oldprimary.go
 
 	Submitted submittedPlan
