@@ -123,8 +123,7 @@ func (s *Store) Has(resource string) bool {
 
 // Empty reports whether a collection has no record.
 func (s *Store) Empty(collection string) bool {
-	keys, _ := s.keys(&wire.Search{Collection: collection, Limit: 1})
-	return len(keys) == 0
+	return s.StillFinds(&wire.Search{Collection: collection, Limit: 1})
 }
 
 // Get returns a record's committed value, which is empty if there is no such record.
@@ -166,37 +165,39 @@ func (s *Store) IndexKeys(resource string) (keys []string) {
 	return keys
 }
 
-// keys returns the keys that a search finds. It is not ready if the search needs an index that is not whole.
-func (s *Store) keys(q *wire.Search) (keys []string, ready bool) {
+// scan visits the keys that a search finds, while visit returns true. It is not ready if the search needs an index that is not whole.
+//
+// Each key may cost a read of its record, and no commit is decided meanwhile. So a caller stops as soon as it has its answer.
+func (s *Store) scan(q *wire.Search, visit func(key string) bool) (ready bool) {
 	rows, start := s.records, q.Collection+"/"
 	if q.Term != "" {
 		if index := s.indexes.Get(indexName(q.Collection, search.Field(q.Term))); index == nil || index.Building {
-			return nil, false
+			return false
 		}
 		rows, start = s.entries, entriesOf(q.Collection, q.Term)
 	}
+	found := 0
 	rows.Ascend(start+q.Prefix, start+q.After+"\x00", func(name string, _ []byte) bool {
-		keys = append(keys, name[len(start):])
-		return len(keys) < int(q.Limit)
+		found++
+		return visit(name[len(start):]) && found < int(q.Limit)
 	})
-	return keys, true
+	return true
 }
 
 // Search answers a query with the records that it finds. If those are too large, the reply has an error, and the first records that show it.
 func (s *Store) Search(q *wire.Search) *wire.Reply {
-	keys, ready := s.keys(q)
-	if !ready {
-		return &wire.Reply{}
-	}
 	reply, size := &wire.Reply{Position: s.log.Position}, 0
-	for _, key := range keys {
+	ready := s.scan(q, func(key string) bool {
 		resource := q.Collection + "/" + key
 		base := &wire.Base{Resource: resource, Value: s.Get(resource), Position: s.log.Position}
 		reply.Bases, size = append(reply.Bases, base), size+len(base.Value)
-		if size > search.MaxBytes {
-			reply.Error = api.Errorf(api.Error_TOO_LARGE, "a search of %s finds over %d bytes: ask for fewer records at a time", q.Collection, search.MaxBytes)
-			break
-		}
+		return size <= search.MaxBytes
+	})
+	if !ready {
+		return &wire.Reply{}
+	}
+	if size > search.MaxBytes {
+		reply.Error = api.Errorf(api.Error_TOO_LARGE, "a search of %s finds over %d bytes: ask for fewer records at a time", q.Collection, search.MaxBytes)
 	}
 	return reply
 }
@@ -206,6 +207,13 @@ func (s *Store) Search(q *wire.Search) *wire.Reply {
 //	A finds no user with its address     B finds none either, and commits one
 //	A commits another                    two users have the address, though no record was written by both
 func (s *Store) StillFinds(q *wire.Search) bool {
-	keys, ready := s.keys(q)
-	return ready && slices.Equal(keys, q.Keys)
+	same, left := true, q.Keys
+	ready := s.scan(q, func(key string) bool {
+		same = len(left) > 0 && left[0] == key
+		if same {
+			left = left[1:]
+		}
+		return same
+	})
+	return ready && same && len(left) == 0
 }
