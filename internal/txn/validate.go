@@ -72,7 +72,7 @@ func (m *Machine) sendToRepair(t *attempts.Attempt, seal *wire.Seal, repair *wir
 func (m *Machine) startRepair(t *attempts.Attempt, seal *wire.Seal, repair *wire.Reply) {
 	if m.mustDebitFirst(t, seal) {
 		m.claims.Release(t)
-	} else if !m.readsExpired(t, repair) {
+	} else if !m.readsExpired(t, repair) || m.claims.IsOwedATurn(t, seal) {
 		m.claimReads(t, seal)
 	}
 	m.keepHorizons(t, seal, repair)

@@ -21,9 +21,12 @@ A rest puts off the next turn, and never ends one that is running. During a rest
 We did not take the narrower rule, that a seal which only needs a load keeps its turn. A run that reads a new record in its turn and finds that stale would starve in the same way, and the script shows that case.
 The reviewer's trial skipped all of `StartBudget` during a rest. The further runs of a turn would then have earned no rest, so only the renewal is skipped.
 
+A load could cost a turn in one more way. A seal that has waited for half of `record_memory` loads its records anew with no claim, so that a record's long queue can shorten.
+A report that had waited out a long rest was treated alike. It paid its model with no claim, and then met the rest after another report's turn. Now a slow run with a wide read claims even so.
+
 ## Tests
 
-The scripts `rest_does_not_end_a_turn` and `turn_is_not_renewed_during_a_rest`. `level4_rest_ends_a_turn` plays the first under the old rule. The seed is in `foundBugs`, and still failed just before the fix.
+The scripts `rest_does_not_end_a_turn`, `long_rest_is_followed_by_a_turn` and `turn_is_not_renewed_during_a_rest`. `level4_rest_ends_a_turn` plays the first under the old rule. The seed is in `foundBugs`, and still failed just before the fix.
 
 ## Cost
 

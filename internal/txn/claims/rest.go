@@ -66,6 +66,13 @@ func (c *Table) Rests(t *attempts.Attempt, resource string, estimateMs uint32) b
 	return c.cameInRest(t, resource) && c.needUs(t, estimateMs) > briefUs && !c.holdsOthersUp(t, resource) && !c.hasTurnOn(t, resource)
 }
 
+// IsOwedATurn reports whether a stale seal is one that rests hold up. Once it is past them it must claim, whatever else it has to load. Otherwise:
+//
+//	A waits out a long rest, and is repaired with no claim     B has its turn meanwhile, so A is stale and meets the next rest
+func (c *Table) IsOwedATurn(t *attempts.Attempt, seal *wire.Seal) bool {
+	return !c.loadCostsATurn() && c.needUs(t, seal.BudgetMs) > briefUs && len(WideReads(seal)) > 0
+}
+
 // hasTurnOn reports whether an attempt's turn is running, and has claimed what it reads of a resource.
 func (c *Table) hasTurnOn(t *attempts.Attempt, resource string) bool {
 	return !c.restEndsATurn() && c.of(t).GetTurnUntilUs() != 0 && c.rows.Get(t.Born).claimsRead(resource)
