@@ -12,8 +12,8 @@ func init() {
 		return mutant{name: name, file: file, edits: []edit{{from, to}}}
 	}
 	mutants = append(mutants,
-		one("search-is-not-validated", store, "ready && slices.Equal(keys, q.Keys)", "ready || slices.Equal(keys, q.Keys)"),
-		one("search-counts-its-keys", store, "slices.Equal(keys, q.Keys)", "len(keys) == len(q.Keys)"),
+		one("search-is-not-validated", store, "ready && same && len(left) == 0", "ready"),
+		one("search-counts-its-keys", store, " && left[0] == key", ""),
 		one("search-reads-no-record", gateway, "len(a.Ops) == 0 || a.Ops[0].Kind != wire.Op_GET", "len(a.Ops) == 0"),
 		one("search-misses-own-writes", gateway, "ok && search.Covers(c.Search, key)", "ok && false"),
 		one("search-makes-up-for-nothing", gateway, "v.query.Limit += uint32(len(v.written))", ""),

@@ -21,6 +21,7 @@ func init() {
 		one("snapshot-call-is-not-confirmed", "internal/gateway/run/snapshotcall.go", "confirmed.Position != 0", "confirmed != nil"),
 		one("snapshot-shows-a-pending-statement", "internal/catalog/isolation.go", "tool.Tier != Read && ", "false && "),
 		one("wide-claims-never-rest", rest, "restRatio = 9", "restRatio = 0"),
+		one("rest-ends-a-turn", rest, " && !c.hasTurnOn(t, resource)", ""),
 		one("brief-claims-rest", rest, "briefUs = 500_000", "briefUs = 0"),
 		one("rest-holds-up-a-pending-call", rest, " && !c.holdsOthersUp(t, resource)", ""),
 	)
