@@ -34,7 +34,7 @@ func (in *Table) takeSearch(report *wire.Verdicts) {
 		case report.LostPromises == 0:
 			lost.Settled = append(lost.Settled, database)
 		default:
-			e := in.owner.NewEffect("", database)
+			e := in.owner.NewEffect("(after the backup)", database)
 			e.Links.Intent = lost.Before // at which no attempt was born
 			in.outbox.Park(e, &wire.Result{Kind: wire.Result_IN_DOUBT, Reason: fmt.Sprintf("it has the reservations of workflows that began after the backup, "+
 				"%d in all, whose deciding calls may have been made without their writes; look at its tables of pins, "+
