@@ -135,6 +135,7 @@ END $$;
 
 -- An event trigger runs in a superuser's commands too, so nobody else may be able to replace its code.
 DO $$ DECLARE f regprocedure; BEGIN
+    SET LOCAL client_min_messages = warning;
     DROP EVENT TRIGGER IF EXISTS sluice_guard_start;
     DROP EVENT TRIGGER IF EXISTS sluice_guard_end;
     CREATE EVENT TRIGGER sluice_guard_end ON ddl_command_end EXECUTE FUNCTION sluice_guard.keep_schema();
