@@ -122,7 +122,7 @@ func TestARecoveryParksEachUnconfirmedCommitWithAllThatItOwes(t *testing.T) {
 				t.Errorf("only the confirmed write may be resent:\n%s", got)
 			}
 			if strings.Count(got, "of tail is parked, IN_DOUBT") != 2 || !strings.Contains(got, "child is PARKED") {
-				t.Errorf("the commit, its write and its child must be parked:\n%s", got)
+				t.Fatalf("the commit, its write and its child must be parked:\n%s", got)
 			}
 			notice := w.machine.outbox.ListParked(0, 2)[1].Id
 			w.out.Reset()

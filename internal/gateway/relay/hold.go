@@ -18,7 +18,7 @@ func isRescue(effect *wire.Effect) bool { return effect.Id >= wire.RescueBit }
 type holdExpired struct{}
 
 func (holdExpired) Error() string {
-	return "its hold has expired, and could not be made again; a retry asks for another and sends it with or without, and giving it up undoes the hold"
+	return "its hold has expired, and could not be made again; a retry asks for another, and giving it up undoes the hold"
 }
 
 // sendUntil returns when an effect's hold may have expired by its service's clock, or zero if it never does, or that is no obstacle.
