@@ -161,7 +161,7 @@ func TestAPurchaseIsParkedAfterAnOutageIfItsServiceNeverEndsItsHold(t *testing.T
 	c.shop.fail("/book", 0)
 	parked := c.curl("ListParked", "{}")
 	parked.has("parked.0.tool", "book", "parked.0.in_doubt", "false")
-	c.curl("Resolve", "{'action':'RETRY','round':1,'effect':"+parked.Get("parked.0.effect").Raw+"}")
+	c.curl("Resolve", "{'action':'RETRY','without_hold':true,'round':1,'effect':"+parked.Get("parked.0.effect").Raw+"}")
 	c.delivered("sit 7", "book 7")
 }
 

@@ -146,7 +146,7 @@ func Next(s State, e Event) (State, Action) {
 
 	case e.Fact == Retried:
 		s.Unanswered, s.PatientUntilUs = false, e.NowUs // so one refusal parks it again
-		return s.sleep(Lapsed, s.OverByUs)
+		return s.sleep(Lapsed, max(s.OverByUs, e.NowUs))
 	case e.Fact == Forced && mayStand:
 		return s.become(Waived, Send)
 	case e.Fact == Forced:
