@@ -10,7 +10,7 @@ import (
 )
 
 // Driver reaches one service, and is safe for concurrent use. Each method sends
-// nothing after the deadline, and returns by then or when ctx ends.
+// nothing after the deadline, and returns by then or when ctx ends. AnswerBy has the one exception.
 type Driver interface {
 	// Load reads a record: Done with its Value and Version, or for an account its
 	// Balance and Version. Value is empty if there is no such record. A Decider's records have no Version.

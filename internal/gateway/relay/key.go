@@ -2,13 +2,12 @@ package relay
 
 import (
 	"crypto/sha256"
-	"fmt"
-	"math/big"
 	"strconv"
 
 	"github.com/google/uuid"
 
 	"sluice/internal/catalog"
+	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 )
 
@@ -45,10 +44,7 @@ func spellKey(cluster string, tools *catalog.Catalog, e *wire.Effect, form wire.
 		return name
 	}
 	id := uuid.NewHash(sha256.New(), uuid.Nil, []byte(name), 4) // some services take no other version
-	if form == wire.KeyForm_SHORT {
-		return fmt.Sprintf("%025s", new(big.Int).SetBytes(id[:]).Text(36))
-	}
-	return id.String()
+	return driver.SpellKey(id, form)
 }
 
 func loggedForm(e *wire.Effect) wire.KeyForm {
@@ -56,11 +52,4 @@ func loggedForm(e *wire.Effect) wire.KeyForm {
 	var steps wire.Steps
 	_, _ = payload.UnmarshalVT(e.Payload), steps.UnmarshalVT(e.Steps) // one that cannot be read is never sent
 	return max(payload.KeyForm, steps.KeyForm)
-}
-
-func formOf(service *catalog.Service) wire.KeyForm {
-	if service.KeyFormat == catalog.KeyShort {
-		return wire.KeyForm_SHORT
-	}
-	return wire.KeyForm_UUID
 }

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"sluice/internal/catalog"
+	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 )
 
@@ -14,7 +15,7 @@ func (c *Relay) KeyFormFor(service *catalog.Service) wire.KeyForm {
 	if !c.Catalog().KeepsStrings {
 		return wire.KeyForm_NAME
 	}
-	return formOf(service)
+	return driver.KeyFormOf(service)
 }
 
 // formOfRetry keeps the key of a retry that was under way at the upgrade.
@@ -22,5 +23,5 @@ func formOfRetry(service *catalog.Service, logged wire.KeyForm) wire.KeyForm {
 	if logged == wire.KeyForm_NAME && service.KeyFormat == "" {
 		return logged
 	}
-	return formOf(service)
+	return driver.KeyFormOf(service)
 }

@@ -25,8 +25,11 @@ const minPause, maxPause = time.Second, time.Minute
 type Token struct {
 	Header string // the value of Authorization
 
-	text             string
-	renewAt, expires time.Time // zero if it lasts until it is rejected
+	text string
+	// Each of these may be zero, for never.
+	renewAt time.Time // from when it is renewed in the background
+	overdue time.Time // from when a request waits for that renewal
+	expires time.Time // from when it is not used, even if the renewal fails
 }
 
 // Bearer keeps a service's token. One renewal at a time serves all requests.
@@ -36,8 +39,9 @@ type Bearer struct {
 	redactors []*driver.Redactor
 
 	mu        sync.Mutex
-	token     *Token        // nil if there is none that may be used, and then
-	failure   error         // this says why
+	token     *Token        // the latest, or nil
+	failure   error         // of the last renewal
+	rejected  bool          // the token has drawn a 401
 	renewal   chan struct{} // nil unless one is under way
 	pause     time.Duration // doubles with each renewal, until the service takes a token
 	renewedAt time.Time
@@ -50,7 +54,7 @@ func NewBearer(service *catalog.Service, redactors ...*driver.Redactor) *Bearer 
 	case a.OAuth != nil:
 		return &Bearer{redactors: redactors, fetch: fromProvider(service), maxPause: maxPause}
 	case a.TokenFile != "":
-		return &Bearer{redactors: redactors, fetch: func() (*Token, error) { return fromFile(a.TokenFile) }, maxPause: minPause}
+		return &Bearer{redactors: redactors, fetch: func() (*Token, error) { return fromFile(a.TokenFile) }}
 	}
 	return nil
 }
@@ -65,14 +69,12 @@ func (b *Bearer) Token(ctx context.Context, deadline time.Time) (*Token, error) 
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.token != nil && hasPassed(b.token.expires) {
-		b.token = nil
-	}
-	if (b.token == nil || hasPassed(b.token.renewAt)) && b.renewal == nil && time.Since(b.renewedAt) >= b.pause {
+	doubted := b.token == nil || b.rejected || hasPassed(b.token.overdue) || hasPassed(b.token.expires)
+	if (doubted || hasPassed(b.token.renewAt)) && b.renewal == nil && time.Since(b.renewedAt) >= b.pause {
 		b.renewal = make(chan struct{})
 		go b.renew()
 	}
-	if renewal := b.renewal; b.token == nil && renewal != nil {
+	if renewal := b.renewal; doubted && renewal != nil {
 		b.mu.Unlock()
 		select {
 		case <-renewal:
@@ -82,12 +84,19 @@ func (b *Bearer) Token(ctx context.Context, deadline time.Time) (*Token, error) 
 		b.mu.Lock()
 	}
 	switch {
-	case b.token != nil:
+	case b.isUsable():
 		return b.token, nil
 	case b.failure != nil:
 		return nil, b.failure
 	}
 	return nil, driver.Safe("its token has yet to be renewed")
+}
+
+// isUsable also holds for a rejected token while its renewal is put off, since a 401 may concern only one endpoint. Otherwise:
+//
+//	one effect always gets a 401, and spoils each new token     renewals are a minute apart, and no other tool gets a token
+func (b *Bearer) isUsable() bool {
+	return b.token != nil && !hasPassed(b.token.expires) && (!b.rejected || b.failure == nil)
 }
 
 // renew leaves the old token in use if it fails.
@@ -96,7 +105,7 @@ func (b *Bearer) renew() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if err == nil {
-		b.token = token
+		b.token, b.rejected = token, false
 	}
 	if err == nil && token.text != b.latest[1] {
 		b.latest = [2]string{b.latest[1], token.text}
@@ -117,8 +126,8 @@ func (b *Bearer) Answered(token *Token, status int) (rejected bool) {
 	switch {
 	case token != b.token:
 	case rejected:
-		b.token, b.failure = nil, driver.Safe("it has answered 401 to its latest token")
-	case b.failure == nil:
+		b.rejected = true
+	case b.failure == nil && !b.rejected:
 		b.pause = 0
 	}
 	return rejected
@@ -150,7 +159,7 @@ func fromFile(path string) (*Token, error) {
 	}
 	token, err := newToken(strings.TrimSpace(string(text)))
 	if err == nil {
-		token.renewAt = time.Now().Add(minPause)
+		token.overdue = time.Now().Add(minPause)
 	}
 	return token, err
 }
@@ -160,7 +169,7 @@ func fromProvider(service *catalog.Service) func() (*Token, error) {
 	transport.DisableKeepAlives = true
 	config := &clientcredentials.Config{TokenURL: o.TokenURL, ClientID: o.ClientID, ClientSecret: o.ClientSecret, Scopes: o.Scopes, EndpointParams: o.Params}
 	client := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	return func() (*Token, error) {
+	ask := func() (*oauth2.Token, error) {
 		ctx, cancel := context.WithTimeout(context.WithValue(context.Background(), oauth2.HTTPClient, client), service.Timeout)
 		defer cancel()
 		granted, err := config.Token(ctx)
@@ -171,10 +180,35 @@ func fromProvider(service *catalog.Service) func() (*Token, error) {
 		if err != nil {
 			return nil, driver.Safe("its OAuth server gave no token: " + driver.Describe(err))
 		}
-		token, err := newToken(granted.AccessToken)
-		if err == nil && !granted.Expiry.IsZero() {
-			token.renewAt, token.expires = time.Now().Add(time.Until(granted.Expiry)*3/4), granted.Expiry
-		}
-		return token, err
+		return granted, nil
 	}
+	return func() (*Token, error) { return fromGrant(ask, service.Timeout) }
+}
+
+// fromGrant dates a provider's token. An expires_in of 0 means "within a second" to some providers, and "never" to others.
+// So such a token is taken only if the provider says the same once that second is over, and is then renewed each minute.
+func fromGrant(ask func() (*oauth2.Token, error), timeout time.Duration) (*Token, error) {
+	granted, err := ask()
+	if err == nil && hasNoSecondsLeft(granted) {
+		time.Sleep(time.Second)
+		granted, err = ask()
+	}
+	if err != nil {
+		return nil, err
+	}
+	token, err := newToken(granted.AccessToken)
+	switch {
+	case err != nil:
+	case !granted.Expiry.IsZero():
+		quarter := time.Until(granted.Expiry) / 4
+		token.renewAt, token.overdue, token.expires = granted.Expiry.Add(-quarter), granted.Expiry.Add(-min(quarter, timeout)), granted.Expiry
+	case hasNoSecondsLeft(granted):
+		token.renewAt = time.Now().Add(maxPause)
+	}
+	return token, err
+}
+
+// hasNoSecondsLeft looks at the answer itself, since the library takes a 0 for no lifetime at all.
+func hasNoSecondsLeft(granted *oauth2.Token) bool {
+	return fmt.Sprint(granted.Extra("expires_in")) == "0"
 }

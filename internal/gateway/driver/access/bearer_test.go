@@ -4,11 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/oauth2"
+
+	"sluice/internal/catalog"
 )
 
 // provider takes 100 ms for a token of an hour.
@@ -93,6 +99,52 @@ func TestARequestKeepsMostOfItsTime(t *testing.T) {
 		began := time.Now()
 		if _, err := p.Token(context.Background(), began.Add(200*time.Millisecond)); err == nil || time.Since(began) != 50*time.Millisecond {
 			t.Errorf("got %v after %v", err, time.Since(began))
+		}
+	})
+}
+
+func TestOneEndpointsRejectionsLeaveTheOthersAToken(t *testing.T) {
+	withProvider(t, func(p *provider, use func(int) string) {
+		for range 1000 {
+			use(401)
+			time.Sleep(100 * time.Millisecond)
+		}
+		if got := use(200); got != fmt.Sprint(p.asked.Load()) {
+			t.Errorf("got %q", got)
+		}
+	})
+}
+
+func TestTheFirstRequestAfterALullHasTheFilesNewToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := new(catalog.Service)
+		service.HTTP.Access.TokenFile = filepath.Join(t.TempDir(), "token")
+		b := NewBearer(service)
+		for _, text := range []string{"first", "second"} {
+			if err := os.WriteFile(service.HTTP.Access.TokenFile, []byte(text), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(time.Second)
+			if token, err := b.Token(t.Context(), time.Now().Add(time.Minute)); err != nil || token.text != text {
+				t.Errorf("got %v and %v, want %s", token, err, text)
+			}
+		}
+	})
+}
+
+func TestATokenWithNoSecondsLeftIsTakenOnlyIfItOutlivesThatSecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for want, ends := range map[string]time.Duration{"next": 900 * time.Millisecond, "present": time.Hour} {
+			began := time.Now()
+			token, err := fromGrant(func() (*oauth2.Token, error) {
+				if time.Since(began) > ends {
+					return &oauth2.Token{AccessToken: "next", Expiry: time.Now().Add(time.Hour)}, nil
+				}
+				return (&oauth2.Token{AccessToken: "present"}).WithExtra(map[string]any{"expires_in": 0.0}), nil
+			}, time.Second)
+			if err != nil || token.text != want || token.renewAt.IsZero() {
+				t.Errorf("got %+v and %v, want %s", token, err, want)
+			}
 		}
 	})
 }

@@ -1,7 +1,9 @@
 package access
 
 import (
+	"context"
 	"crypto/tls"
+	"net"
 	"net/http"
 	"net/url"
 
@@ -42,7 +44,17 @@ func Proxy(address *url.URL) (*url.URL, error) {
 
 // Transport returns one with a service's TLS and proxy.
 func Transport(service *catalog.Service) *http.Transport {
-	return &http.Transport{TLSClientConfig: TLS(service), Proxy: func(r *http.Request) (*url.URL, error) { return Proxy(r.URL) }}
+	return &http.Transport{
+		TLSClientConfig: TLS(service),
+		Proxy:           func(r *http.Request) (*url.URL, error) { return Proxy(r.URL) },
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			if err == nil && service.HTTP.URL.Scheme == "https" {
+				conn = UnderTLS(conn)
+			}
+			return conn, err
+		},
+	}
 }
 
 // Wrap returns a transport that adds the token to each request. A nil Bearer returns next.

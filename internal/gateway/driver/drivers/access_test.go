@@ -224,3 +224,25 @@ func TestTheGuidesCarrierIsBookedOnceForEachWorkflowThoughItsTokensExpire(t *tes
 		t.Errorf("%d bookings with %d tokens", c.booked.Load(), c.granted.Load())
 	}
 }
+
+func TestARejectedCertificateLeavesNoDoubt(t *testing.T) {
+	t.Parallel()
+	server, trust := serveTLS(t, &tls.Config{ClientAuth: tls.RequireAndVerifyClientCert}, func(http.ResponseWriter, *http.Request) {
+		t.Error("a request has arrived")
+	})
+	path := writeFile(t, filepath.Join(t.TempDir(), "client.pem"), selfSigned(t, "stranger"))
+	login := fmt.Sprintf("%scert_file = %q\n", trust, path)
+	overMCP := strings.Replace(mcpConfig, `"http://ADDRESS"`, fmt.Sprintf("%q\n%s", server.URL, login), 1)
+	for _, config := range []string{serviceAt(server.URL, login), serviceAt(server.URL, login+"http2 = true"), overMCP} {
+		send := sender(t, config)
+		for range 10 {
+			send("a", driver.Retry, "cannot connect")
+		}
+	}
+}
+
+func TestAServicesOwnQueryKeepsAParameterWithASemicolon(t *testing.T) {
+	t.Parallel()
+	url := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprintf(w, "%q", r.URL.Query().Get("sig")) }))
+	sender(t, serviceAt(url+"?sig=a;b", ""))("a", driver.Done, "a;b")
+}

@@ -1,12 +1,16 @@
 package drivers_test
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -42,6 +46,10 @@ type subject struct {
 	count  func(string) int // how often a name has taken effect
 	// once says that it promises exactly once. Otherwise an unanswered request is in doubt.
 	once bool
+	// greets says that the driver waits for the server before it sends a call.
+	greets bool
+	// throttle, unless nil, is what a server that gets too many requests does with a new connection.
+	throttle func(net.Conn)
 }
 
 // conform checks what the relay takes for granted of every driver, and then the two together.
@@ -52,6 +60,8 @@ func conform(t *testing.T, start func(*testing.T) subject) {
 		"an unreachable service is safe to retry":     unreachable,
 		"nothing is sent after the deadline":          pastTheDeadline,
 		"silence ends at the deadline":                silentService,
+		"a slow greeting takes none of the time-out":  slowGreeting,
+		"throttling is heard at the first step":       throttledAtOnce,
 		"a lost request is not answered":              func(t *trial) { lost(t, lostRequest) },
 		"a lost reply is not resent by the driver":    func(t *trial) { lost(t, lostReply) },
 		"a late request lands before its resend":      func(t *trial) { lateRequest(t, true) },
@@ -203,6 +213,53 @@ func silentService(t *trial) {
 		}
 		return answer.Kind == driver.NoAnswer && t.link.struck()
 	})
+}
+
+func slowGreeting(t *trial) {
+	if !t.greets || t.once {
+		t.Skip("it has no greeting, or its resend settles a call that was cut short")
+	}
+	const greeting = time.Second
+	t.link.arm(silence, t.mark)
+	for timeout := 2 * greeting; ; timeout *= 2 { // on a busy machine, the deadline can come before the request has gone
+		r := t.request(t.link.address, "a")
+		t.link.slowNext(greeting)
+		began := time.Now()
+		if answer := r(began.Add(timeout)); answer.Kind != driver.Retry || timeout > maxWait {
+			t.want(answer, driver.NoAnswer)
+			if waited := time.Since(began); waited < timeout+greeting/2 {
+				t.Fatalf("it hung up after %v", waited)
+			}
+			return
+		}
+	}
+}
+
+func throttledAtOnce(t *trial) {
+	if t.throttle == nil {
+		t.Skip("its protocol has no such answer")
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t.T, err)
+	defer listener.Close()
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			t.throttle(conn)
+			conn.Close()
+		}
+	}()
+	answer := t.request(listener.Addr().String(), "a")(time.Now().Add(maxWait))
+	t.want(answer, driver.Retry)
+	if !answer.Throttled {
+		t.Errorf("%q does not slow the service", answer.Reason)
+	}
+}
+
+func answer429(conn net.Conn) {
+	if request, err := http.ReadRequest(bufio.NewReader(conn)); err == nil {
+		_, _ = io.Copy(io.Discard, request.Body)
+		fmt.Fprint(conn, "HTTP/1.1 429 Too Many Requests\r\nContent-Length: 0\r\n\r\n")
+	}
 }
 
 func lost(t *trial, f fault) {

@@ -103,7 +103,7 @@ func TestHTTPConforms(t *testing.T) {
 				server := httptest.NewServer(service)
 				t.Cleanup(server.Close)
 				return subject{
-					server: server.Listener.Addr().String(), mark: "POST ", count: service.count, once: name != "none",
+					server: server.Listener.Addr().String(), mark: "POST ", count: service.count, once: name != "none", throttle: answer429,
 					config: "[services.s]\nurl = 'http://ADDRESS'\ndone = '2xx'\nheaders.Authorization = '${SLUICE_TEST_SECRET}'\n" + settings,
 				}
 			})

@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"time"
 )
 
 // fault is what a link does to the bytes that would make a request take effect.
@@ -28,7 +29,8 @@ type link struct {
 	mu      sync.Mutex
 	mark    []byte // the fault strikes the first bytes that have it
 	fault   fault
-	release func() // lets the late bytes go, and waits for the server to react
+	slow    time.Duration // how long the next connection waits before its first byte passes
+	release func()        // lets the late bytes go, and waits for the server to react
 }
 
 func newLink(t *testing.T, server string) *link {
@@ -52,6 +54,14 @@ func (l *link) arm(f fault, mark string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.fault, l.mark = f, []byte(mark)
+}
+
+// slowNext delays the next connection, and returns the delay that was set before.
+func (l *link) slowNext(by time.Duration) (before time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	before, l.slow = l.slow, by
+	return before
 }
 
 func (l *link) armed() fault {
@@ -92,6 +102,7 @@ func (l *link) serve(client net.Conn, address string) {
 	if l.armed() == down {
 		return
 	}
+	time.Sleep(l.slowNext(0))
 	server, err := net.Dial("tcp", address)
 	if err != nil {
 		return

@@ -79,7 +79,7 @@ func TestMCPConforms(t *testing.T) {
 	conform(t, func(t *testing.T) subject {
 		effects := newTally()
 		address, _ := serveMCP(t, effects, true)
-		return subject{server: address, config: mcpConfig, mark: `"method":"tools/call"`, count: effects.count}
+		return subject{server: address, config: mcpConfig, mark: `"method":"tools/call"`, count: effects.count, greets: true, throttle: answer429}
 	})
 }
 

@@ -22,6 +22,7 @@ type Set struct {
 	mu       sync.Mutex
 	current  map[string]opened // by service
 	replaced map[Driver]*time.Timer
+	closing  sync.WaitGroup
 }
 
 type opened struct {
@@ -79,25 +80,27 @@ func (s *Set) Obstacles() (obstacles []string) {
 	return slices.DeleteFunc(obstacles, func(obstacle string) bool { return obstacle == "" })
 }
 
+// closeReplaced does not wait with the lock, since a driver's server may take seconds to exit.
 func (s *Set) closeReplaced(d Driver) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.replaced[d] != nil {
 		delete(s.replaced, d)
-		d.Close()
+		s.closing.Go(d.Close)
 	}
 }
 
 // Close closes every driver.
 func (s *Set) Close() {
+	defer s.closing.Wait()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, d := range s.current {
-		d.Close()
+		s.closing.Go(d.Close)
 	}
 	for d, timer := range s.replaced {
 		timer.Stop()
-		d.Close()
+		s.closing.Go(d.Close)
 	}
 	s.current, s.replaced = nil, nil
 }

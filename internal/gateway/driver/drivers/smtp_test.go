@@ -3,6 +3,7 @@ package drivers_test
 import (
 	"encoding/pem"
 	"fmt"
+	"net"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -22,7 +23,8 @@ func TestSMTPConforms(t *testing.T) {
 	conform(t, func(t *testing.T) subject {
 		server := smtptest.Start(t, smtptest.Options{Password: secret})
 		return subject{
-			server: server.Address, mark: "\r\n.\r\n",
+			server: server.Address, mark: "\r\n.\r\n", greets: true,
+			throttle: func(conn net.Conn) { fmt.Fprint(conn, "421 4.4.5 too many connections\r\n") },
 			config: `
 				[services.s]
 				driver = "smtp"
@@ -140,5 +142,16 @@ func TestAMailServersOwnTroubleIsNotBlamedOnTheMail(t *testing.T) {
 		if answer.Kind != driver.Retry || answer.Particular != blamed {
 			t.Errorf("%s: got %+v", to, answer)
 		}
+	}
+}
+
+func TestAMailKeepsEveryLineBreak(t *testing.T) {
+	t.Parallel()
+	server := smtptest.Start(t, smtptest.Options{})
+	tools, d := open(t, mailConfig("smtp://"+server.Address, "plaintext = true"))
+	arguments := []byte(`{"to":"a@example.com","subject":"x","text":"a\ré\nb\r\n"}`)
+	answer := d.Send(t.Context(), time.Now().Add(maxWait), &driver.Call{Tool: tools.Tools["mail"], Arguments: arguments, Key: "k"})
+	if got := server.Mailbox(); len(got) != 1 || got[0].Text != "a\r\né\r\nb\r\n" {
+		t.Errorf("got %q and %q", answer.Reason, got)
 	}
 }

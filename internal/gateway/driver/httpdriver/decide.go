@@ -72,7 +72,7 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 		return nil, driver.Answer{Kind: driver.Retry, Reason: "the decide request cannot be made"}
 	}
 	values := &template.Values{Key: intent.Key, Writes: list}
-	answer, response := d.exchange(ctx, deadline, d.service.HTTP.Decide, values, header{d.service.HTTP.KeyHeader, intent.Key})
+	answer, response := d.exchange(ctx, deadline, d.service.HTTP.Decide, values, d.keyHeader(intent.Key))
 	if answer.Kind == driver.Retry || answer.Kind == driver.NoAnswer {
 		return nil, answer
 	}

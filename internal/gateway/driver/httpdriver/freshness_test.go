@@ -67,3 +67,11 @@ func TestARetryAfterThatIsAUnixTimeIsNotDecades(t *testing.T) {
 		t.Errorf("got %v", got)
 	}
 }
+
+func TestARetryAfterMayHaveAFraction(t *testing.T) {
+	for header, want := range map[string]time.Duration{"12.0": 12 * time.Second, "0.5": time.Second / 2, "-1": 0, "NaN": 0, "1e30": 0} {
+		if got := driver.RetryAfter(header, ""); got != want {
+			t.Errorf("%s: got %v", header, got)
+		}
+	}
+}

@@ -21,6 +21,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"sluice/internal/catalog"
+	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/driver/access"
 	"sluice/internal/transport/socket"
 )
@@ -70,6 +71,9 @@ func (t *http1) roundTrip(ctx context.Context, deadline time.Time, r *request) (
 	c, err := t.connect(ctx, deadline, r.unrepeatable)
 	if err != nil {
 		return response{}, errors.Join(errNotSent, err)
+	}
+	if r.unrepeatable {
+		_ = c.conn.SetReadDeadline(driver.AnswerBy(r.began, deadline)) // if it is closed, the write fails
 	}
 	stop := context.AfterFunc(ctx, c.close)
 	r.encoded = t.encode(r)
@@ -183,7 +187,7 @@ func (t *http1) dial(ctx context.Context, deadline time.Time) (*connection, erro
 		err = tunnel(tcp, t.proxy, t.address)
 	}
 	if err == nil && t.tls != nil {
-		c.records = &tlsRecords{Conn: tcp}
+		c.records = &tlsRecords{Conn: access.UnderTLS(tcp)}
 		secure := tls.Client(c.records, t.tls)
 		c.conn, err = secure, secure.HandshakeContext(ctx)
 	}

@@ -2,9 +2,11 @@ package httpdriver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"strings"
@@ -12,6 +14,7 @@ import (
 	"time"
 
 	"sluice/internal/catalog"
+	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/driver/access"
 )
 
@@ -48,17 +51,32 @@ func (t *http2) next() *http.Transport {
 }
 
 func (t *http2) roundTrip(ctx context.Context, deadline time.Time, r *request) (response, error) {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	var connected atomic.Bool
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+	if !time.Now().Before(deadline) {
+		return response{}, errors.Join(errNotSent, context.DeadlineExceeded)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := time.AfterFunc(time.Until(deadline), func() { cancel(context.DeadlineExceeded) })
+	defer timeout.Stop()
+	var conn atomic.Pointer[net.Conn]
+	var begun atomic.Bool
+	trace := &httptrace.ClientTrace{
+		GotConn:          func(got httptrace.GotConnInfo) { conn.Store(&got.Conn) },
+		WroteHeaderField: func(string, []string) { begun.Store(true) }, // which is called before any of them leaves
+	}
+	if r.unrepeatable {
+		trace.WroteRequest = func(httptrace.WroteRequestInfo) { timeout.Reset(time.Until(driver.AnswerBy(r.began, deadline))) }
+	}
+	ctx = httptrace.WithClientTrace(ctx, trace)
 	outgoing, err := t.build(ctx, r)
 	if err != nil {
 		return response{}, errors.Join(errNotSent, err)
 	}
 	incoming, err := t.next().RoundTrip(outgoing)
 	if err != nil {
-		if !connected.Load() || wasNotProcessed(err) {
+		err = causeOf(ctx, err, conn.Load())
+		// Unless ctx has ended, RoundTrip has waited for the goroutine that writes the request.
+		if conn.Load() == nil || !begun.Load() && ctx.Err() == nil || wasNotProcessed(err) {
 			err = errors.Join(errNotSent, err)
 		}
 		return response{}, err
@@ -78,6 +96,18 @@ func (t *http2) roundTrip(ctx context.Context, deadline time.Time, r *request) (
 		got.body, got.head, got.tooLong = nil, got.body, true
 	}
 	return got, err
+}
+
+// causeOf returns what is behind an error that says only that a request was stopped. conn may be nil.
+func causeOf(ctx context.Context, err error, conn *net.Conn) error {
+	switch {
+	case errors.Is(err, context.Canceled):
+		return cmp.Or(context.Cause(ctx), err)
+	case conn != nil && err.Error() == "http2: client conn is closed":
+		_, cause := (*conn).Read(make([]byte, 1)) // TLS repeats the alert that has ended a connection
+		return cmp.Or(cause, err)
+	}
+	return err
 }
 
 // wasNotProcessed reports whether the server has said that it did nothing with a request (RFC 9113, section 8.7): by a GOAWAY

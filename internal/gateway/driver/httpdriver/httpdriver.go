@@ -145,8 +145,7 @@ func (d *Driver) Store(ctx context.Context, deadline time.Time, records *catalog
 
 // Send implements driver.Driver.
 func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
-	isUnrepeatable := call.Tool.Tier != catalog.Read && call.Tool.Dedupe == catalog.DedupeNone
-	answer, response := d.exchangeAs(ctx, deadline, call.Request(), call.Values(), isUnrepeatable, d.dedupeHeaders(call, deadline))
+	answer, response := d.exchangeAs(ctx, deadline, call.Request(), call.Values(), call.Unrepeatable(), d.dedupeHeaders(call, deadline))
 	switch answer.Kind {
 	case driver.Done:
 		answer.Value = d.result(response)
@@ -173,10 +172,7 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 func (d *Driver) dedupeHeaders(call *driver.Call, deadline time.Time) []header {
 	switch call.Tool.Dedupe {
 	case catalog.DedupeKey:
-		if d.service.KeyFormat == catalog.KeyQuoted {
-			return []header{{d.service.HTTP.KeyHeader, strconv.Quote(call.Key)}}
-		}
-		return []header{{d.service.HTTP.KeyHeader, call.Key}}
+		return []header{d.keyHeader(call.Key)}
 	case catalog.DedupeLookup:
 		if !call.Deadline.IsZero() {
 			deadline = call.Deadline
@@ -187,6 +183,13 @@ func (d *Driver) dedupeHeaders(call *driver.Call, deadline time.Time) []header {
 		}
 	}
 	return nil
+}
+
+func (d *Driver) keyHeader(key string) header {
+	if d.service.KeyFormat == catalog.KeyQuoted {
+		key = strconv.Quote(key)
+	}
+	return header{d.service.HTTP.KeyHeader, key}
 }
 
 // Lookup implements driver.Driver.
@@ -218,9 +221,10 @@ func (d *Driver) exchangeAs(ctx context.Context, deadline time.Time, pattern *ca
 	if err != nil {
 		return driver.Answer{Kind: driver.Refused, NotSent: true, Reason: "the request cannot be made: " + err.Error()}, response{}
 	}
+	request.began = time.Now()
 	token, err := d.bearer.Token(ctx, deadline)
 	if err != nil {
-		return driver.Answer{Kind: driver.Retry, NotSent: true, Reason: "not sent: " + driver.Describe(err)}, response{}
+		return driver.Unsent("not sent: " + driver.Describe(err)), response{}
 	}
 	if token != nil {
 		request.headers = append(request.headers, header{"Authorization", token.Header})
@@ -231,8 +235,10 @@ func (d *Driver) exchangeAs(ctx context.Context, deadline time.Time, pattern *ca
 	}
 	got, err := d.transport.roundTrip(ctx, deadline, request)
 	switch {
+	case access.RejectsCertificate(err):
+		return driver.Unsent("cannot connect: " + access.ErrCertificateRejected.Error()), response{}
 	case errors.Is(err, errNotSent):
-		return driver.Answer{Kind: driver.Retry, NotSent: true, Reason: "cannot connect: " + driver.Describe(err)}, response{}
+		return driver.Unsent("cannot connect: " + driver.Describe(err)), response{}
 	case err != nil:
 		return driver.Answer{Kind: driver.NoAnswer, Reason: "no answer: " + driver.Describe(err)}, response{}
 	case token != nil && d.bearer.Answered(token, got.status): // whatever signs it shows
@@ -284,7 +290,7 @@ func (d *Driver) query(pattern *catalog.Request, values *template.Values) string
 	if len(pattern.Query) == 0 && d.service.HTTP.URL.RawQuery == "" {
 		return ""
 	}
-	query := d.service.HTTP.URL.Query()
+	query, _ := url.ParseQuery(strings.ReplaceAll(d.service.HTTP.URL.RawQuery, ";", "%3B")) // which would drop a parameter with a semicolon
 	for _, parameter := range pattern.Query {
 		for _, value := range parameter.Value.List(values) {
 			query.Add(parameter.Name, value)

@@ -2,10 +2,11 @@ package httpdriver
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/google/uuid"
 
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
@@ -22,7 +23,7 @@ func (d *Driver) Rehearse(ctx context.Context, deadline time.Time, steps []drive
 	no.Op = &wire.Op{Kind: wire.Op_CHECK, Min: new(int64(1)), Refused: true}
 	steps = append(slices.Clone(steps[:writes]), yes, no)
 	for range writes + 1 {
-		intent := driver.Intent{Key: "rehearsal-" + rand.Text(), Steps: steps}
+		intent := driver.Intent{Key: driver.SpellKey(uuid.New(), driver.KeyFormOf(d.service)), Steps: steps}
 		verdicts, answer := d.Decide(ctx, deadline, &driver.Batch{Intents: []driver.Intent{intent}})
 		if answer.Kind != driver.Done {
 			return answer

@@ -31,7 +31,8 @@ type request struct {
 	headers      []header // a later one replaces an earlier one of the same name
 	body         []byte   // nil for none
 	maxBody      int      // of the response, if that may be longer than max_answer
-	unrepeatable bool     // see briefIdle
+	unrepeatable bool     // see briefIdle, and driver.AnswerBy, which takes
+	began        time.Time
 
 	rendered, encoded []byte // room for the body, and for all of it in HTTP/1.1
 }

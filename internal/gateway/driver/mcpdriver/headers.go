@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/tidwall/gjson"
+
+	"sluice/internal/gateway/driver"
 )
 
 // Over HTTP, a tool's schema may ask that an argument is repeated in a header, and its server then rejects a call without it.
@@ -27,9 +29,10 @@ const (
 
 // listing is one try to learn the schemas of the server's tools.
 type listing struct {
-	ended    chan struct{}
-	schemas  map[string]gjson.Result // nil unless calls may go by it
-	failures int                     // in a row, with this one
+	ended     chan struct{}
+	schemas   map[string]gjson.Result // nil unless calls may go by it
+	throttled *driver.Answer          // if that has ended it, which says nothing of whether the server lists its tools
+	failures  int                     // in a row, with this one
 }
 
 // listings has the latest.
@@ -38,16 +41,18 @@ type listings struct {
 	latest *listing
 }
 
-// schemas returns nil if they are not known within a tenth of the service's time-out.
-func (d *Driver) schemas(ctx context.Context) map[string]gjson.Result {
+// schemas fails if they are not known within a tenth of the service's time-out.
+func (d *Driver) schemas(ctx context.Context) (map[string]gjson.Result, *driver.Answer) {
 	l := d.list()
 	select {
 	case <-l.ended:
-		return l.schemas
+		if l.schemas != nil || l.throttled != nil {
+			return l.schemas, l.throttled
+		}
 	case <-time.After(d.service.Timeout / 10):
 	case <-ctx.Done():
 	}
-	return nil
+	return nil, new(driver.Unsent("not sent, as the server has yet to list its tools"))
 }
 
 // list returns the latest listing, and first starts another if that has failed.
@@ -69,11 +74,15 @@ func (d *Driver) list() *listing {
 	d.listings.latest = l
 	go func() {
 		defer close(l.ended)
-		tools, err := d.Tools(d.life)
-		if err != nil {
+		tools, failure := d.tools(d.life)
+		if failure != nil && failure.Throttled {
+			l.throttled = failure
+			return
+		}
+		if failure != nil {
 			l.failures++
 		}
-		if err != nil && l.failures < maxFailedListings {
+		if failure != nil && l.failures < maxFailedListings {
 			return
 		}
 		l.schemas = map[string]gjson.Result{}
@@ -92,14 +101,15 @@ func (l *listings) forget() {
 	l.latest = nil
 }
 
-// headersFor returns the headers of a call in a session, and reports whether they are known.
-func (d *Driver) headersFor(ctx context.Context, s *session, tool string, arguments []byte) (_ http.Header, known bool) {
+// headersFor returns the headers of a call in a session, or else that call's fate.
+func (d *Driver) headersFor(ctx context.Context, s *session, tool string, arguments []byte) (http.Header, *driver.Answer) {
 	if d.shared() || s.InitializeResult().ProtocolVersion < headersSince {
-		return nil, true
+		return nil, nil
 	}
-	schemas, headers := d.schemas(ctx), http.Header{}
+	schemas, failure := d.schemas(ctx)
+	headers := http.Header{}
 	addHeaders(headers, schemas[tool], gjson.ParseBytes(arguments))
-	return headers, schemas != nil
+	return headers, failure
 }
 
 func addHeaders(headers http.Header, schema, object gjson.Result) {

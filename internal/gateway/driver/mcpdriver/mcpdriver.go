@@ -43,50 +43,69 @@ func New(service *catalog.Service) *Driver {
 
 // Send implements driver.Driver.
 func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+	began := time.Now()
+	preparing, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	s, err := d.session(ctx)
-	if err != nil {
-		return driver.Answer{Kind: driver.Retry, Reason: "cannot connect: " + driver.Describe(err)}
-	}
-	defer d.release(s)
-	if s.suspect.Load() {
-		return driver.Answer{Kind: driver.Retry, Reason: "not sent, as a call has timed out and the server may have hung"}
-	}
-	if failure := s.confirm(ctx); failure != nil {
-		d.drop(s)
-		d.dropFree()
+	s, failure := d.session(preparing)
+	if failure != nil {
 		return *failure
 	}
+	defer d.release(s)
 	upstream := call.Request().Upstream
 	arguments := upstream.Arguments.Append(nil, call.Values())
-	headers, known := d.headersFor(ctx, s, upstream.Tool, arguments)
-	if !known {
-		return driver.Answer{Kind: driver.Retry, Reason: "not sent, as the server has yet to list its tools"}
+	headers, failure := d.prepare(preparing, s, upstream.Tool, arguments)
+	if failure != nil {
+		return *failure
 	}
+	answerBy := deadline
+	if call.Unrepeatable() {
+		answerBy = driver.AnswerBy(began, deadline)
+	}
+	ctx, hangUp := context.WithDeadline(ctx, answerBy)
+	defer hangUp()
 	ctx, post := watchPost(ctx)
-	post.headers = headers
+	post.headers, post.sendBy = headers, deadline
 	result, err := s.call(ctx, &mcp.CallToolParams{Name: upstream.Tool, Arguments: json.RawMessage(arguments)})
 	if err == nil {
 		return d.answer(call, result, valueOf(post.raw()))
 	}
-	reply := post.failure()
-	switch {
+	d.tendAfterFailure(ctx, s, post)
+	switch reply, turnedAway := post.failure(), post.turnedAway.Load(); {
+	case turnedAway != nil:
+		return *turnedAway
+	case !post.begun.Load(): // as when the session has just ended
+		return driver.Unsent("not sent: " + driver.Describe(err))
+	case reply == nil:
+		return driver.Answer{Reason: "no answer: " + driver.Describe(err)}
+	default:
+		return d.failed(call, reply)
+	}
+}
+
+// prepare returns the headers of a call that may now go in a session, or else that call's fate.
+func (d *Driver) prepare(ctx context.Context, s *session, tool string, arguments []byte) (http.Header, *driver.Answer) {
+	if s.suspect.Load() {
+		return nil, new(driver.Unsent("not sent, as a call has timed out and the server may have hung"))
+	}
+	if failure := s.confirm(ctx); failure != nil {
+		if !failure.Throttled {
+			d.drop(s)
+			d.dropFree()
+		}
+		return nil, failure
+	}
+	return d.headersFor(ctx, s, tool, arguments)
+}
+
+// tendAfterFailure decides what becomes of a session in which a call has failed.
+func (d *Driver) tendAfterFailure(ctx context.Context, s *session, post *post) {
+	switch turnedAway := post.turnedAway.Load(); {
+	case turnedAway != nil && turnedAway.Throttled: // or handshakes would use up the server's rate
 	case d.shared() && errors.Is(ctx.Err(), context.DeadlineExceeded):
 		d.probe(s)
-	case reply == nil && (ctx.Err() == nil || !d.shared()):
+	case post.failure() == nil && (ctx.Err() == nil || !d.shared()):
 		d.drop(s)
 	}
-	if answer := post.turnedAway.Load(); answer != nil {
-		return *answer
-	}
-	if !post.begun.Load() { // as when the session has just ended
-		return driver.Answer{Kind: driver.Retry, Reason: "not sent: " + driver.Describe(err)}
-	}
-	if reply == nil {
-		return driver.Answer{Reason: "no answer: " + driver.Describe(err)}
-	}
-	return d.failed(call, reply)
 }
 
 // failed reads a protocol error, which refuses a call only if it shows a declared sign. Its code alone
@@ -214,21 +233,36 @@ func valueOf(result []byte) []byte {
 }
 
 // Tools lists the server's tools.
-func (d *Driver) Tools(ctx context.Context) (tools []*mcp.Tool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, startTimeout+d.service.Timeout)
-	defer cancel()
-	s, err := d.session(ctx)
-	if err != nil {
-		return nil, fmt.Errorf("cannot connect: %s", driver.Describe(err))
-	}
-	defer d.release(s)
-	for tool, err := range s.Tools(ctx, nil) {
-		if err != nil {
-			return nil, fmt.Errorf("cannot list its tools: %s", driver.Describe(err))
-		}
-		tools = append(tools, tool)
+func (d *Driver) Tools(ctx context.Context) ([]*mcp.Tool, error) {
+	tools, failure := d.tools(ctx)
+	if failure != nil {
+		return nil, errors.New(failure.Reason)
 	}
 	return tools, nil
+}
+
+func (d *Driver) tools(ctx context.Context) (tools []*mcp.Tool, failure *driver.Answer) {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout+d.service.Timeout)
+	defer cancel()
+	s, failure := d.session(ctx)
+	if failure != nil {
+		return nil, failure
+	}
+	defer d.release(s)
+	for cursor := ""; ; {
+		ctx, post := watchPost(ctx)
+		page, err := s.ListTools(ctx, &mcp.ListToolsParams{Cursor: cursor})
+		if turnedAway := post.turnedAway.Load(); turnedAway != nil {
+			return nil, beforeTheCall(turnedAway)
+		}
+		if err != nil {
+			return nil, new(driver.Unsent("cannot list its tools: " + driver.Describe(err)))
+		}
+		tools, cursor = append(tools, page.Tools...), page.NextCursor
+		if cursor == "" {
+			return tools, nil
+		}
+	}
 }
 
 // Check compares the configuration with the tools that the server lists, and calls none.

@@ -113,6 +113,9 @@ type recordingConnection struct {
 func (c *recordingConnection) Write(ctx context.Context, message jsonrpc.Message) error {
 	request, _ := message.(*jsonrpc.Request)
 	if watched, _ := ctx.Value(postKey{}).(*post); watched != nil && request != nil && request.IsCall() {
+		if isPast(watched.sendBy) {
+			return context.DeadlineExceeded
+		}
 		watched.begun.Store(true)
 		c.calls.Store(request.ID, &watched.recording)
 		context.AfterFunc(ctx, func() { c.calls.Delete(request.ID) })

@@ -3,10 +3,7 @@ package mcpdriver
 import (
 	"context"
 	"errors"
-	"fmt"
-	"maps"
 	"net/http"
-	"net/http/httptrace"
 	"os"
 	"os/exec"
 	"slices"
@@ -31,6 +28,8 @@ const (
 	maxFreeSessions = 64
 	// spareFor is how long an unused session is kept beside a newer one. A server may allow few, and other gateways need theirs.
 	spareFor = time.Second
+	// sessionlessSince is a revision of the protocol.
+	sessionlessSince = "2026-07-28"
 )
 
 // inherited is all that a server sees of the gateway's environment, which holds other services' secrets.
@@ -53,6 +52,8 @@ type session struct {
 	ready chan struct{} // closed once there is one of
 	*mcp.ClientSession
 	err error
+
+	turnedAway atomic.Pointer[driver.Answer] // the answer that has ended its handshake, if any
 
 	stop context.CancelFunc // closes it, once its calls have returned
 	kill context.CancelFunc // ends its process
@@ -77,8 +78,36 @@ func (p *sessions) Close() {
 
 func (p *sessions) shared() bool { return len(p.service.MCP.Command) > 0 }
 
-// session returns one that the caller must release.
-func (p *sessions) session(ctx context.Context) (*session, error) {
+func (s *session) isReady() bool {
+	select {
+	case <-s.ready:
+		return true
+	default:
+		return false
+	}
+}
+
+// session returns one that the caller must release, or else the fate of its call.
+//
+// The revisions without sessions have no ping, so their handshake is repeated in its place. Otherwise:
+//
+//	a server goes back to a revision with sessions     it answers each call with 400, as a newer one may after running the tool
+func (p *sessions) session(ctx context.Context) (*session, *driver.Answer) {
+	for {
+		s, err := p.take(ctx)
+		switch {
+		case err != nil && s != nil && s.turnedAway.Load() != nil:
+			return nil, beforeTheCall(s.turnedAway.Load())
+		case err != nil:
+			return nil, new(driver.Unsent("cannot connect: " + driver.Describe(err)))
+		case s.freed.IsZero() || s.InitializeResult().ProtocolVersion < sessionlessSince:
+			return s, nil
+		}
+		p.drop(s)
+	}
+}
+
+func (p *sessions) take(ctx context.Context) (*session, error) {
 	p.mu.Lock()
 	if err := errors.Join(p.life.Err(), ctx.Err()); err != nil {
 		p.mu.Unlock()
@@ -114,12 +143,12 @@ func (s *session) confirm(ctx context.Context) (failure *driver.Answer) {
 	ctx, post := watchPost(ctx)
 	err := s.Ping(ctx, nil)
 	if answer := post.turnedAway.Load(); answer != nil {
-		return answer
+		return beforeTheCall(answer)
 	}
 	if reply := post.failure(); err == nil || reply != nil && reply.Code == jsonrpc.CodeMethodNotFound {
 		return nil
 	}
-	return &driver.Answer{Kind: driver.Retry, Reason: "not sent, as the server did not answer a ping in the session that was kept"}
+	return new(driver.Unsent("not sent, as the server did not answer a ping in the session that was kept"))
 }
 
 func (p *sessions) release(s *session) {
@@ -157,7 +186,7 @@ func (p *sessions) open() *session {
 			&mcp.ClientOptions{MultiRoundTrip: &mcp.MultiRoundTripOptions{Disabled: true}}) // which would resend a call
 		starting, cancel := context.WithTimeout(wanted, startTimeout)
 		defer cancel()
-		if s.ClientSession, s.err = client.Connect(starting, p.transport(alive), nil); s.err != nil {
+		if s.ClientSession, s.err = client.Connect(starting, p.transport(alive, s), nil); s.err != nil {
 			p.drop(s)
 			close(s.ready)
 			return
@@ -218,14 +247,14 @@ func (s *session) call(ctx context.Context, params *mcp.CallToolParams) (*mcp.Ca
 	return s.CallTool(ctx, params)
 }
 
-func (p *sessions) transport(alive context.Context) mcp.Transport {
+func (p *sessions) transport(alive context.Context, s *session) mcp.Transport {
 	config := p.service.MCP
 	if len(config.Command) == 0 {
 		// A new connection for each request, since losing a race with the server's closing an idle one would put a call in doubt.
 		next := access.Transport(p.service)
 		next.DisableKeepAlives = true
 		client := &http.Client{
-			Transport:     &poster{p.service.HTTP.Headers, p.bearer.Wrap(next)},
+			Transport:     &poster{s, p.service.HTTP.Headers, p.bearer.Wrap(next)},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		}
 		return &mcp.StreamableClientTransport{Endpoint: p.service.HTTP.URL.String(), HTTPClient: client, DisableStandaloneSSE: true}
@@ -239,67 +268,4 @@ func (p *sessions) transport(alive context.Context) mcp.Transport {
 	}
 	command.Env = append(command.Env, config.Env...) // its stderr is dropped, as it may echo these
 	return recordingTransport{process{command}}
-}
-
-// post is what is known of a call that the library does not pass on.
-type post struct {
-	recording
-	headers    http.Header                   // see headers.go
-	begun      atomic.Bool                   // it has been handed to the transport, which the library does before its call returns
-	turnedAway atomic.Pointer[driver.Answer] // if it is known to have had no effect
-}
-
-type postKey struct{}
-
-func watchPost(ctx context.Context) (context.Context, *post) {
-	p := &post{}
-	return context.WithValue(ctx, postKey{}, p), p
-}
-
-// turnAway is the statuses that come before a tool runs.
-var turnAway = []int{http.StatusUnauthorized, http.StatusForbidden, http.StatusTooManyRequests}
-
-// isTurnedAway also takes 404 for a forgotten session, and 400 too, as servers that follow the TypeScript SDK's examples mean it.
-// Within a session a tool's errors come with 200. Without one they may come with either status, after the tool has taken effect.
-func isTurnedAway(request *http.Request, status int) bool {
-	forgotten := status == http.StatusNotFound || status == http.StatusBadRequest
-	return slices.Contains(turnAway, status) || forgotten && request.Header.Get("Mcp-Session-Id") != ""
-}
-
-// poster adds the service's headers to each request, and watches a call's first.
-type poster struct {
-	headers map[string]string
-	next    http.RoundTripper
-}
-
-func (p *poster) RoundTrip(request *http.Request) (*http.Response, error) {
-	request = request.Clone(request.Context())
-	for name, value := range p.headers {
-		request.Header.Set(name, value)
-	}
-	watched, _ := request.Context().Value(postKey{}).(*post)
-	if watched == nil {
-		return p.next.RoundTrip(request)
-	}
-	maps.Copy(request.Header, watched.headers)
-	resumed := watched.begun.Swap(true)
-	var connected atomic.Bool // which it is only after the TLS handshake
-	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }}
-	response, err := p.next.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(), trace)))
-	if err == nil {
-		response.Body = watched.tee(response.Body)
-	}
-	if resumed {
-		return response, err
-	}
-	if err != nil && !connected.Load() {
-		watched.turnedAway.Store(&driver.Answer{Kind: driver.Retry, Reason: "cannot connect: " + driver.Describe(err)})
-	} else if err == nil && isTurnedAway(request, response.StatusCode) {
-		watched.turnedAway.Store(&driver.Answer{
-			Kind: driver.Retry, Reason: fmt.Sprintf("the server answered %d", response.StatusCode),
-			Throttled:  response.StatusCode == http.StatusTooManyRequests,
-			RetryAfter: driver.RetryAfter(response.Header.Get("Retry-After"), response.Header.Get("Date")),
-		})
-	}
-	return response, err
 }

@@ -21,6 +21,9 @@ func messageID(key string, message *catalog.Message) string {
 	return fmt.Sprintf("<%s@%s>", key, domain)
 }
 
+// lineFeeds leaves no CR, after which quotedprintable drops the next LF if only encoded bytes come between the two.
+var lineFeeds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
 // compose returns a message in ASCII, with lines that any server takes.
 func compose(message *catalog.Message, id string, now time.Time) []byte {
 	var out bytes.Buffer
@@ -39,8 +42,8 @@ func compose(message *catalog.Message, id string, now time.Time) []byte {
 	header("Content-Type", "text/plain; charset=utf-8")
 	header("Content-Transfer-Encoding", "quoted-printable")
 	out.WriteString("\r\n")
-	body := quotedprintable.NewWriter(&out)   // which also turns a bare CR or LF into CRLF
-	_, _ = io.WriteString(body, message.Text) // a buffer takes it all
+	body := quotedprintable.NewWriter(&out)                      // which turns each LF into CRLF
+	_, _ = io.WriteString(body, lineFeeds.Replace(message.Text)) // a buffer takes it all
 	_ = body.Close()
 	return out.Bytes()
 }

@@ -41,11 +41,16 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 	if err != nil {
 		return driver.Answer{Kind: driver.Refused, NotSent: true, Reason: "the message cannot be made: " + err.Error()}
 	}
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
+	began := time.Now()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := time.AfterFunc(time.Until(deadline), func() { cancel(context.DeadlineExceeded) })
+	defer timeout.Stop()
 	client, err := d.connect(ctx)
 	if err != nil { // a wrong password is no fault of this message, which can wait
-		return driver.Answer{Kind: driver.Retry, Reason: d.reason(ctx, err)}
+		answer := driver.Unsent(d.reason(ctx, err))
+		answer.Throttled = throttles(replyIn(err))
+		return answer
 	}
 	id := messageID(call.Key, message)
 	body, err := begin(client, message, compose(message, id, time.Now()))
@@ -55,6 +60,7 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 	if err != nil {
 		return d.failed(ctx, err, driver.Retry)
 	}
+	timeout.Reset(time.Until(driver.AnswerBy(began, deadline)))
 	if err := body.Close(); err != nil {
 		return d.failed(ctx, err, driver.NoAnswer)
 	}
@@ -136,12 +142,27 @@ var (
 	tooManyMails = smtp.EnhancedCode{4, 7, 28}
 )
 
+func throttles(reply *smtp.SMTPError) bool {
+	return reply != nil && (reply.EnhancedCode == overQuota || reply.EnhancedCode == congested || reply.EnhancedCode == tooManyMails)
+}
+
+// replyIn returns the server's reply, at whichever step it came, or nil if the error is none.
+func replyIn(err error) *smtp.SMTPError {
+	if plain, ok := errors.AsType[*textproto.Error](err); ok { // from before STARTTLS
+		var code smtp.EnhancedCode
+		_, _ = fmt.Sscanf(plain.Msg, "%d.%d.%d", &code[0], &code[1], &code[2]) // it may have none
+		return &smtp.SMTPError{Code: plain.Code, EnhancedCode: code, Message: plain.Msg}
+	}
+	reply, _ := errors.AsType[*smtp.SMTPError](err)
+	return reply
+}
+
 // failed takes the fate from the server's reply, and is told what silence would mean.
 func (d *Driver) failed(ctx context.Context, err error, silence driver.Kind) driver.Answer {
 	answer := driver.Answer{Kind: silence, Reason: d.reason(ctx, err)}
-	switch reply, ok := errors.AsType[*smtp.SMTPError](err); {
-	case !ok:
-	case reply.EnhancedCode == overQuota, reply.EnhancedCode == congested, reply.EnhancedCode == tooManyMails:
+	switch reply := replyIn(err); {
+	case reply == nil:
+	case throttles(reply):
 		answer.Kind, answer.Throttled = driver.Retry, true
 	case reply.Code == closingDown, reply.Code == authenticationRequired:
 		answer.Kind = driver.Retry
@@ -156,14 +177,11 @@ func (d *Driver) failed(ctx context.Context, err error, silence driver.Kind) dri
 }
 
 func (d *Driver) reason(ctx context.Context, err error) string {
-	if reply, ok := errors.AsType[*smtp.SMTPError](err); ok {
+	if reply := replyIn(err); reply != nil {
 		return fmt.Sprintf("service %s answered %d: %s", d.service.Name, reply.Code, d.redactor.Quote(reply.Message))
-	}
-	if reply, ok := errors.AsType[*textproto.Error](err); ok { // from before STARTTLS
-		return d.reason(ctx, &smtp.SMTPError{Code: reply.Code, Message: reply.Msg})
 	}
 	if errors.Is(err, errNoTLS) {
 		return err.Error()
 	}
-	return "no answer: " + driver.Describe(cmp.Or(ctx.Err(), err))
+	return "no answer: " + driver.Describe(cmp.Or(context.Cause(ctx), err))
 }
