@@ -125,6 +125,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [submitted-work](submitted-work.md), [delays-and-memory](delays-and-memory.md) | tries, parking, inputs that do not fit, and branches; delays by the log's clock, and a bound on workflows that grow |
 | [holds](holds.md) | why a hold that expires is not renewed, and its purchase waits before the commit |
 | [unset-and-old-workers](unset-and-old-workers.md) | a reserved member; a put that expects a value; workers that an upgrade must wait for |
+| [request-fates](request-fates.md) | one rule for every step of a request; slow handshakes, large backlogs, and the writes that a purchase follows |
 | [giving-up](giving-up.md) | what an operator's `give-up` lets go: a mail, a second charge; a check that failed open |
 | [evidence](evidence.md), [failing-effects](failing-effects.md), [placeholders](placeholders.md), [services-audit](services-audit.md) | which answers are believed; a bad effect and an outage; quoting a held call; caches and hung servers |
 | [sdk](sdk.md), [agent-frameworks](agent-frameworks.md), [four-frameworks](four-frameworks.md), [finished-work](finished-work.md), [agents-contract](agents-contract.md), [repeated-calls](repeated-calls.md), [repeats-in-doubt](repeats-in-doubt.md), [accounting-for-calls](accounting-for-calls.md), [mcp](mcp.md), [postgres](postgres.md) | clients and services |

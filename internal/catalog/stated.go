@@ -3,7 +3,6 @@ package catalog
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"regexp"
 	"slices"
 	"strings"
@@ -165,10 +164,6 @@ func (t *Tool) unstated() (missing []string) {
 	default:
 		add(service, `%s, dedupe = "lookup" if it can be asked, or %s`, statesKeys, atMostOnce)
 	}
-	if t.Service.Driver == DriverHTTP && t.Dedupe == DedupeNone && !t.Service.HTTP.describes(http.StatusTooManyRequests) {
-		add(service, "must say what a 429 means, since a call that it cannot deduplicate would be parked for one: "+
-			"add 429 to retry_statuses if it had no effect, or else say in_doubt.status = [429]")
-	}
 	if !t.declaresResources && !t.inheritsResources {
 		add(tool, `must say what it touches: resources = ["order/{id}"], say, or resources = [] if no other call depends on it`)
 	}
@@ -178,11 +173,6 @@ func (t *Tool) unstated() (missing []string) {
 			`if the service ends each hold at its lifetime, or else late_undo = "park"`)
 	}
 	return missing
-}
-
-// describes reports whether the service's own lists or signs give a meaning to a bare status.
-func (h *HTTP) describes(status int) bool {
-	return slices.Contains(h.Retry, status) || slices.Contains(h.Refuse, status) || h.Throttled.Shown(status, nil, nil) || h.InDoubt.Shown(status, nil, nil)
 }
 
 // safeChoices lists the ways in which a held tool can bring its service's no before the commit.

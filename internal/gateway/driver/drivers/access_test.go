@@ -246,3 +246,10 @@ func TestAServicesOwnQueryKeepsAParameterWithASemicolon(t *testing.T) {
 	url := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprintf(w, "%q", r.URL.Query().Get("sig")) }))
 	sender(t, serviceAt(url+"?sig=a;b", ""))("a", driver.Done, "a;b")
 }
+
+func TestA429HadNoEffectUnlessItsServiceDeclaresOtherwise(t *testing.T) {
+	t.Parallel()
+	url := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTooManyRequests) }))
+	sender(t, serviceAt(url, "retry_statuses = [503]"))("a", driver.Retry, "429")
+	sender(t, serviceAt(url, "in_doubt.status = [429]"))("a", driver.NoAnswer, "429")
+}

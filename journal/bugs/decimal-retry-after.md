@@ -1,0 +1,19 @@
+# decimal-retry-after: a pause of 12.0 seconds is ignored
+
+**Fixed.**
+
+## Who found it, and how it showed
+
+A model that tried bugs which other projects had reported. The request was repeated far too early.
+
+## Cause
+
+The header was read as an integer.
+
+## Fix
+
+It is read as a number.
+
+## Tests
+
+`TestARetryAfterMayHaveAFraction`.

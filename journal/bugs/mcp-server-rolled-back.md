@@ -1,0 +1,23 @@
+# mcp-server-rolled-back: every call is parked after a server returns to sessions
+
+**Fixed.**
+
+## Who found it, and how it showed
+
+A model that held Sluice's assumptions against other projects' documents. All 20 later calls were parked in doubt, and the server had run none.
+
+## Cause
+
+A revision without sessions was negotiated once, and nothing confirmed it.
+
+## Fix
+
+Its handshake is repeated before each call, where older revisions get a ping. Negotiating again only after the 400 would leave one call in doubt, since a newer server may give that status after running the tool.
+
+## Tests
+
+`TestAnMCPServerThatGoesBackToSessionsLosesNoCall`.
+
+## What it cost
+
+One more request for each call.

@@ -1,0 +1,23 @@
+# one-401-stops-the-service: one endpoint takes the token from all others
+
+**Fixed.**
+
+## Who found it, and how it showed
+
+A model that held Sluice's assumptions against other projects' documents. Ten effects always got a 401. After 70 s the service's other tools failed unsent.
+
+## Cause
+
+A 401 discarded the token, and renewals were up to a minute apart.
+
+## Fix
+
+A rejected token stays in use while its renewal is put off. If the renewal has failed, nothing is sent, as before, so no key starts to age.
+
+## Tests
+
+`TestOneEndpointsRejectionsLeaveTheOthersAToken`.
+
+## What it cost
+
+A service that rejects every token gets requests, as it does with a fixed token.

@@ -1,0 +1,23 @@
+# proxy-429-pays-twice: a deciding payment is made again under a new key
+
+**Fixed.**
+
+## Who found it, and how it showed
+
+A model that read the journal. A proxy sends a payment twice and passes on the copy's failure. A 429 no longer counted towards `retry_for`, but any other of the `retry_statuses` did. The test found two more ways: the call's hold expires, or its tool is dropped.
+
+## Cause
+
+The relay reported "no effect" with no verdict, so the workflow aborted and was tried again.
+
+## Fix
+
+A delivery with a key that has left, and stops without a verdict, is in doubt.
+
+## Tests
+
+`TestADecidingCallThatLeftAndWasOnlyTurnedAwayIsInDoubt`. The test that asserted the old result now covers a call that never left.
+
+## What it cost
+
+A call that really was turned away for all that time needs an operator, where its workflow used to abort.
