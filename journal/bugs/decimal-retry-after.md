@@ -4,7 +4,7 @@
 
 ## Who found it, and how it showed
 
-A model that tried bugs which other projects had reported. The request was repeated far too early.
+A model that reviewed 0.3.0. The request was repeated far too early.
 
 ## Cause
 
