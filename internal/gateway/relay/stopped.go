@@ -161,11 +161,11 @@ func (c *Relay) LeaveReceipts(ctx context.Context, effect uint64, databases []st
 	key := c.receiptFor(made)
 	step := &wire.Replay{Step: wire.Replay_RECEIPTS, Only: effect}
 	for _, name := range databases {
-		db, err := c.database(name)
-		if err != nil {
+		if _, err := c.database(name); err != nil {
 			continue // it has left the configuration
 		}
-		if db, err = c.awaitDatabase(ctx, name); err != nil {
+		db, err := c.awaitDatabase(ctx, name)
+		if err != nil {
 			return err
 		}
 		ends := db.TimeOfDay(db.now()).Add(db.service.KeyLifetime - db.service.ClockError)
