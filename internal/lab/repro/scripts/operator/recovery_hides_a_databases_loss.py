@@ -26,6 +26,7 @@ def story():
 [services.db]
 driver = "postgres"
 url = "postgres://sluice@127.0.0.1:{pg.port},127.0.0.1:{spare}/postgres"
+accept_lost_commits = true
 [records.stock]
 service = "db"
 table = "stock"
