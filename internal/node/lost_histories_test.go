@@ -177,7 +177,8 @@ func TestALossHoldsUpNoOtherDatabaseThroughAnIntentThatNoneHas(t *testing.T) {
 
 func startSafe(t *testing.T, address func(string, *pgtest.Database) string, names ...string) (*cluster, map[string]*lossy) {
 	t.Parallel()
-	return launchLossy(t, strings.Replace(lossyConfig, "accept_lost_commits = true", "", 1), address, names...)
+	safe := strings.NewReplacer("accept_lost_commits = true", "", "'URL'", "'URL&target_session_attrs=read-write'")
+	return launchLossy(t, safe.Replace(lossyConfig), address, names...)
 }
 
 func TestByDefaultNothingIsConfirmedThatAStandbyLacks(t *testing.T) {

@@ -4,7 +4,7 @@
 
 **Cause.** Sluice confirmed a commit as soon as the primary had, although it would move to any host of its `url`.
 
-**Fix.** A commit is confirmed once every listed host has flushed it, but for a rival and a superseded primary. `accept_lost_commits` turns that off. See [proving a history](../proving-a-history.md).
+**Fix.** A commit is confirmed once every listed host has flushed it, but for a rival and a superseded primary. `accept_lost_commits` turns that off. Our first version asked the hosts with the `url`'s own `target_session_attrs`, so `read-write` turned every standby away and all commits waited. The check from outside found that. See [proving a history](../proving-a-history.md).
 
 **Test.** `TestByDefaultNothingIsConfirmedThatAStandbyLacks`.
 

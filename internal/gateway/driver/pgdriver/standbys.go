@@ -88,6 +88,7 @@ func (p *primary) listHosts() (hosts []*host) {
 		if slices.ContainsFunc(hosts, func(other *host) bool { return other.row == h.row }) {
 			continue
 		}
+		h.config.ValidateConnect = nil // or target_session_attrs=read-write would turn every standby away
 		h.config.RuntimeParams["application_name"] = "sluice watch"
 		setHosts(h.config, slices.DeleteFunc(hostsOf(p.config), func(other *pgconn.FallbackConfig) bool {
 			return other.Host != listed.Host || other.Port != listed.Port
