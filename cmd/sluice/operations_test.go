@@ -186,7 +186,11 @@ func (d *deployment) awaitReady(i int) {
 	})
 	d.await("its gateway, which may be another process, answers", func() bool {
 		_, err := sluice(d.t.Context(), "status", "--gateway", d.gateways[i], "--timeout", "1m")
-		return err == nil
+		if err != nil && strings.Contains(err.Error(), "connection refused") {
+			return false
+		}
+		d.must(err)
+		return true
 	})
 }
 
