@@ -3,8 +3,6 @@ package node
 import (
 	"context"
 	"log/slog"
-	"maps"
-	"slices"
 
 	"sluice/internal/gateway"
 	"sluice/internal/gateway/view"
@@ -16,10 +14,10 @@ import (
 // Before level 5 the log keeps no such thing, so the gateway then serves, and tells the log after the upgrade.
 func registerCallers(ctx context.Context, g *gateway.Gateway, tokens *auth.Tokens) error {
 	serving := !g.View.AtLevel(5)
-	ask := func(owners map[string]string) (known []string, _ error) {
+	ask := func(entries []auth.Entry) (known []string, _ error) {
 		callers := &wire.Callers{Anyone: tokens == nil, Serving: serving}
-		for _, fingerprint := range slices.Sorted(maps.Keys(owners)) {
-			callers.Owners = append(callers.Owners, &wire.TokenOwner{Fingerprint: fingerprint, Owner: owners[fingerprint]})
+		for _, e := range entries {
+			callers.Owners = append(callers.Owners, &wire.TokenOwner{Fingerprint: e.Fingerprint, Name: e.Name, Owner: e.Owner})
 		}
 		reply, err := wire.UnlessRefused(g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Callers{Callers: callers}}))
 		for _, t := range reply.GetConfiguration().GetCallers().GetOwners() {

@@ -96,4 +96,8 @@ func TestAnIDCommitsOnceThroughTokensBeingTurnedOnAndRenamed(t *testing.T) {
 	file.replace("'accounts'", "'accounts'\nowner = 'billing'")
 	serve(later).curl("Begin", "{'workflow':'invoice/1','attempt':2}").has("outcome.state", "COMMITTED")
 	serve(heir).curl("GetOutcome", "{'workflow':'billing:invoice/1'}").has("state", "UNKNOWN")
+	serve(heir).curl("Begin", "{'workflow':'billing:18','attempt':1}").fails(http.StatusBadRequest, "INVALID", "another token's name")
+
+	file.addWorker("agents") // to replace the heir's, with its owner forgotten
+	c.with(file, heir).wantGatewayRefused(`give it owner = ""`)
 }

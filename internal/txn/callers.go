@@ -52,12 +52,15 @@ func (m *Machine) checkCallers(callers *wire.Callers) *api.Error {
 		return api.Errorf(api.Error_INVALID, "this cluster has run workflows without tokens, and a token's name would make their ids new, "+
 			`so that a retry would commit again: add owner = "" to the tokens of the workers that ran them`)
 	}
-	announced := ownersByToken(callers)
-	for _, t := range known.GetOwners() {
-		if owner, isAnnounced := announced[t.Fingerprint]; isAnnounced && owner != t.Owner {
-			return api.Errorf(api.Error_INVALID, "the token whose sha256 starts with %s has another name or owner than before, which would make its ids new, "+
-				"so that a retry would commit again: give it owner = %q", t.Fingerprint, strings.TrimSuffix(t.Owner, ":"))
+	byToken, byName := map[string]*wire.TokenOwner{}, map[string]*wire.TokenOwner{}
+	for _, t := range slices.Concat(known.GetOwners(), callers.Owners) {
+		for _, first := range []*wire.TokenOwner{byToken[t.Fingerprint], byName[t.Name]} {
+			if first != nil && first.Owner != t.Owner {
+				return api.Errorf(api.Error_INVALID, "token %s, whose sha256 starts with %s, has another owner than it or its name had before. That would make "+
+					"its ids new, so that a retry would commit again: give it owner = %q", t.Name, t.Fingerprint, strings.TrimSuffix(first.Owner, ":"))
+			}
 		}
+		byToken[t.Fingerprint], byName[t.Name] = t, t
 	}
 	return nil
 }

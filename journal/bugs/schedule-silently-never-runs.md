@@ -22,3 +22,7 @@ Tokens that are turned on later must include an heir for a schedule with no owne
 ## What it cost
 
 A token must be added before its schedule.
+
+## What the attempt to break it changed
+
+A signaller's name and a removed token's were accepted as owners. Only a present worker's token counts now.

@@ -24,3 +24,8 @@ A new token under a new name is still a new caller, since nothing connects it wi
 ## What it cost
 
 Adding a token now needs a leader. Removing one does not.
+
+## What the attempt to break it changed
+
+Three accepted files still mailed twice. A replacement token of the same name could lack its `owner`, so now a name keeps its owner too. A new token that was named like the start of the heir's id changed that id's spelling, so such an id is now refused. Both are in the first test.
+The third turns tokens on before `upgrade finish`. It remains: at level 4 nothing records whether a cluster's ids have owners.

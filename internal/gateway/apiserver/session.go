@@ -69,6 +69,10 @@ func (s *server) newSession(ctx context.Context, c *caller) *session {
 // called. In an overload that may be a little later, on another goroutine. decide must not block either.
 func (d *session) admit(r *api.BeginRequest, decide func(begin func() (*api.BeginResponse, error), refusal error)) {
 	asked := d.Recorder.Now()
+	if err := d.caller.CheckID(r.Workflow); err != nil {
+		decide(nil, api.Errorf(api.Error_INVALID, "%v", err))
+		return
+	}
 	r.Workflow, r.Name = d.caller.Workflow(r.Workflow), d.caller.Workflow(r.Name)
 	r.Caller = d.caller.Workflow(r.Caller)
 	if r.Attempt == 0 {

@@ -24,6 +24,9 @@ func (c *caller) own(r *api.SubmitRequest) error {
 	if r.Priority == api.Priority_HIGH && !c.MayUseHighPriority() {
 		return api.Errorf(api.Error_INVALID, "token %s may not submit with the priority high: give it high_priority = true in the file of tokens", c.Name)
 	}
+	if err := c.CheckID(r.Workflow); err != nil {
+		return api.Errorf(api.Error_INVALID, "%v", err)
+	}
 	r.Workflow, r.Name = c.Workflow(r.Workflow), c.Workflow(r.Name)
 	for i, child := range r.Children {
 		r.Children[i] = c.Workflow(child)
@@ -69,6 +72,9 @@ func (s *server) Steer(ctx context.Context, r *api.SteerRequest) (*api.Submissio
 
 func (s *server) Signal(ctx context.Context, r *api.SignalRequest) (*api.SignalResponse, error) {
 	c := callerOf(ctx)
+	if err := c.CheckID(r.Workflow); err != nil {
+		return nil, api.Errorf(api.Error_INVALID, "%v", err)
+	}
 	if !c.MaySignal(r.Workflow) {
 		return nil, api.Errorf(api.Error_INVALID, "token %s may not signal %.300q", c.Name, r.Workflow)
 	}

@@ -1,6 +1,9 @@
 package auth
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -25,11 +28,19 @@ func (c *Caller) Workflow(id string) string {
 	if id == "" {
 		return id // which is no id
 	}
-	owner := c.Owner()
-	if owner == "" && c.hasIDs() && c.others.owns(id) {
-		return ":" + id // or the heir of the ids from before tokens could name another token's workflows
+	if c.CheckID(id) != nil {
+		return ":" + id // which is nobody's
 	}
-	return owner + id
+	return c.Owner() + id
+}
+
+// CheckID keeps the heir of the ids from before tokens from starting or signalling what is spelled like another token's workflow.
+// To give that id another spelling would make it new if the heir had used it before that token was added.
+func (c *Caller) CheckID(id string) error {
+	if c.StatedOwner == nil || *c.StatedOwner != "" || !c.others.owns(id) {
+		return nil
+	}
+	return fmt.Errorf(`token %s has owner = "", so its id %.300q may not start with another token's name and a colon`, c.Name, id)
 }
 
 // ownerSet is every owner that a gateway has heard of, in its file or from the cluster.
@@ -47,19 +58,27 @@ func (s *ownerSet) owns(id string) bool {
 	return hasColon && s.has(name+":")
 }
 
-// Owners returns a test of whether a text is some token's Owner, or nil if there are no tokens.
+// Owners returns a test of whether a text is the Owner of a worker's token, or nil if there are no tokens.
 func (t *Tokens) Owners() func(owner string) bool {
 	if t == nil {
 		return nil
 	}
-	return t.owners.has
+	return func(owner string) bool {
+		callers := slices.Collect(maps.Values(*t.callers.Load()))
+		return slices.ContainsFunc(callers, func(c *Caller) bool { return c.Role == Worker && c.Owner() == owner })
+	}
 }
 
-// Registrar is given each token's Owner, by the start of its hash. It returns every owner that the cluster knows,
-// or an error if the tokens must not be used.
-type Registrar func(owners map[string]string) (known []string, err error)
+// Entry is what the cluster remembers of a token that has ids.
+type Entry struct {
+	Fingerprint string // the start of its hash
+	Name, Owner string
+}
 
-// RegisterWith has r judge the present tokens, and from now on each file that has a new token or a new owner.
+// Registrar returns every owner that the cluster knows, or an error if the tokens must not be used.
+type Registrar func(entries []Entry) (known []string, err error)
+
+// RegisterWith has r judge the present tokens, and from now on each file that has a new entry.
 func (t *Tokens) RegisterWith(r Registrar) error {
 	t.changing.Lock()
 	defer t.changing.Unlock()
@@ -70,26 +89,27 @@ func (t *Tokens) RegisterWith(r Registrar) error {
 // register asks nobody about a file that only takes tokens away, so that a revocation needs no leader.
 func (t *Tokens) register(callers map[string]*Caller) error {
 	const fingerprintLength = 16
-	owners, isNews := map[string]string{}, t.registered == nil
-	for hash, c := range callers {
-		if c.hasIDs() {
-			before, known := t.registered[hash[:fingerprintLength]]
-			owners[hash[:fingerprintLength]] = c.Owner()
-			isNews = isNews || !known || before != c.Owner()
+	var entries []Entry
+	present, isNews := map[Entry]bool{}, t.registered == nil
+	for _, hash := range slices.Sorted(maps.Keys(callers)) {
+		if c := callers[hash]; c.hasIDs() {
+			entry := Entry{hash[:fingerprintLength], c.Name, c.Owner()}
+			entries, present[entry] = append(entries, entry), true
+			isNews = isNews || !t.registered[entry]
 		}
 	}
 	if t.registrar != nil && isNews {
-		known, err := t.registrar(owners)
+		known, err := t.registrar(entries)
 		if err != nil {
 			return err
 		}
 		for _, owner := range known {
 			t.owners.add(owner)
 		}
-		t.registered = owners
+		t.registered = present
 	}
-	for _, owner := range owners {
-		t.owners.add(owner)
+	for _, entry := range entries {
+		t.owners.add(entry.Owner)
 	}
 	return nil
 }

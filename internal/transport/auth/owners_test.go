@@ -24,7 +24,7 @@ func TestAChangedFileNeedsTheRegistrarUnlessItOnlyRevokes(t *testing.T) {
 		t.Fatal(err)
 	}
 	var verdict error
-	if err := tokens.RegisterWith(func(map[string]string) ([]string, error) { return nil, verdict }); err != nil {
+	if err := tokens.RegisterWith(func([]Entry) ([]string, error) { return nil, verdict }); err != nil {
 		t.Fatal(err)
 	}
 
@@ -34,5 +34,8 @@ func TestAChangedFileNeedsTheRegistrarUnlessItOnlyRevokes(t *testing.T) {
 	}
 	if err := errors.Join(os.WriteFile(path, onlyAnn, 0o600), tokens.file.load()); err != nil || tokens.Find(bob) != nil || tokens.Find(ann) == nil {
 		t.Errorf("the revocation of one token gives %v", err)
+	}
+	if isOwner := tokens.Owners(); isOwner("bob:") || !isOwner("ann:") {
+		t.Error("a schedule's owner is not judged by the present tokens")
 	}
 }

@@ -219,7 +219,7 @@ type Tokens struct {
 
 	changing   sync.Mutex
 	registrar  Registrar
-	registered map[string]string // what that has accepted last
+	registered map[Entry]bool // what that has accepted last
 }
 
 type tokenFile struct {
