@@ -20,6 +20,6 @@ func init() {
 		one("promise-holds-no-minimum", postgres+"promise.go", "r.least(op)-r.floor-added[op.Field]", "-added[op.Field]"),
 		one("promise-pins-no-parent", postgres+"promise.go", "if !hasParent(key, values, steps, rows) {", "if false {"),
 		one("fold-rehearses-no-insert", postgres+"promisefold.go", "in.noteWrites(before)", ""),
-		one("fold-forgets-its-own-holds", postgres+"promisefold.go", "r.held += p.held", ""),
+		one("fold-forgets-its-own-holds", postgres+"promisefold.go", "r.held += p.held", "_ = r"),
 	)
 }

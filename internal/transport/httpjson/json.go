@@ -22,6 +22,7 @@ import (
 var hidden = map[protoreflect.FullName]bool{
 	"sluice.v1.Answer.tag":               true,
 	"sluice.v1.Answer.order_independent": true,
+	"sluice.v1.Answer.failure_counts":    true,
 	"sluice.v1.Answer.receipt":           true,
 	"sluice.v1.Answer.tool_kind":         true,
 	"sluice.v1.Answer.waits":             true,
