@@ -12,6 +12,6 @@ Beyond its bound a request is `OVERLOADED`. Heartbeats, notes and returns are ne
 The three SDKs' waits for a result pause for 5 s after that refusal, and ask again. An SDK of 0.3.0 raises it.
 We did not answer the excess at once, as if its wait had run out. Old SDKs would have needed no change, but would have polled twice a second for each.
 
-**Tests.** `TestAFullStreamRefusesRequestsAndStillReadsHeartbeats`, and the script of the same name in `internal/lab/repro/scripts/core`, which also shows Python's pause.
+**Tests.** `TestAFullStreamRefusesRequestsAndStillReadsHeartbeats`, `TestAwaitAsksAgainIfItsGatewayHasNoRoomForTheWait`, and the script of the same name in `internal/lab/repro/scripts/core`, which also shows Python's pause.
 
 **Cost.** A stream may have twice as many requests under way. A result beyond the bound may be heard some seconds late, or later while those within it stay unfinished.
