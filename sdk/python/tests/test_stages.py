@@ -1,10 +1,14 @@
 """docs/stages.md shows what works. These are the mistakes."""
 
+import dataclasses
+import json
+
 import pytest
 
 import sluice
+from sluice import sluice_pb2 as pb
 from sluice._runs.submissions import submit_request
-from sluice._runs.woke import Ending, Woke
+from sluice._runs.woke import Ending, Woke, woke_from_wire
 
 
 def test_a_handler_must_be_a_workflow_that_takes_the_input_and_has_no_handler():
@@ -42,7 +46,7 @@ def test_an_answer_that_is_not_known_is_an_error():
         return Ending(state, name, "", None, too_large, "")
 
     effects = [call("twice", "DONE"), call("twice", "DONE"), call("slow", "PENDING"), call("big", "DONE", True)]
-    woke = Woke(True, None, effects, [], None, lambda: None)
+    woke = Woke(True, None, effects, [], None)
     assert not woke.refused()
     for tool, words in [("twice", "2 times"), ("slow", "PENDING"), ("big", "too large"), ("typo", "no held call")]:
         with pytest.raises(sluice.SluiceError, match=words):
@@ -50,14 +54,21 @@ def test_an_answer_that_is_not_known_is_an_error():
 
 
 def test_an_answer_that_was_not_kept_is_an_error():
-    woke = Woke(False, None, [Ending("DONE", "insert", "", None, False, "", True)], [], None, lambda: None)
+    woke = Woke(False, None, [Ending("DONE", "insert", "", None, False, "", True)], [], None)
     with pytest.raises(sluice.SluiceError, match="keeps none"):
         woke.answer("insert")
 
 
 def test_only_a_look_at_a_failed_call_counts_as_reading_of_it():
     seen = []
-    effects = [Ending("DONE", "note", "", 1, False, ""), Ending("FAILED", "book", "", None, False, "full")]
-    woke = Woke(False, None, effects, [], None, lambda: seen.append(True))
+    effects = [pb.Ending(state="DONE", name="note", result_json="1"), pb.Ending(state="FAILED", name="book")]
+    woke = woke_from_wire(pb.Woke(effects=effects), lambda: seen.append(True))
     assert not woke.timed_out and not woke.refused("note") and woke.answer("note") == 1 and not seen
     assert woke.refused("book") and woke.refused() and woke.effects and len(seen) == 3
+
+
+def test_woke_is_plain_data_and_to_copy_it_counts_as_reading():
+    seen = []
+    woke = woke_from_wire(pb.Woke(effects=[pb.Ending(state="FAILED", name="book")]), lambda: seen.append(True))
+    news = json.loads(json.dumps(dataclasses.asdict(woke)))
+    assert list(news) == ["timed_out", "signal", "effects", "children", "failure"] and seen

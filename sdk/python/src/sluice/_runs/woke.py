@@ -1,8 +1,8 @@
 """What a stage is told of the things that it waited for. docs/stages.md is the guide."""
 
 from collections.abc import Callable
-from dataclasses import dataclass, field
-from typing import Any, Literal, cast
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any, Literal, cast
 
 from .. import sluice_pb2 as pb
 from .._errors import Code, SluiceError
@@ -30,6 +30,12 @@ class Ending:
     """It is DONE, but its answer was not kept, as of a SQL statement that is part of its commit."""
 
 
+class _Effects(list[Ending]):
+    """Carries whom to tell of a look at a refusal, so that the fields of `Woke` stay plain data."""
+
+    saw_refusal: Callable[[], None]
+
+
 @dataclass(frozen=True)
 class Woke:
     """Why a stage, or the handler of a failure, is run. It is the same in every run."""
@@ -38,17 +44,18 @@ class Woke:
     """Something that it waited for has not come."""
     signal: Any
     """The signal's value, as plain JSON."""
-    _effects: list[Ending]
+    effects: list[Ending]
+    """The held calls of the run that submitted it, in order, and then each record whose write is not DONE."""
     children: list[Ending]
     """In the order of `after`."""
     failure: Ending | None
     """The workflow whose `on_failure` this is."""
-    _saw_refusal: Callable[[], None] = field(repr=False, compare=False)
 
-    @property
-    def effects(self) -> list[Ending]:
-        """The held calls of the run that submitted it, in order, and then each record whose write is not DONE."""
-        return self._show(self._effects)
+    if not TYPE_CHECKING:  # or a misspelled attribute would pass
+
+        def __getattribute__(self, name: str) -> Any:
+            value = super().__getattribute__(name)
+            return self._show(list(value)) if name == "effects" else value
 
     def refused(self, tool: str | Callable[..., Any] | None = None) -> bool:
         """Whether a call of that tool, or of any, will never take effect: it was refused, given up or dropped."""
@@ -68,21 +75,23 @@ class Woke:
         return call.result
 
     def _show(self, calls: list[Ending]) -> list[Ending]:
-        if any(call.state in ("FAILED", "DROPPED") for call in calls):
-            self._saw_refusal()
+        effects = vars(self)["effects"]
+        if isinstance(effects, _Effects) and any(call.state in ("FAILED", "DROPPED") for call in calls):
+            effects.saw_refusal()
         return calls
 
     def _calls(self, tool: Any) -> list[Ending]:
         name = tool if isinstance(tool, str) else tool._sluice_declared.name
-        if calls := [call for call in self._effects if call.name == name]:
+        if calls := [call for call in vars(self)["effects"] if call.name == name]:
             return self._show(calls)
         raise SluiceError(f"this stage has waited for no held call of {name}", Code.INVALID)
 
 
 def woke_from_wire(woke: pb.Woke, saw_refusal: Callable[[], None]) -> Woke:
-    effects, children = list(map(_ending, woke.effects)), list(map(_ending, woke.children))
+    effects, children = _Effects(map(_ending, woke.effects)), list(map(_ending, woke.children))
+    effects.saw_refusal = saw_refusal
     failure = _ending(woke.failure) if woke.HasField("failure") else None
-    return Woke(woke.timed_out, decode(woke.signal_json), effects, children, failure, saw_refusal)
+    return Woke(woke.timed_out, decode(woke.signal_json), effects, children, failure)
 
 
 def _ending(e: pb.Ending) -> Ending:
