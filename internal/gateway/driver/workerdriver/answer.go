@@ -28,7 +28,7 @@ func answerOf(r *api.Return, tool *catalog.Tool) driver.Answer {
 	case r.Kind == api.Return_DONE:
 		answer.Kind, answer.Value, answer.Reason = driver.Done, value, lost
 	case r.Kind == api.Return_REFUSED:
-		answer.Kind, answer.Value, answer.StatusOnly = driver.Refused, value, r.Unrun
+		answer.Kind, answer.Value, answer.StatusOnly, answer.NotSent = driver.Refused, value, r.Unrun, r.Unrun
 	case r.Kind == api.Return_RETRY:
 		answer.Kind, answer.Particular, answer.RetryAfter = driver.Retry, true, time.Duration(r.RetryAfterMs)*time.Millisecond
 	case r.Invocation == 0: // the gateway's own word that the worker did not answer
