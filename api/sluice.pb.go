@@ -2137,7 +2137,7 @@ type Heartbeat struct {
 	// The first Lease.cluster seen. A gateway of a cluster with another name ends the stream,
 	// since a workflow that has committed in one cluster would commit again in the other.
 	Cluster string `protobuf:"bytes,240,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Level   uint32 `protobuf:"varint,1040,opt,name=level,proto3" json:"level,omitempty"` // the protocol level that the worker was written for, which is 4. With 0 it is served as one of 0.2.0
+	Level   uint32 `protobuf:"varint,1040,opt,name=level,proto3" json:"level,omitempty"` // the protocol level that the worker was written for, which is 5. With 4 it is served as one of 0.3.0, and with 0 as one of 0.2.0
 	// New attempts begin on another stream, and this one is kept for those that began on it. A sick gateway
 	// ends it as soon as they can safely be resumed.
 	Moved         bool `protobuf:"varint,1150,opt,name=moved,proto3" json:"moved,omitempty"`
@@ -3237,8 +3237,10 @@ type BeginResponse struct {
 	PlaceholderPrefix string `protobuf:"bytes,90,opt,name=placeholder_prefix,json=placeholderPrefix,proto3" json:"placeholder_prefix,omitempty"`
 	InputDigest       uint64 `protobuf:"fixed64,70,opt,name=input_digest,json=inputDigest,proto3" json:"input_digest,omitempty"` // of an OPEN attempt's input: see Outcome.input_digest
 	Details           bool   `protobuf:"varint,700,opt,name=details,proto3" json:"details,omitempty"`                            // its details are recorded, so report its model steps in CommitRequest.steps
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Another attempt of the id waits for a service's verdict. So if this one is left without an outcome, the id may yet commit.
+	IdUndecided   bool `protobuf:"varint,7450,opt,name=id_undecided,json=idUndecided,proto3" json:"id_undecided,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginResponse) Reset() {
@@ -3302,6 +3304,13 @@ func (x *BeginResponse) GetInputDigest() uint64 {
 func (x *BeginResponse) GetDetails() bool {
 	if x != nil {
 		return x.Details
+	}
+	return false
+}
+
+func (x *BeginResponse) GetIdUndecided() bool {
+	if x != nil {
+		return x.IdUndecided
 	}
 	return false
 }
@@ -4605,6 +4614,7 @@ type SubmitRequest struct {
 	TimeoutMs int64    `protobuf:"varint,1372,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"` // with after: unless 0, it waits this long at least, and then runs without what has not come
 	// Only in a commit: the id was derived from the parent's, so no other workflow submits it. Leave it out for an id that a program has chosen.
 	Derived       bool `protobuf:"varint,7400,opt,name=derived,proto3" json:"derived,omitempty"`
+	MayBeDerived  bool `protobuf:"varint,7450,opt,name=may_be_derived,json=mayBeDerived,proto3" json:"may_be_derived,omitempty"` // the worker cannot say. The id is looked up as a chosen one is, and must be new as a derived one must
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4726,6 +4736,13 @@ func (x *SubmitRequest) GetTimeoutMs() int64 {
 func (x *SubmitRequest) GetDerived() bool {
 	if x != nil {
 		return x.Derived
+	}
+	return false
+}
+
+func (x *SubmitRequest) GetMayBeDerived() bool {
+	if x != nil {
+		return x.MayBeDerived
 	}
 	return false
 }
@@ -5841,6 +5858,7 @@ type Release struct {
 	Attempt      uint32                 `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"`                                 // the one that it ran, which the gateway can then forget. Of several branches, the one whose kind this is
 	// For PAUSE, how many questions the run has come to, with this one. It shows whether the last answer got the workflow any further.
 	QuestionNumber uint32 `protobuf:"varint,8,opt,name=question_number,json=questionNumber,proto3" json:"question_number,omitempty"`
+	SawRefusal     bool   `protobuf:"varint,7450,opt,name=saw_refusal,json=sawRefusal,proto3" json:"saw_refusal,omitempty"` // as in CommitRequest, of any run under this grant
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -5929,6 +5947,13 @@ func (x *Release) GetQuestionNumber() uint32 {
 		return x.QuestionNumber
 	}
 	return 0
+}
+
+func (x *Release) GetSawRefusal() bool {
+	if x != nil {
+		return x.SawRefusal
+	}
+	return false
 }
 
 type Acknowledgement struct {
@@ -11040,13 +11065,14 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06caller\x18\x95\n" +
 	" \x01(\tR\x06caller\x12&\n" +
 	"\x0ecaller_attempt\x18\x96\n" +
-	" \x01(\rR\rcallerAttempt\"\xc4\x01\n" +
+	" \x01(\rR\rcallerAttempt\"\xe8\x01\n" +
 	"\rBeginResponse\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12-\n" +
 	"\x12placeholder_prefix\x18Z \x01(\tR\x11placeholderPrefix\x12!\n" +
 	"\finput_digest\x18F \x01(\x06R\vinputDigest\x12\x19\n" +
-	"\adetails\x18\xbc\x05 \x01(\bR\adetails\"\xef\x01\n" +
+	"\adetails\x18\xbc\x05 \x01(\bR\adetails\x12\"\n" +
+	"\fid_undecided\x18\x9a: \x01(\bR\vidUndecided\"\xef\x01\n" +
 	"\vCallRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x12\n" +
@@ -11180,7 +11206,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\tCOMMITTED\x10\x02\x12\v\n" +
 	"\aABORTED\x10\x03B\x0f\n" +
 	"\r_input_digestB\x10\n" +
-	"\x0e_signal_digest\"\x9a\x03\n" +
+	"\x0e_signal_digest\"\xc1\x03\n" +
 	"\rSubmitRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
@@ -11202,7 +11228,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\xdc\n" +
 	" \x01(\x03R\ttimeoutMs\x12\x19\n" +
-	"\aderived\x18\xe89 \x01(\bR\aderived\"J\n" +
+	"\aderived\x18\xe89 \x01(\bR\aderived\x12%\n" +
+	"\x0emay_be_derived\x18\x9a: \x01(\bR\fmayBeDerived\"J\n" +
 	"\rSignalRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1d\n" +
 	"\n" +
@@ -11341,7 +11368,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\vRecordSteps\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\x04R\x05grant\x12-\n" +
-	"\x05steps\x18\x03 \x03(\v2\x17.sluice.v1.RecordedStepR\x05steps\"\xf0\x02\n" +
+	"\x05steps\x18\x03 \x03(\v2\x17.sluice.v1.RecordedStepR\x05steps\"\x92\x03\n" +
 	"\aRelease\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x14\n" +
 	"\x05grant\x18\x02 \x01(\x04R\x05grant\x12+\n" +
@@ -11350,7 +11377,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\bquestion\x18\x05 \x01(\v2\x13.sluice.v1.QuestionR\bquestion\x12$\n" +
 	"\x0eretry_after_ms\x18\x06 \x01(\rR\fretryAfterMs\x12\x18\n" +
 	"\aattempt\x18\a \x01(\rR\aattempt\x12'\n" +
-	"\x0fquestion_number\x18\b \x01(\rR\x0equestionNumber\"T\n" +
+	"\x0fquestion_number\x18\b \x01(\rR\x0equestionNumber\x12 \n" +
+	"\vsaw_refusal\x18\x9a: \x01(\bR\n" +
+	"sawRefusal\"T\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05RETRY\x10\x00\x12\b\n" +
 	"\x04HUNG\x10\x01\x12\b\n" +

@@ -2121,6 +2121,20 @@ func (m *BeginResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IdUndecided {
+		i--
+		if m.IdUndecided {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Details {
 		i--
 		if m.Details {
@@ -3410,6 +3424,20 @@ func (m *SubmitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayBeDerived {
+		i--
+		if m.MayBeDerived {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Derived {
 		i--
 		if m.Derived {
@@ -4561,6 +4589,20 @@ func (m *Release) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SawRefusal {
+		i--
+		if m.SawRefusal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.QuestionNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuestionNumber))
@@ -10115,6 +10157,9 @@ func (m *BeginResponse) SizeVT() (n int) {
 	if m.Details {
 		n += 3
 	}
+	if m.IdUndecided {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10657,6 +10702,9 @@ func (m *SubmitRequest) SizeVT() (n int) {
 	if m.Derived {
 		n += 4
 	}
+	if m.MayBeDerived {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11102,6 +11150,9 @@ func (m *Release) SizeVT() (n int) {
 	}
 	if m.QuestionNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuestionNumber))
+	}
+	if m.SawRefusal {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17925,6 +17976,26 @@ func (m *BeginResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Details = bool(v != 0)
+		case 7450:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdUndecided", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IdUndecided = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21380,6 +21451,26 @@ func (m *SubmitRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Derived = bool(v != 0)
+		case 7450:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeDerived", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeDerived = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24239,6 +24330,26 @@ func (m *Release) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7450:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SawRefusal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SawRefusal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

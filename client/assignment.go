@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice/api"
@@ -35,6 +36,8 @@ type assignment struct {
 	unsaved  []*unsavedStep
 	question *api.Question
 	number   uint32 // of the question in its run
+
+	sawRefusal atomic.Bool // as in api.Release
 }
 
 // An unsavedStep is one that the cluster has not acknowledged.
@@ -172,7 +175,7 @@ func (a *assignment) branchesToRun(level uint32) []int {
 		return []int{int(a.Attempt % a.branches)}
 	case a.Winner != nil:
 		return []int{int(*a.Winner % a.branches)}
-	case level < protocolLevel:
+	case level < level4:
 		return []int{0}
 	}
 	return upTo(int(a.branches))
@@ -239,6 +242,7 @@ func (a *assignment) release(failure error) *api.Release {
 		failure = errPaused
 	}
 	r := &api.Release{Workflow: a.Workflow, Grant: a.Grant, Attempt: a.attempt, Kind: releaseKind(failure), Reason: releaseReason(failure)}
+	r.SawRefusal = a.sawRefusal.Load()
 	switch after, _ := Retryable(failure); r.Kind {
 	case api.Release_PAUSE:
 		r.Question, r.QuestionNumber = a.question, a.number

@@ -50,6 +50,8 @@ type attempt struct {
 	steps       smallMap[stepKey, []byte]
 	slowestStep time.Duration
 	covered     []string // by its snapshots, in order
+
+	idUndecided bool // as in api.BeginResponse
 }
 
 type phase int
@@ -123,7 +125,9 @@ func (t *attempt) advanceLocked() {
 	}
 }
 
-func (t *attempt) mayCommit() bool { return t.commit != nil && t.commit.decline == "" }
+func (t *attempt) mayCommit() bool {
+	return t.idUndecided || t.commit != nil && t.commit.decline == ""
+}
 
 func (t *attempt) hasRequest() bool {
 	return !closed(t.begun) || t.commit != nil || t.run.unanswered > 0 || t.workflow.assignment.hasUnsaved()
@@ -220,6 +224,7 @@ func (t *attempt) handleBegin(resp *api.Response) {
 		t.end(outcome)
 	case resp.GetBegin() != nil:
 		t.phase, t.prefix, t.digest = open, resp.GetBegin().PlaceholderPrefix, resp.GetBegin().InputDigest
+		t.idUndecided = resp.GetBegin().IdUndecided
 		t.details = resp.GetBegin().Details
 		if !closed(t.begun) {
 			t.client.beginsUnawaited.Store(t.ahead && t.run.unanswered == 0 && !t.run.sealed)

@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// protocolLevel is the one that this SDK is written for. It also works at the one before.
-	protocolLevel = 4
+	// protocolLevel is the one that this SDK is written for. It also works at the two before.
+	protocolLevel = 5
+	// level4 is the first with stages, snapshots, expected values and a submission's branches.
+	level4 = 4
 
 	heartbeatInterval = 250 * time.Millisecond
 	// Silence is counted in heartbeats and not by the clock. A paused worker misses

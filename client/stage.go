@@ -54,6 +54,7 @@ func (tx *Tx) Woke() (Woke, error) {
 	}
 	woke := Woke{proto.CloneOf(a.Woke)}
 	tx.locked(func() { tx.run.sawRefusal = woke.Refused() })
+	a.sawRefusal.Store(woke.Refused())
 	return woke, nil
 }
 

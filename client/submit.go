@@ -46,7 +46,7 @@ type Submission struct {
 }
 
 func (s Submission) request(level uint32) (*api.SubmitRequest, error) {
-	if s.After.kind != api.After_NOTHING && level < protocolLevel { // a gateway of 0.2.0 would run it at once
+	if s.After.kind != api.After_NOTHING && level < level4 { // a gateway of 0.2.0 would run it at once
 		return nil, api.Errorf(api.Error_INVALID, "a stage cannot be submitted until `sluice upgrade finish` has been run")
 	}
 	r := &api.SubmitRequest{Workflow: s.ID, Name: s.Name, DelayMs: s.Delay.Milliseconds(), AtMs: unixMs(s.At), FirstTriedMs: unixMs(s.FirstTried)}

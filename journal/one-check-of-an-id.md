@@ -11,9 +11,9 @@ Now `checkID` in `txn/ids.go` answers for both: unknown, submitted, ended or new
 | question | options | choice |
 | --- | --- | --- |
 | which ids skip their home | none; those whose request says that they are derived | The second. With none, each parent stops while its child's home is down, and [child-of-a-reused-id](bugs/child-of-a-reused-id.md) is back. An SDK of 0.3.0 says nothing, and has those two costs |
-| a lookup grows old in a wait | keep every waiting seal up to date; send the seal back | Back, as for any other old fact. It needs no index of the seals at the gate. An approved parent then needs a worker once more |
+| a lookup grows old in a wait | keep every waiting seal up to date; send the seal back | Back, as for any other old fact. It needs no index of the seals at the gate. Only a seal that waits for a yes is [kept up to date](bugs/yes-is-spoiled-by-a-lookup.md) |
 | the same under an intent | none, since an intent cannot be sent back | The log marks the ids that end in its seal. Intents were indexed by their children already |
-| a second attempt beside an intent | make only its Begin wait; also keep the news of its abort | Both. An attempt that is open already, or that runs out of time, would still have said no |
+| a second attempt beside an intent | make only its Begin wait; keep its seal and the news of its abort | The second. An attempt that is open already, or that runs out of time, would still have said no. To do both [misled the SDKs](bugs/rerun-times-out-and-then-it-commits.md) |
 | what a preview leaves out | the ids that Sluice derives; no id | No id. A worker says what is derived, and must have no say in a preview. The whole request is shown, so a new field is covered unasked |
 
 ## Only a service refuses

@@ -33,6 +33,7 @@ func (m *Machine) requestApproval(t *attempts.Attempt, seal *wire.Seal) *claims.
 		return nil
 	}
 	m.approvals.Open(t, seal)
+	m.renewLookups(t)
 	return m.suspendForApproval(t)
 }
 

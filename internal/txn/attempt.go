@@ -15,7 +15,10 @@ import (
 
 // serve executes a command on behalf of an attempt.
 func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
-	m.noteFailedRead(command.Attempt.Workflow, cmp.Or(command.GetAbort().GetFailedRead(), command.GetKeepAlive().GetFailedRead()))
+	m.noteFailedRead(command.Attempt.Workflow, command.Attempt.Grant, command.GetAbort().GetFailedRead())
+	if keepAlive := command.GetKeepAlive(); keepAlive != nil {
+		m.noteStalledRead(command.Attempt, keepAlive.FailedRead)
+	}
 	t, ended := m.find(command.Attempt)
 	if t == nil && ended == nil {
 		ended = m.dispatch.CheckLookup(command.Lookup, m.log.OutcomeHorizon)
@@ -65,7 +68,7 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	case *wire.Command_Begin:
 		begun(t, gateway)
 		standsBack := t.StandsBackUntilUs != 0 && len(body.Begin.Scope) > 0
-		if !standsBack && m.awaitedAtBegin(t) == "" && m.otherIntent(t.Id) == nil {
+		if !standsBack && m.awaitedAtBegin(t) == "" {
 			return m.begin(t, body.Begin)
 		}
 	case *wire.Command_Query: // true only while the attempt is open, since an abort undoes what it has seen
@@ -97,7 +100,7 @@ func (m *Machine) begin(t *attempts.Attempt, begin *wire.Begin) *wire.Reply {
 	m.claims.ClaimScope(t, begin.Scope)
 	return m.withWhatWasKept(t, &wire.Reply{
 		PendingCalls: briefPendingCalls(t), Undoing: t.Undoing > 0, WorkflowName: m.submittedName(t.Id), FailedRead: m.submissions.Obstacle(t.Id).GetRead(),
-		Races:           m.submissions.Races(t.Id),
+		Races: m.submissions.Races(t.Id), HasIntent: m.otherIntent(t.Id) != nil,
 		ApprovalRequest: m.approvals.Request(t).GetAsk().GetDigest(), ClockUs: m.log.ClockUs, Standing: t.Standing,
 	})
 }

@@ -24,7 +24,7 @@ const (
 func (m *Machine) noteRefusal(bound, workflow string) {
 	m.submissions.NoteRefusal(bound, workflow)
 	if !m.keepsCallsOverOutages() {
-		m.submissions.NoteObstacle(workflow, &wire.Obstacle{Bound: bound})
+		m.submissions.NoteObstacle(workflow, m.submissions.Get(workflow).GetGrant(), &wire.Obstacle{Bound: bound})
 	}
 }
 

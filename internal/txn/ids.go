@@ -104,7 +104,7 @@ func (m *Machine) unsubmittable(seal *wire.Seal) *api.Error {
 		if err := cmp.Or(m.submissions.CheckChild(submit), err); err != nil {
 			return err
 		}
-		if r := submit.Request; r.Derived && state != idNew {
+		if r := submit.Request; (r.Derived || r.MayBeDerived) && (state == idSubmitted || state == idEnded) {
 			return parentHasCommitted(r.Workflow)
 		}
 	}
@@ -125,6 +125,20 @@ func (m *Machine) needsLookups(seal *wire.Seal) bool {
 		state, _ := m.checkID(submit, submit.Lookup)
 		return state == idUnknown
 	})
+}
+
+// renewLookups keeps the lookups of a seal that waits for a yes from growing old, since a new run might need a new yes.
+// While a lookup reaches the horizon, the orderer knows of every later end, and so can vouch for the id up to now.
+func (m *Machine) renewLookups(t *attempts.Attempt) {
+	if !m.checksEveryID() {
+		return
+	}
+	for _, submit := range t.Seal().GetSubmissions() {
+		if submit.Lookup != nil && m.dispatch.CheckLookup(submit.Lookup, m.log.OutcomeHorizon) == nil && !m.hasEnded(submit) {
+			t.Edit()
+			submit.Lookup = &wire.Lookup{Position: m.log.Position, Homes: submit.Lookup.Homes}
+		}
+	}
 }
 
 // keepEndedIDs takes an attempt that has just got its intent. That cannot be sent back for a lookup, and its verdict

@@ -325,7 +325,7 @@ func (m *Machine) passTime() {
 	m.submissions.EndEntry()
 	m.resources.CacheUnused()
 	if sweeps {
-		m.approvals.NoteUnchanged()
+		m.approvals.NoteUnchanged(m.renewLookups)
 		m.claims.RenewHorizons()
 		m.resources.ForgetOld()
 		m.takeDigest()

@@ -10,10 +10,19 @@ import (
 
 // This file joins the obstacles of package submissions to attempts.
 
-// noteFailedRead takes the read that has stalled or failed an attempt, or nil. The attempt may have run out of time already, while it waited for that.
-func (m *Machine) noteFailedRead(workflow string, read *wire.Payload) {
+// noteFailedRead takes the read that has failed an attempt, or nil. The attempt may have run out of time already, while it waited for that.
+func (m *Machine) noteFailedRead(workflow string, grant uint64, read *wire.Payload) {
 	if read != nil {
-		m.submissions.NoteObstacle(workflow, &wire.Obstacle{Read: read})
+		m.submissions.NoteObstacle(workflow, grant, &wire.Obstacle{Read: read})
+	}
+}
+
+// noteStalledRead takes the read for which a running attempt is kept waiting, or nil. That read may yet be answered.
+func (m *Machine) noteStalledRead(id *wire.Attempt, read *wire.Payload) {
+	if read == nil {
+		m.submissions.ForgetStall(id.Workflow, id.Grant)
+	} else {
+		m.submissions.NoteObstacle(id.Workflow, id.Grant, &wire.Obstacle{Read: read, StalledGrant: id.Grant})
 	}
 }
 

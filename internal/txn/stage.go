@@ -138,7 +138,7 @@ func (m *Machine) tellRefusal(e *wire.Effect) {
 //	a workflow charges and orders, and submits a stage that only archives    the order is refused, and is given up
 //	the stage commits                                                        the charge stands, and nothing is listed
 func (m *Machine) parkIfUnread(t *attempts.Attempt, seal *wire.Seal) *wire.Reply {
-	if seal.SawRefusal || seal.Decline != nil {
+	if seal.SawRefusal || seal.Decline != nil { // a decline is judged at its release
 		return nil
 	}
 	row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant)

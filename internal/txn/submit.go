@@ -36,7 +36,7 @@ func (m *Machine) serveSubmission(gateway uint64, command *wire.Command) (reply 
 	case *wire.Command_UnansweredTake:
 		m.submissions.EndTake(body.UnansweredTake)
 	case *wire.Command_Excuse:
-		m.noteFailedRead(body.Excuse.GetWorkflow(), body.Excuse.GetFailedRead())
+		m.noteFailedRead(body.Excuse.GetWorkflow(), body.Excuse.GetGrant(), body.Excuse.GetFailedRead())
 		m.submissions.Excuse(body.Excuse.GetWorkflow(), body.Excuse.GetGrant())
 	case *wire.Command_Wake:
 		m.submissions.Wake(body.Wake)
@@ -84,6 +84,7 @@ func (m *Machine) releaseGrant(r *api.Release, buried []*wire.BuriedRead) {
 	if row == nil {
 		return
 	}
+	m.submissions.NoteReading(row, r.SawRefusal)
 	t := m.releasedAttempt(row, r.Attempt)
 	if r.Kind == api.Release_PAUSE {
 		if !m.askedInVain(row, t, r.QuestionNumber) {
@@ -102,6 +103,8 @@ func (m *Machine) releaseGrant(r *api.Release, buried []*wire.BuriedRead) {
 		m.submissions.LoseRace(row)
 	case r.Kind == api.Release_HUNG:
 		m.submissions.TimeOut(row, r.Reason)
+	case r.Kind == api.Release_FAIL && submissions.EndsUnread(row):
+		m.submissions.GiveUp(row, r.Reason)
 	case r.Kind == api.Release_FAIL && m.fail(row, api.Errorf(api.Error_FAILED, "%s", r.Reason)):
 	case r.Kind == api.Release_RAISED && m.parksWhatItGivesUp():
 		m.submissions.Raise(row, r.Reason)

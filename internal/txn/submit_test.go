@@ -34,7 +34,7 @@ func (w *world) submission(id string, a arguments) *wire.Submit {
 	r.Key, r.Priority = a.named["key"], api.Priority(api.Priority_value[a.named["priority"]])
 	r.After, r.TimeoutMs = api.After(api.After_value[a.named["after"]]), w.duration(a.named["timeout"]).Milliseconds()
 	r.Children = strings.Fields(strings.ReplaceAll(a.named["children"], ",", " "))
-	r.Derived = a.named["is"] == "derived"
+	r.Derived, r.MayBeDerived = a.named["is"] == "derived", a.named["is"] == "perhaps-derived"
 	if since, given := a.named["first-tried"]; given {
 		r.FirstTriedMs = w.duration(since).Milliseconds()
 	}
@@ -93,6 +93,7 @@ func (w *world) stepSubmission(verb string, a arguments) bool {
 		command.Body = &wire.Command_Release{Release: &api.Release{
 			Workflow: a.words[0], Grant: w.taker(a.named["by"]).grants[a.words[0]], Kind: api.Release_Kind(api.Release_Kind_value[a.words[1]]),
 			Attempt: uint32(w.number(a.named["attempt"])), Reason: "the script says so", Question: &api.Question{Key: stepKey(a.named["question"])},
+			SawRefusal: a.named["has"] == "read",
 		}}
 	case "watch":
 		command.Body = &wire.Command_Watch{Watch: &api.GetSubmissionRequest{Workflow: a.words[0], WaitMs: 1}}

@@ -7,11 +7,13 @@ import (
 	"sluice/internal/txn/claims"
 )
 
-// While an id has an intent, its other attempts wait for the verdict (W27). None begins, none has its seal judged, and
+// While an id has an intent, its other attempts wait for the verdict (W27). None has its seal judged, and
 // none is told that it has aborted. Otherwise:
 //
 //	attempt 1's decider is slow, and its caller runs the id again     attempt 2 declines, and the caller hears "no"
 //	the decider accepts                                               the id has committed, and nobody knows
+//
+// A Begin does not wait. Its answer tells the SDK that the id has this input, without which the SDK cannot take the commit for its own.
 
 // otherIntent returns another attempt of the same id that has an intent, or nil.
 func (m *Machine) otherIntent(id *wire.Attempt) *attempts.Attempt {
@@ -25,11 +27,11 @@ func (m *Machine) otherIntent(id *wire.Attempt) *attempts.Attempt {
 
 // awaitOtherIntent takes any command that may wait.
 func (m *Machine) awaitOtherIntent(t *attempts.Attempt, command *wire.Command) *claims.Blocker {
-	if command.GetBegin() == nil && command.GetSeal() == nil || m.approvals.Request(t) != nil {
+	if command.GetSeal() == nil || m.approvals.Request(t) != nil {
 		return nil
 	}
 	if holder := m.otherIntent(t.Id); holder != nil {
-		return &claims.Blocker{Resource: "(its id)", Holder: holder, AtGate: command.GetSeal() != nil}
+		return &claims.Blocker{Resource: "(its id)", Holder: holder, AtGate: true}
 	}
 	return nil
 }

@@ -20,4 +20,4 @@ The scripts `child_ends_while_its_parent_awaits_a_yes` and `child_ends_while_its
 
 ## Cost
 
-With homes, a parent with chosen ids that has waited for over `record_memory` seals once more. After a yes that needs a worker.
+With homes, a parent with chosen ids that has waited for over `record_memory` seals once more. A wait for a yes is spared that since [yes-is-spoiled-by-a-lookup](yes-is-spoiled-by-a-lookup.md).

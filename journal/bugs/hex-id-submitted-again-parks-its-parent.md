@@ -20,4 +20,4 @@ The script `child_id_is_not_judged_by_its_spelling`.
 
 ## Cost
 
-Under an SDK of 0.3.0, a parent that commits again after `outcome_memory` takes its earlier child for a repeat.
+An SDK of 0.3.0 cannot say so, and its parent is still parked: see [old-sdk-loses-its-child](old-sdk-loses-its-child.md).

@@ -12,7 +12,7 @@ Only a seal that would commit waited for another attempt's intent.
 
 ## Fix
 
-A Begin and every seal wait for the verdict, and so does the news of an abort (W27). [The design](../one-check-of-an-id.md) has the options.
+Every seal waits for the verdict, and so does the news of an abort (W27). At first a Begin waited too, which caused [rerun-times-out-and-then-it-commits](rerun-times-out-and-then-it-commits.md). [The design](../one-check-of-an-id.md) has the options.
 
 ## Test
 

@@ -12,6 +12,7 @@ import (
 type oldWorker struct {
 	isCurrent                atomic.Bool // its heartbeats say that it is not
 	lacksOffers, cannotCheck atomic.Bool // it takes workflows with no schemas; it offers a function that it cannot check
+	predatesLevel5           atomic.Bool // see level4_workers.go
 }
 
 // translate moves the lists of unset fields out of an old worker's JSON, and notes what would keep the worker out of level 4.

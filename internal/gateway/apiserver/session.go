@@ -158,6 +158,7 @@ func (d *session) begin(r *api.BeginRequest, asked time.Duration) (*api.BeginRes
 	prefix := d.gateway.Runner.PlaceholderPrefix(r.Workflow)
 	return &api.BeginResponse{
 		Attempt: r.Attempt, Outcome: outcome, PlaceholderPrefix: prefix, InputDigest: t.InputDigest(), Details: t.Detailed(),
+		IdUndecided: t.IDUndecided(),
 	}, nil
 }
 

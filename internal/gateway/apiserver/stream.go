@@ -170,6 +170,7 @@ func (st *stream) serve(request *api.Request) {
 		return
 	}
 	st.translate(request)
+	st.speakForLevel4(request)
 	id := request.Id
 	switch body := request.Body.(type) {
 	case *api.Request_Heartbeat:

@@ -85,7 +85,9 @@ type Attempt struct {
 
 	submittedCaller *Attempt // of a snapshot: see forcaller.go
 	snapshotOutages snapshotOutages
-	failedLookup    *wire.Payload // of an id that it submits, whose home is down
+
+	idUndecided  bool
+	failedLookup *wire.Payload // of an id that it submits, whose home is down
 
 	basesSince uint64 // the oldest version of the configuration under which one of bases may have been loaded
 }
@@ -142,7 +144,7 @@ func (rn *Runner) Begin(ctx context.Context, r *api.BeginRequest, permits func(t
 	t.approvalRequest, t.failedRead = reply.ApprovalRequest, reply.FailedRead
 	t.takeWhatWasKept(reply)
 	t.takeName(reply.WorkflowName)
-	t.races = reply.Races
+	t.races, t.idUndecided = reply.Races, reply.HasIntent
 	return t, nil, nil
 }
 
@@ -254,6 +256,9 @@ func (t *Attempt) AbortFor(ctx context.Context, reason *api.Error) (*api.Outcome
 	t.mu.Unlock()
 	return t.runner.abort(ctx, t.id, abort)
 }
+
+// IDUndecided is as in api.BeginResponse.
+func (t *Attempt) IDUndecided() bool { return t.idUndecided }
 
 // Grant is that of a submitted workflow's attempt, or 0.
 func (t *Attempt) Grant() uint64 { return t.id.Grant }

@@ -64,6 +64,7 @@ func (t *Attempt) Accept(r *api.CallRequest) (*Call, error) {
 		t.restore(before)
 		return nil, err
 	}
+	t.forgetFailedSnapshots()
 	c.done = make(chan struct{})
 	t.noteActivity()
 	return c, nil

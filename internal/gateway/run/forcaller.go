@@ -33,12 +33,17 @@ func (t *Attempt) submitted() *Attempt {
 
 // snapshotOutages has, by their ids, the snapshots of an attempt that are stalled or have last met an outage, each with its read if it has one.
 // A snapshot stays there between its own attempts, where its caller's deadline may fall.
-type snapshotOutages map[string]*wire.Payload
+type snapshotOutages map[string]snapshotOutage
+
+type snapshotOutage struct {
+	read    *wire.Payload
+	stalled bool
+}
 
 func (o snapshotOutages) read() *wire.Payload {
 	for _, id := range slices.Sorted(maps.Keys(o)) {
-		if o[id] != nil {
-			return o[id]
+		if o[id].read != nil {
+			return o[id].read
 		}
 	}
 	return nil
@@ -55,10 +60,19 @@ func (t *Attempt) tellCaller() {
 		if caller.snapshotOutages == nil {
 			caller.snapshotOutages = snapshotOutages{}
 		}
-		caller.snapshotOutages[t.id.Workflow] = read
+		caller.snapshotOutages[t.id.Workflow] = snapshotOutage{read, t.stalls > 0}
 		caller.reportStall(true)
 	case listed && t.outcome.GetError() == nil:
 		delete(caller.snapshotOutages, t.id.Workflow)
 		caller.reportStall(false)
+	}
+}
+
+// forgetFailedSnapshots precedes each call, which shows that the run has gone on without them.
+func (t *Attempt) forgetFailedSnapshots() {
+	listed := len(t.snapshotOutages)
+	maps.DeleteFunc(t.snapshotOutages, func(_ string, o snapshotOutage) bool { return !o.stalled })
+	if len(t.snapshotOutages) < listed {
+		t.reportStall(false)
 	}
 }

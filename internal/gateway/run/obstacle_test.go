@@ -106,3 +106,50 @@ func TestARetryEndsThePauseThatAServiceAskedFor(t *testing.T) {
 		r.want("the minutes by which it is due sooner", (paused.DueMs-retried.DueMs+30_000)/60_000, 60)
 	})
 }
+
+func TestAReadThatARunHasGotPastIsNotItsObstacle(t *testing.T) {
+	for name, passed := range map[string]func(*agent){
+		"it is slow": func(a *agent) {
+			answered := make(chan struct{})
+			a.slow["profile cy 0"] = answered
+			read := a.watched("profile", "cy")
+			time.Sleep(16 * time.Second)
+			close(answered)
+			<-read.done
+		},
+		"its snapshot's failure is caught": func(a *agent) {
+			a.raises = true
+			<-a.beginSnapshot().watched("profile", "cy").done
+			a.raises = false
+		},
+	} {
+		for _, laterReadFails := range []bool{true, false} {
+			onRigWith(t, strings.Replace(companyConfig, "[runtime]", "[runtime]\ntimeout = \"60s\"", 1), func(r *rig) {
+				r.move("ann", 100)
+				for range 2 {
+					a := r.take()
+					<-a.startCall("charge", "ann", 5).done
+					passed(a)
+					r.raises = laterReadFails
+					c, err := a.attempt.Accept(&api.CallRequest{Tool: "profile", ArgumentsJson: arguments("bob", 0)})
+					r.must(err)
+					_, err = a.attempt.Answer(r.Context(), c)
+					r.must(err)
+					r.raises = false
+					a.abort()
+					r.must(r.gateway.Release(r.Context(), &api.Release{Workflow: "a", Grant: a.request.Grant}, a.attempt))
+					r.sleep(time.Minute)
+				}
+				earlier, later := make(chan struct{}), make(chan struct{})
+				r.slow["profile cy 0"], r.slow["profile bob 0"] = earlier, later
+				charge := r.take().startCall("charge", "ann", 5)
+				waits := charge.waits()
+				close(later)
+				waitsStill := charge.waits()
+				close(earlier)
+				<-charge.done
+				r.want("whether the next charge waits for a read, and for the earlier one, if "+name, []bool{waits, waitsStill}, []bool{laterReadFails, false})
+			})
+		}
+	}
+}

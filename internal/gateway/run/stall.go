@@ -53,7 +53,11 @@ func (t *Attempt) reportStall(begun bool) {
 	switch {
 	case !t.outOfTime():
 		t.logged = true
-		t.runner.LeaderClient.Send(&wire.Command{Attempt: t.id, Lookup: t.lookup, Body: t.keepAliveBody()})
+		body := t.keepAliveBody()
+		if t.runner.logHearsOfAllOutages() {
+			body.KeepAlive.FailedRead = t.readInOutage() // a stall may end with its read's failure
+		}
+		t.runner.LeaderClient.Send(&wire.Command{Attempt: t.id, Lookup: t.lookup, Body: body})
 	case begun:
 		t.excuse()
 	}

@@ -131,7 +131,7 @@ func (t *Attempt) lookUp(ctx context.Context, id *wire.Attempt) (reply *wire.Rep
 func previewOfSubmission(r *api.SubmitRequest) *api.Effect {
 	options := wire.Copy(r)
 	options.Name, options.InputJson = "", ""
-	options.Derived, options.FirstTriedMs = false, 0 // which can only have it refused
+	options.Derived, options.MayBeDerived, options.FirstTriedMs = false, false, 0 // which can only have it refused
 	var text bytes.Buffer
 	spaced, _ := protojson.MarshalOptions{UseProtoNames: true}.Marshal(options) // its strings are valid
 	_ = json.Compact(&text, spaced)

@@ -2079,7 +2079,7 @@ type Reply struct {
 	Standing             *Standing                    `protobuf:"bytes,2911,opt,name=standing,proto3" json:"standing,omitempty"`                                    // likewise
 	ApprovedAt           uint64                       `protobuf:"varint,412,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`              // the position of the attempt's latest yes
 	HasCalls             bool                         `protobuf:"varint,810,opt,name=has_calls,json=hasCalls,proto3" json:"has_calls,omitempty"`                    // to a peek: the attempt has pending calls or compensations, of which only a Begin tells
-	HasIntent            bool                         `protobuf:"varint,7400,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`                // to a peek: the id has an intent, so its Begin must be logged
+	HasIntent            bool                         `protobuf:"varint,7400,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`                // to a peek or a Begin: another attempt of the id has an intent
 	HomeIsDown           bool                         `protobuf:"varint,7401,opt,name=home_is_down,json=homeIsDown,proto3" json:"home_is_down,omitempty"`           // from a gateway's router, with an error
 	HasPlace             bool                         `protobuf:"varint,1130,opt,name=has_place,json=hasPlace,proto3" json:"has_place,omitempty"`                   // to a peek: the id is in a queue's overflow, so its Begin must be logged
 	ClosedLanes          []string                     `protobuf:"bytes,1131,rep,name=closed_lanes,json=closedLanes,proto3" json:"closed_lanes,omitempty"`           // to a HeartbeatBatch: the databases that take no new work

@@ -1473,16 +1473,17 @@ func (x *SubmissionRow) GetDerived() bool {
 
 // Stage is what a submission waits for, or was run for.
 type Stage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	After         api.After              `protobuf:"varint,1,opt,name=after,proto3,enum=sluice.v1.After" json:"after,omitempty"` // NOTHING for the handler of a failure
-	Slots         uint32                 `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`                      // a BlobRow has an Ending for each
-	Awaited       uint32                 `protobuf:"varint,3,opt,name=awaited,proto3" json:"awaited,omitempty"`                  // how many of them it has yet to hear from
-	Bytes         uint32                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`                      // of what it has heard
-	SignalDigest  uint64                 `protobuf:"fixed64,5,opt,name=signal_digest,json=signalDigest,proto3" json:"signal_digest,omitempty"`
-	Writes        uint32                 `protobuf:"varint,7400,opt,name=writes,proto3" json:"writes,omitempty"`                                   // how many of its slots, which are the last, are for its parent's writes of records
-	UnreadRefusal string                 `protobuf:"bytes,7401,opt,name=unread_refusal,json=unreadRefusal,proto3" json:"unread_refusal,omitempty"` // why it is parked if it would commit without having read of a refusal
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	After                 api.After              `protobuf:"varint,1,opt,name=after,proto3,enum=sluice.v1.After" json:"after,omitempty"` // NOTHING for the handler of a failure
+	Slots                 uint32                 `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`                      // a BlobRow has an Ending for each
+	Awaited               uint32                 `protobuf:"varint,3,opt,name=awaited,proto3" json:"awaited,omitempty"`                  // how many of them it has yet to hear from
+	Bytes                 uint32                 `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`                      // of what it has heard
+	SignalDigest          uint64                 `protobuf:"fixed64,5,opt,name=signal_digest,json=signalDigest,proto3" json:"signal_digest,omitempty"`
+	Writes                uint32                 `protobuf:"varint,7400,opt,name=writes,proto3" json:"writes,omitempty"`                                   // how many of its slots, which are the last, are for its parent's writes of records
+	UnreadRefusal         string                 `protobuf:"bytes,7401,opt,name=unread_refusal,json=unreadRefusal,proto3" json:"unread_refusal,omitempty"` // why it is parked if it would end without having read of a refusal
+	LastReleaseSawRefusal bool                   `protobuf:"varint,7450,opt,name=last_release_saw_refusal,json=lastReleaseSawRefusal,proto3" json:"last_release_saw_refusal,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Stage) Reset() {
@@ -1562,6 +1563,13 @@ func (x *Stage) GetUnreadRefusal() string {
 		return x.UnreadRefusal
 	}
 	return ""
+}
+
+func (x *Stage) GetLastReleaseSawRefusal() bool {
+	if x != nil {
+		return x.LastReleaseSawRefusal
+	}
+	return false
 }
 
 // UnclaimedRow is a signal whose id has no submission. It is early, or is what an ended stage has left.
@@ -3075,6 +3083,7 @@ type Obstacle struct {
 	Read          *Payload               `protobuf:"bytes,1,opt,name=read,proto3" json:"read,omitempty"`
 	Bound         string                 `protobuf:"bytes,2,opt,name=bound,proto3" json:"bound,omitempty"`
 	SinceUs       int64                  `protobuf:"varint,3,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
+	StalledGrant  uint64                 `protobuf:"varint,7450,opt,name=stalled_grant,json=stalledGrant,proto3" json:"stalled_grant,omitempty"` // set if the read has only stalled so far, under this grant
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3126,6 +3135,13 @@ func (x *Obstacle) GetBound() string {
 func (x *Obstacle) GetSinceUs() int64 {
 	if x != nil {
 		return x.SinceUs
+	}
+	return 0
+}
+
+func (x *Obstacle) GetStalledGrant() uint64 {
+	if x != nil {
+		return x.StalledGrant
 	}
 	return 0
 }
@@ -6648,7 +6664,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"on_failure\x18\xdc\n" +
 	" \x01(\tR\tonFailure\x12\x19\n" +
-	"\aderived\x18\xe89 \x01(\bR\aderived\"\xdb\x01\n" +
+	"\aderived\x18\xe89 \x01(\bR\aderived\"\x95\x02\n" +
 	"\x05Stage\x12&\n" +
 	"\x05after\x18\x01 \x01(\x0e2\x10.sluice.v1.AfterR\x05after\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\rR\x05slots\x12\x18\n" +
@@ -6656,7 +6672,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\rR\x05bytes\x12#\n" +
 	"\rsignal_digest\x18\x05 \x01(\x06R\fsignalDigest\x12\x17\n" +
 	"\x06writes\x18\xe89 \x01(\rR\x06writes\x12&\n" +
-	"\x0eunread_refusal\x18\xe99 \x01(\tR\runreadRefusal\"q\n" +
+	"\x0eunread_refusal\x18\xe99 \x01(\tR\runreadRefusal\x128\n" +
+	"\x18last_release_saw_refusal\x18\x9a: \x01(\bR\x15lastReleaseSawRefusal\"q\n" +
 	"\fUnclaimedRow\x12+\n" +
 	"\x06signal\x18\x01 \x01(\v2\x13.sluice.wire.SignalR\x06signal\x12\x1d\n" +
 	"\n" +
@@ -6796,11 +6813,12 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aeffects\x18\x02 \x01(\tR\aeffects\x12\x17\n" +
 	"\await_us\x18\x03 \x01(\x03R\x06waitUs\x12\x19\n" +
 	"\buntil_us\x18\x04 \x01(\x03R\auntilUs\x12-\n" +
-	"\x03yes\x18\x05 \x01(\v2\x1b.sluice.v1.ApprovalDecisionR\x03yes\"e\n" +
+	"\x03yes\x18\x05 \x01(\v2\x1b.sluice.v1.ApprovalDecisionR\x03yes\"\x8b\x01\n" +
 	"\bObstacle\x12(\n" +
 	"\x04read\x18\x01 \x01(\v2\x14.sluice.wire.PayloadR\x04read\x12\x14\n" +
 	"\x05bound\x18\x02 \x01(\tR\x05bound\x12\x19\n" +
-	"\bsince_us\x18\x03 \x01(\x03R\asinceUs\"\x8b\x01\n" +
+	"\bsince_us\x18\x03 \x01(\x03R\asinceUs\x12$\n" +
+	"\rstalled_grant\x18\x9a: \x01(\x04R\fstalledGrant\"\x8b\x01\n" +
 	"\fDecisionsRow\x129\n" +
 	"\tdecisions\x18\x01 \x03(\v2\x1b.sluice.v1.ApprovalDecisionR\tdecisions\x12\x1a\n" +
 	"\bcommands\x18\x02 \x03(\x06R\bcommands\x12$\n" +

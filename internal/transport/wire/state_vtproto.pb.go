@@ -1366,6 +1366,20 @@ func (m *Stage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastReleaseSawRefusal {
+		i--
+		if m.LastReleaseSawRefusal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.UnreadRefusal) > 0 {
 		i -= len(m.UnreadRefusal)
 		copy(dAtA[i:], m.UnreadRefusal)
@@ -2888,6 +2902,15 @@ func (m *Obstacle) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StalledGrant != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalledGrant))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.SinceUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceUs))
@@ -6553,6 +6576,9 @@ func (m *Stage) SizeVT() (n int) {
 	if l > 0 {
 		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LastReleaseSawRefusal {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7167,6 +7193,9 @@ func (m *Obstacle) SizeVT() (n int) {
 	}
 	if m.SinceUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceUs))
+	}
+	if m.StalledGrant != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.StalledGrant))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12043,6 +12072,26 @@ func (m *Stage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnreadRefusal = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7450:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastReleaseSawRefusal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastReleaseSawRefusal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15683,6 +15732,25 @@ func (m *Obstacle) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SinceUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7450:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledGrant", wireType)
+			}
+			m.StalledGrant = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalledGrant |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

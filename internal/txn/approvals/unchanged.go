@@ -17,7 +17,8 @@ import (
 
 // NoteUnchanged must be called before resources are forgotten. Notes are renewed
 // once in half a record memory, which keeps them ahead of the horizon.
-func (ap *Table) NoteUnchanged() {
+// It also calls renew, twice in each record_memory, with each attempt that waits.
+func (ap *Table) NoteUnchanged(renew func(*attempts.Attempt)) {
 	for row := range ap.rows.All() {
 		// After a yes or an answer, a submitted workflow may still have to wait for a worker.
 		waits := row.Request != nil || len(row.Unchanged) > 0
@@ -25,6 +26,7 @@ func (ap *Table) NoteUnchanged() {
 			continue
 		}
 		ap.rows.Edit(row.Attempt).UnchangedUs = ap.log.ClockUs
+		renew(ap.attempts.BornAt(row.Attempt))
 		for _, u := range row.Unchanged {
 			if ap.resources.LastChange(u.Resource) <= u.Through {
 				u.Through = ap.log.Position

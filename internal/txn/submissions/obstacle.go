@@ -17,8 +17,19 @@ const (
 	maxObstacleUs = 3600 * 1_000_000
 )
 
-// NoteObstacle takes what has stopped a workflow, if that is a submission with no obstacle yet.
-func (s *Table) NoteObstacle(workflow string, o *wire.Obstacle) {
+// ForgetStall drops an obstacle that was only a stall under a grant, since that grant has newer word. Otherwise:
+//
+//	a workflow charges, makes a slow read, and finds another service down     the slow read stays its obstacle
+//	its next attempt gets an answer to that, and charges                      and so on
+func (s *Table) ForgetStall(workflow string, grant uint64) {
+	if row := s.Get(workflow); grant != 0 && row.GetObstacle().GetStalledGrant() == grant {
+		s.setObstacle(row, nil)
+	}
+}
+
+// NoteObstacle takes what has stopped a workflow under a grant, if that is a submission with no obstacle yet but that grant's stall.
+func (s *Table) NoteObstacle(workflow string, grant uint64, o *wire.Obstacle) {
+	s.ForgetStall(workflow, grant)
 	if row := s.Get(workflow); row != nil && row.Obstacle == nil && row.Compensated >= heedAfterCompensated-1 {
 		o = wire.Copy(o)
 		o.SinceUs = s.log.ClockUs

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
@@ -179,7 +180,7 @@ func (s *Table) RunNow(row *Row) {
 	switch {
 	case row.State == parked:
 		s.transition(row, unparked, func() {
-			if row.Stage != nil && row.Reason == row.Stage.UnreadRefusal { // the operator has read it
+			if row.Stage != nil && strings.HasPrefix(row.Reason, row.Stage.UnreadRefusal) { // the operator has read it
 				row.Stage.UnreadRefusal = ""
 			}
 			row.Lost, row.Retries, row.Outrun, row.Compensated, row.WastedAnswers, row.Raised = 0, 0, 0, 0, 0, 0

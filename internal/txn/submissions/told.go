@@ -27,6 +27,13 @@ func (s *Table) GiveUp(row *Row, reason string) {
 }
 
 func (s *Table) giveUp(row *Row, change func()) {
+	if EndsUnread(row) {
+		s.transition(row, gaveUp, func() {
+			change()
+			row.Reason = row.Stage.UnreadRefusal + ". The stage's own failure: " + row.Reason
+		})
+		return
+	}
 	if row.OnFailure == "" && !slices.ContainsFunc(row.Joins, s.listens) {
 		s.transition(row, gaveUp, change)
 		return
@@ -101,9 +108,21 @@ func (s *Table) ListensTo(effect uint64) bool { return s.listens(s.listenerOf(ef
 func (s *Table) RequireReading(effect uint64, reason string) {
 	l := s.listenerOf(effect)
 	row := s.hearer(l)
-	s.rows.Edit(row.Workflow).Stage.UnreadRefusal = fmt.Sprintf("its parent's call of %s was refused, and this stage would commit without having read that. "+
+	s.rows.Edit(row.Workflow).Stage.UnreadRefusal = fmt.Sprintf("its parent's call of %s was refused, and this stage would end without having read that. "+
 		"Make up for the call, in the stage's code or by hand, and then run `sluice submissions retry`. The refusal: %.300s",
 		s.blobs.Get(slotKey(row, l.Slot)).Ending.Name, strings.ToValidUTF8(reason, ""))
+}
+
+// NoteReading takes what a release says of its runs.
+func (s *Table) NoteReading(row *Row, sawRefusal bool) {
+	if row.Stage.GetUnreadRefusal() != "" {
+		s.rows.Edit(row.Workflow).Stage.LastReleaseSawRefusal = sawRefusal
+	}
+}
+
+// EndsUnread reports whether no code would have heard of a refusal if a stage failed now. Its listeners are not shown the refusal.
+func EndsUnread(row *Row) bool {
+	return row.Stage.GetUnreadRefusal() != "" && !row.Stage.LastReleaseSawRefusal
 }
 
 // EffectGivenUp tells an effect's stage in the step that decides this, since the stage may time out before a home has ended the effect.

@@ -144,3 +144,30 @@ def test_a_deciding_function_needs_no_thread_that_workflows_hold(is_async):
 
     asyncio.run(main())
     assert sorted(set(confirmed)) == list(range(12))
+
+
+def test_a_second_run_that_gives_up_before_the_firsts_verdict_has_an_unknown_outcome():
+    app, asked, answers, id = new_app(), threading.Event(), threading.Event(), unique()
+
+    @app.irreversible(name=unique(), decides=True, dedupe="key", remembers_refusals=True, resources=[])
+    def book() -> None:
+        asked.set()
+        answers.wait()
+
+    attempts = []
+
+    def decline(tx):
+        attempts.append(tx._state)
+        raise sluice.Fail("the model says no")
+
+    with app, ThreadPoolExecutor() as pool:
+        first = pool.submit(app.run, lambda tx: book(tx), id=id)
+        try:
+            assert asked.wait(MAX_WAIT_SECONDS)
+            while not (attempts and attempts[-1].acknowledged):  # a busy machine may not answer a Begin in time
+                with pytest.raises(Exception) as ended:
+                    app.run(decline, id=id, give_up_after=0.5)
+            assert ended.type is sluice.UnknownOutcomeError
+        finally:
+            answers.set()
+        assert first.result().epoch

@@ -383,18 +383,20 @@ class BeginRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., input_json: _Optional[str] = ..., scope: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., lease: _Optional[int] = ..., incarnation: _Optional[int] = ..., receipts: _Optional[_Iterable[bytes]] = ..., traceparent: _Optional[str] = ..., patient: bool = ..., answer_may_wait: bool = ..., grant: _Optional[int] = ..., name: _Optional[str] = ..., adopts: bool = ..., snapshot: bool = ..., caller: _Optional[str] = ..., caller_attempt: _Optional[int] = ...) -> None: ...
 
 class BeginResponse(_message.Message):
-    __slots__ = ("attempt", "outcome", "placeholder_prefix", "input_digest", "details")
+    __slots__ = ("attempt", "outcome", "placeholder_prefix", "input_digest", "details", "id_undecided")
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
     PLACEHOLDER_PREFIX_FIELD_NUMBER: _ClassVar[int]
     INPUT_DIGEST_FIELD_NUMBER: _ClassVar[int]
     DETAILS_FIELD_NUMBER: _ClassVar[int]
+    ID_UNDECIDED_FIELD_NUMBER: _ClassVar[int]
     attempt: int
     outcome: Outcome
     placeholder_prefix: str
     input_digest: int
     details: bool
-    def __init__(self, attempt: _Optional[int] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., placeholder_prefix: _Optional[str] = ..., input_digest: _Optional[int] = ..., details: bool = ...) -> None: ...
+    id_undecided: bool
+    def __init__(self, attempt: _Optional[int] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., placeholder_prefix: _Optional[str] = ..., input_digest: _Optional[int] = ..., details: bool = ..., id_undecided: bool = ...) -> None: ...
 
 class CallRequest(_message.Message):
     __slots__ = ("workflow", "attempt", "tool", "arguments_json", "run", "index", "made", "unset_json")
@@ -655,7 +657,7 @@ class Outcome(_message.Message):
     def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., attempt: _Optional[int] = ..., epoch: _Optional[int] = ..., result_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., declined: bool = ..., unchecked: _Optional[_Iterable[str]] = ..., approved_by: _Optional[str] = ..., input_digest: _Optional[int] = ..., answer_digests: _Optional[_Iterable[int]] = ..., signal_digest: _Optional[int] = ...) -> None: ...
 
 class SubmitRequest(_message.Message):
-    __slots__ = ("workflow", "name", "input_json", "at_ms", "delay_ms", "first_tried_ms", "key", "priority", "unset_json", "after", "children", "timeout_ms", "derived")
+    __slots__ = ("workflow", "name", "input_json", "at_ms", "delay_ms", "first_tried_ms", "key", "priority", "unset_json", "after", "children", "timeout_ms", "derived", "may_be_derived")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     INPUT_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -669,6 +671,7 @@ class SubmitRequest(_message.Message):
     CHILDREN_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     DERIVED_FIELD_NUMBER: _ClassVar[int]
+    MAY_BE_DERIVED_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     name: str
     input_json: str
@@ -682,7 +685,8 @@ class SubmitRequest(_message.Message):
     children: _containers.RepeatedScalarFieldContainer[str]
     timeout_ms: int
     derived: bool
-    def __init__(self, workflow: _Optional[str] = ..., name: _Optional[str] = ..., input_json: _Optional[str] = ..., at_ms: _Optional[int] = ..., delay_ms: _Optional[int] = ..., first_tried_ms: _Optional[int] = ..., key: _Optional[str] = ..., priority: _Optional[_Union[Priority, str]] = ..., unset_json: _Optional[str] = ..., after: _Optional[_Union[After, str]] = ..., children: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., derived: bool = ...) -> None: ...
+    may_be_derived: bool
+    def __init__(self, workflow: _Optional[str] = ..., name: _Optional[str] = ..., input_json: _Optional[str] = ..., at_ms: _Optional[int] = ..., delay_ms: _Optional[int] = ..., first_tried_ms: _Optional[int] = ..., key: _Optional[str] = ..., priority: _Optional[_Union[Priority, str]] = ..., unset_json: _Optional[str] = ..., after: _Optional[_Union[After, str]] = ..., children: _Optional[_Iterable[str]] = ..., timeout_ms: _Optional[int] = ..., derived: bool = ..., may_be_derived: bool = ...) -> None: ...
 
 class SignalRequest(_message.Message):
     __slots__ = ("workflow", "value_json")
@@ -935,7 +939,7 @@ class RecordSteps(_message.Message):
     def __init__(self, workflow: _Optional[str] = ..., grant: _Optional[int] = ..., steps: _Optional[_Iterable[_Union[RecordedStep, _Mapping]]] = ...) -> None: ...
 
 class Release(_message.Message):
-    __slots__ = ("workflow", "grant", "kind", "reason", "question", "retry_after_ms", "attempt", "question_number")
+    __slots__ = ("workflow", "grant", "kind", "reason", "question", "retry_after_ms", "attempt", "question_number", "saw_refusal")
     class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         RETRY: _ClassVar[Release.Kind]
@@ -960,6 +964,7 @@ class Release(_message.Message):
     RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     QUESTION_NUMBER_FIELD_NUMBER: _ClassVar[int]
+    SAW_REFUSAL_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     grant: int
     kind: Release.Kind
@@ -968,7 +973,8 @@ class Release(_message.Message):
     retry_after_ms: int
     attempt: int
     question_number: int
-    def __init__(self, workflow: _Optional[str] = ..., grant: _Optional[int] = ..., kind: _Optional[_Union[Release.Kind, str]] = ..., reason: _Optional[str] = ..., question: _Optional[_Union[Question, _Mapping]] = ..., retry_after_ms: _Optional[int] = ..., attempt: _Optional[int] = ..., question_number: _Optional[int] = ...) -> None: ...
+    saw_refusal: bool
+    def __init__(self, workflow: _Optional[str] = ..., grant: _Optional[int] = ..., kind: _Optional[_Union[Release.Kind, str]] = ..., reason: _Optional[str] = ..., question: _Optional[_Union[Question, _Mapping]] = ..., retry_after_ms: _Optional[int] = ..., attempt: _Optional[int] = ..., question_number: _Optional[int] = ..., saw_refusal: bool = ...) -> None: ...
 
 class Acknowledgement(_message.Message):
     __slots__ = ()

@@ -114,9 +114,9 @@ export class TxHandle implements Tx {
   }
 
   get woke(): Woke {
-    const woke = this.state.owner.job.assignment?.given.woke;
-    if (!woke) throw new SluiceError("INVALID", "tx.woke is only for a workflow that was submitted with after, or by onFailure");
-    return new Woke(woke, () => (this.state.sawRefusal = true));
+    const { assignment } = this.state.owner.job;
+    if (!assignment?.given.woke) throw new SluiceError("INVALID", "tx.woke is only for a workflow that was submitted with after, or by onFailure");
+    return new Woke(assignment.given.woke, () => (this.state.sawRefusal = assignment.sawRefusal = true));
   }
 
   #unfinished(): Task | undefined {

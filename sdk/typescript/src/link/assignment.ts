@@ -21,6 +21,7 @@ export class Assignment {
   readonly unsaved = new Map<Body, Stream | undefined>();
   /** Is set by the first branch that pauses. The number is the question's place in its run. */
   pause?: { attempt: number; question: { key: Uint8Array; valueJson: string }; questionNumber: number };
+  sawRefusal = false; // as in Release
 
   constructor(
     readonly given: pb.Assignment,

@@ -4,7 +4,7 @@ import { describe, fromWire } from "../errors.js";
 import * as pb from "../gen/sluice_pb.js";
 import { type Body, HandshakeError, type Security, Stream } from "./stream.js";
 
-const ownLevel = 4; // of the protocol
+const ownLevel = 5; // of the protocol
 export const heartbeatMs = 250;
 // Silence is counted in heartbeats and not by the clock. A paused worker, or a blocked
 // event loop, misses its ticks, so it does not blame the gateway when it wakes.

@@ -56,6 +56,7 @@ export class OpenAttempt {
   #lease = 0n; // fixed by the first Begin
   #incarnations = 0;
   #inputDigest = 0n; // as Begin was told
+  #idUndecided = false; // likewise
   #prefix = ""; // of its placeholders, likewise
   #stream?: Stream; // where the last Begin or Abort went
   #phase: "beginning" | "open" | "aborting" = "beginning"; // on that stream
@@ -112,7 +113,7 @@ export class OpenAttempt {
   }
 
   mayCommit(): boolean {
-    return !!this.commit && !this.commit.decline;
+    return this.#idUndecided || (!!this.commit && !this.commit.decline);
   }
 
   isOn(stream: Stream): boolean {
@@ -207,6 +208,7 @@ export class OpenAttempt {
         if (decided(response.value.outcome)) return this.#end(response.value.outcome);
         this.#phase = "open";
         this.#inputDigest = response.value.inputDigest;
+        this.#idUndecided = response.value.idUndecided;
         this.#prefix = response.value.placeholderPrefix;
         this.details = response.value.details;
         if (!this.begun.isSet) this.job.link.beginsUnawaited = this.run.isThinking();

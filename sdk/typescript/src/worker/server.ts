@@ -170,7 +170,7 @@ export class Server {
     const send = async (release: Release): Promise<void> => {
       for (;;) {
         try {
-          return void (await this.#link.ask("Release", () => ({ case: "release", value: { workflow, grant, ...release } })));
+          return void (await this.#link.ask("Release", () => ({ case: "release", value: { workflow, grant, sawRefusal: assignment.sawRefusal, ...release } })));
         } catch (error) {
           if (!causeOf(error)?.retryable || !(await this.#link.life.sleep(heartbeatMs))) throw error;
         }

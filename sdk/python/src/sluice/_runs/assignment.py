@@ -74,6 +74,7 @@ class Assignment:
         self.given = given
         self.attempt = given.attempt  # the one that its release is about
         self.recorded = {step.key: step.result_json for step in given.steps}
+        self.saw_refusal = False  # as in Release
         self.unsaved: dict[bytes, tuple[str, Stream | None]] = {}  # each record, and where it was last sent
         self.question: pb.Question | None = None  # set once it pauses
         self.question_number = 0  # its place in its run
@@ -108,6 +109,7 @@ class Assignment:
         reason = _reason_of(failure).encode(errors="replace")[:MAX_REASON_BYTES]
         release = pb.Release(workflow=self.given.workflow, grant=self.given.grant, attempt=self.attempt)
         release.kind, release.reason = release_kind(failure), reason.decode(errors="ignore")
+        release.saw_refusal = self.saw_refusal
         if self.question is not None:
             release.kind, release.question_number = pb.Release.PAUSE, self.question_number
             release.question.CopyFrom(self.question)

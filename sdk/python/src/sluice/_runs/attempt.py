@@ -76,6 +76,7 @@ class AttemptState:
         self._incarnations = 0
         self._input_digest = 0  # as Begin was told
         self._prefix = ""  # of its placeholders, likewise
+        self._id_undecided = False  # likewise
         self._stream: Stream | None = None  # where the last Begin or Abort went
         self._phase: Literal["beginning", "open", "aborting", "ended"] = "beginning"
         self._abort_again = False
@@ -131,7 +132,7 @@ class AttemptState:
         return answer is not None
 
     def may_commit(self) -> bool:
-        return self.commit is not None and not self.commit.decline
+        return self._id_undecided or (self.commit is not None and not self.commit.decline)
 
     def input_accepted(self) -> bool:
         """Whether a commit under this id is of this input. An abort does not compare inputs, so it may not be."""
@@ -258,7 +259,7 @@ class AttemptState:
                 self.on_acknowledged()
             self._phase, self.acknowledged = "open", True
             self._input_digest, self._prefix = response.begin.input_digest, response.begin.placeholder_prefix
-            self.details = response.begin.details
+            self.details, self._id_undecided = response.begin.details, response.begin.id_undecided
             self.link.details |= self.details
             self.started.set()
         elif self._incarnations == 1 and response.HasField("error"):  # no gateway holds anything to abort

@@ -124,9 +124,6 @@ class Run:
         self._unmatched = {i: entry.made.identity() for i, entry in enumerate(last)}
         self._diverged = False  # some call so far differs from the last run's at its index
 
-    def note_refusal_seen(self) -> None:
-        self.saw_refusal = True
-
     def next(self, repair: pb.Repair) -> "Run":
         """Returns the run that follows. After one wrong guess, the attempt's blind calls are sent.
 

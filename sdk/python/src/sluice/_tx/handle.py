@@ -88,7 +88,12 @@ class BaseTx:
             raise SluiceError(
                 "tx.woke is only for a workflow that was submitted with after, or by on_failure", Code.INVALID
             )
-        return woke_from_wire(assignment.given.woke, self._run.note_refusal_seen)
+        run = self._run
+
+        def saw_refusal() -> None:
+            run.saw_refusal = assignment.saw_refusal = True
+
+        return woke_from_wire(assignment.given.woke, saw_refusal)
 
     def check(self) -> None:
         """Raises `AbortedError` if the attempt is over. Every call and step does this first."""

@@ -22,7 +22,7 @@ from . import level3
 from .stream import Stream
 from .websocket import HandshakeError, tls_context
 
-LEVEL = 4  # of the protocol
+LEVEL = 5  # of the protocol
 HEARTBEAT_SECONDS = 0.25
 # Silence is counted in heartbeats and not by the clock. A paused worker misses its ticks,
 # so it does not blame the gateway when it wakes.
