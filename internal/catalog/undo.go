@@ -18,17 +18,15 @@ type Undo struct {
 	// Rest is a digest of all the arguments that it names. Those do not include {@arguments}, which is any request's default body.
 	Rest        uint64
 	ResultPaths []string // that it takes from the call's result
+	// Incidental has those that are not in its URL's path, if the path names something. They may be only a version, which an undo changes.
+	Incidental []string
 }
 
 // DescribeUndo describes the undo of a reversible call. A function's undo is given the whole result.
 func (c *Call) DescribeUndo() Undo {
 	request := c.Tool.Undo
 	undo := Undo{Rest: digest(append([]any{c.Tool.Name}, c.valuesOf(request.holes)...)...)}
-	for _, hole := range request.holes {
-		if hole.Name == "@result" {
-			undo.ResultPaths = append(undo.ResultPaths, cmp.Or(strings.Join(hole.Parts()[1:], "."), "@this"))
-		}
-	}
+	undo.ResultPaths = resultPaths(request.holes)
 	// Each call has its own key, and each accepted entry moves a balance.
 	isItsOwn := c.Op != nil || slices.ContainsFunc(request.holes, func(hole template.Hole) bool { return hole.Name == "@key" })
 	switch {
@@ -39,10 +37,22 @@ func (c *Call) DescribeUndo() Undo {
 	case isItsOwn && len(undo.ResultPaths) == 0:
 	case request.Path != nil:
 		undo.Target = digest(c.Tool.Service.Name, request.Path.Shape(), c.valuesOf(request.Path.Holes()))
+		if inPath := resultPaths(request.Path.Holes()); len(inPath) > 0 || len(c.valuesOf(request.Path.Holes())) > 0 {
+			undo.Incidental = slices.DeleteFunc(resultPaths(request.holes), func(path string) bool { return slices.Contains(inPath, path) })
+		}
 	default:
 		undo.Target = digest(c.Tool.Name)
 	}
 	return undo
+}
+
+func resultPaths(holes []template.Hole) (paths []string) {
+	for _, hole := range holes {
+		if hole.Name == "@result" {
+			paths = append(paths, cmp.Or(strings.Join(hole.Parts()[1:], "."), "@this"))
+		}
+	}
+	return paths
 }
 
 // valuesOf returns what the call's arguments put into some holes.

@@ -453,3 +453,21 @@ func TestACallThatIsAnsweredAfterItsAbortIsKnownByThatAnswer(t *testing.T) {
 		})
 	}
 }
+
+// The supplier answers with the same order, whose version its undo has raised.
+func TestOnlyItsPathTellsAnUndoApartIfThatNamesSomething(t *testing.T) {
+	for path, end := range map[string]string{"/{key}/cancel": metTrace, "/{@result.id}/cancel": metTrace, "/{@result.version}/cancel": "COMMITTED"} {
+		onRig(t, orderTool(`undo = { path = "`+path+`", body = { version = "{@result.version}" } }`), func(r *rig) {
+			s := supplier{ids: make(chan string, 2)}
+			s.ids <- `{"id":7,"version":1}`
+			s.ids <- `{"id":7,"version":2}`
+			r.gateway.Relay.Reconfigure(r.gateway.Catalog(), map[string]driver.Driver{"company": s})
+			a := r.begin("a")
+			a.call("order", "ann", 1)
+			a.abort()
+			a = a.retry()
+			a.call("order", "ann", 2)
+			r.want(path, a.commit(), end)
+		})
+	}
+}

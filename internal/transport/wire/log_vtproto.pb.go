@@ -4563,6 +4563,19 @@ func (m *PendingCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.IncidentalPaths) > 0 {
+		for iNdEx := len(m.IncidentalPaths) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.IncidentalPaths[iNdEx])
+			copy(dAtA[i:], m.IncidentalPaths[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IncidentalPaths[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xb8
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if m.UndoTarget != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UndoTarget))
@@ -14994,6 +15007,12 @@ func (m *PendingCall) SizeVT() (n int) {
 	}
 	if m.UndoTarget != 0 {
 		n += 11
+	}
+	if len(m.IncidentalPaths) > 0 {
+		for _, s := range m.IncidentalPaths {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -28459,6 +28478,38 @@ func (m *PendingCall) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UndoTarget = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7050:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncidentalPaths", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IncidentalPaths = append(m.IncidentalPaths, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1395,6 +1395,7 @@ func _(m *PendingCall) {
 		m.SharesWithOpposites,
 		m.HasNeighbours,
 		m.UndoTarget,
+		m.IncidentalPaths,
 		nil, 0,
 	}
 }
@@ -1427,7 +1428,8 @@ func (m *PendingCall) Append(b []byte) []byte {
 		m.Ceiling != nil ||
 		m.SharesWithOpposites ||
 		m.HasNeighbours ||
-		m.UndoTarget != 0 {
+		m.UndoTarget != 0 ||
+		len(m.IncidentalPaths) > 0 {
 		return Append(b, m)
 	}
 	if len(m.Name) > 0 {

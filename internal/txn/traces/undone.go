@@ -17,7 +17,7 @@ func (tr *Table) CheckCall(workflow string, c *wire.PendingCall) *api.Error {
 		row, made := tr.get(workflow), undoneOf(c)
 		if slices.ContainsFunc(row.GetUndone(), func(undone *wire.UndoneCall) bool { return mayBeSame(undone, made) }) {
 			err := mayHaveSeen(row, "and the service may have answered a new call with the one that was undone")
-			err.Message += ". Or have the undo take an id from the call's result, or state never_returns_undone"
+			err.Message += ". Or have the undo's path take an id from the call's result, or state never_returns_undone"
 			return err
 		}
 	}
@@ -32,9 +32,10 @@ func mayBeSame(a, b *wire.UndoneCall) bool {
 }
 
 func undoneOf(c *wire.PendingCall) *wire.UndoneCall {
+	paths := slices.DeleteFunc(slices.Clone(c.UndoPaths), func(path string) bool { return slices.Contains(c.IncidentalPaths, path) })
 	return &wire.UndoneCall{
 		Effect: c.Effect, Target: c.UndoTarget, Rest: c.UndoDigest, Resources: c.Resources,
-		Paths: c.UndoPaths, Result: digestOf(0, c.Result, c.UndoPaths),
+		Paths: paths, Result: digestOf(0, c.Result, paths),
 	}
 }
 
