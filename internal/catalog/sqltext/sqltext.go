@@ -10,8 +10,38 @@ import (
 	"strings"
 )
 
-// lexeme is a comment, a string, a quoted name, a parameter, a number, a word, or any other character.
-var lexeme = regexp.MustCompile(`(?s)--[^\n]*|/\*.*?\*/|'(?:[^']|'')*'|"(?:[^"]|"")*"|\$\d+|\d+|[\pL_][\pL\d_$]*|\S`)
+// lexeme is a line's comment, a string, a quoted name, the start of a comment or of a dollar quote, a parameter, a number, a word, or any other character.
+var lexeme = regexp.MustCompile(`(?s)--[^\n\r]*|[eE]'(?:[^'\\]|\\.|'(?:\s*\n\s*)?')*'|'(?:[^']|'')*'|"(?:[^"]|"")*"|/\*|\$(?:[\pL_][\pL\d_]*)?\$|\$\d+|\d+|[\pL_][\pL\d_$]*|\S`)
+
+var commentMark = regexp.MustCompile(`/\*|\*/`)
+
+// next returns the first lexeme, and where it starts. A comment or a dollar quote that is left open runs to the end.
+func next(sql string) (text string, start int) {
+	at := lexeme.FindStringIndex(sql)
+	if at == nil {
+		return "", 0
+	}
+	text, rest := sql[at[0]:at[1]], sql[at[0]:]
+	switch {
+	case text == "/*":
+		open := 0
+		for _, mark := range commentMark.FindAllStringIndex(rest, -1) {
+			if rest[mark[0]] == '/' {
+				open++
+			} else {
+				open--
+			}
+			if open == 0 {
+				return rest[:mark[1]], at[0]
+			}
+		}
+		return rest, at[0]
+	case len(text) > 1 && text[0] == '$' && text[len(text)-1] == '$':
+		_, after, _ := strings.Cut(rest[len(text):], text)
+		return rest[:len(rest)-len(after)], at[0]
+	}
+	return text, at[0]
+}
 
 type token struct {
 	text   string
@@ -22,20 +52,19 @@ type token struct {
 // Text is a statement, or a part of one.
 type Text []token
 
-// Scan returns nil for a statement with an escape, a dollar quote or a nested comment, whose tokens it might mistake.
+// Scan takes a backslash for an escape only in a string that starts with E, as the driver's sessions do.
 func Scan(sql string) (t Text) {
-	depth, end := 0, 0
-	for _, at := range lexeme.FindAllStringIndex(sql, -1) {
-		text := sql[at[0]:at[1]]
+	depth, spaced := 0, false
+	for text, start := next(sql); text != ""; text, start = next(sql) {
+		sql, spaced = sql[start+len(text):], spaced || start > 0
 		switch {
-		case text == "$", text[0] == '\'' && strings.Contains(text, `\`), strings.HasPrefix(text, "/*") && strings.Contains(text[2:], "/*"):
-			return nil
 		case text == ";", strings.HasPrefix(text, "--"), strings.HasPrefix(text, "/*"):
+			spaced = true
 			continue
 		case text == ")", text == "]":
 			depth--
 		}
-		t, end = append(t, token{text, at[0] > end, depth}), at[1]
+		t, spaced = append(t, token{text, spaced, depth}), false
 		if text == "(" || text == "[" {
 			depth++
 		}
@@ -81,6 +110,37 @@ func (t Text) Names(name string) bool {
 	return slices.ContainsFunc(t, func(token token) bool { return token.name() == name })
 }
 
+func (t Text) has(words ...string) bool {
+	return slices.ContainsFunc(t, func(token token) bool { return token.is(words...) })
+}
+
+// NamesAWholeRow reports whether an expression of a plan has one, such as t.*.
+func (t Text) NamesAWholeRow() bool { return strings.Contains(t.String(), ".*") }
+
+// ColumnsOf returns the columns that an expression of a plan takes from a table. A name that stands alone is one too.
+func (t Text) ColumnsOf(alias string) (names []string) {
+	for i, token := range t {
+		if len(t) == 1 || i >= 2 && t[i-1].is(".") && t[i-2].name() == alias {
+			names = append(names, token.name())
+		}
+	}
+	return names
+}
+
+// Assigned returns the columns that an UPDATE sets, among other words. It returns nil for any other statement.
+func (t Text) Assigned() (names []string) {
+	if !t.startsWith("update") || t.Change() == nil {
+		return nil
+	}
+	for _, rest := t.cut("set"); len(rest) > 0; _, rest = rest.cut(",") {
+		columns, _ := rest.cut("=")
+		for _, token := range columns {
+			names = append(names, token.name())
+		}
+	}
+	return names
+}
+
 // Functions returns every name that is followed by a bracket.
 func (t Text) Functions() []string {
 	names := []string{}
@@ -94,8 +154,16 @@ func (t Text) Functions() []string {
 
 // OnlyAdds reports whether a statement only inserts rows, or adds to their columns. It then overwrites nothing.
 func (t Text) OnlyAdds() bool {
+	if t.startsWith("with") {
+		main := slices.IndexFunc(t, func(token token) bool { return token.depth == 0 && token.is("insert", "update") })
+		return main >= 0 && !t[:main].has("update", "delete", "merge") && t[main:].OnlyAdds()
+	}
 	if !t.startsWith("insert") && !t.startsWith("update") {
 		return false
+	}
+	isTarget := func(qualifier token) bool { return qualifier.name() != "excluded" }
+	if change := t.Change(); change != nil {
+		isTarget = func(qualifier token) bool { return qualifier.name() == token{text: change.Alias}.name() }
 	}
 	_, assignments := t.cut("set")
 	for _, clause := range []string{"returning", "where", "from"} {
@@ -103,7 +171,7 @@ func (t Text) OnlyAdds() bool {
 	}
 	for len(assignments) > 0 {
 		var assignment Text
-		if assignment, assignments = assignments.cut(","); !adds(assignment.cut("=")) {
+		if assignment, assignments = assignments.cut(","); !adds(assignment, isTarget) {
 			return false
 		}
 	}
@@ -111,11 +179,12 @@ func (t Text) OnlyAdds() bool {
 }
 
 // adds reports whether a value is its column plus or minus some arithmetic, or is the present time.
-func adds(column, value Text) bool {
+func adds(assignment Text, isTarget func(qualifier token) bool) bool {
+	column, value := assignment.cut("=")
 	if text := strings.ToLower(value.String()); text == "now()" || text == "current_timestamp" {
 		return true
 	}
-	if len(value) > 2 && value[1].is(".") && value[0].name() != "excluded" {
+	if len(value) > 2 && value[1].is(".") && isTarget(value[0]) {
 		value = value[2:]
 	}
 	if len(column) != 1 || len(value) < 3 || value[0].name() != column[0].name() || !value[1].is("+", "-") {
@@ -134,12 +203,15 @@ func (t Text) withoutExcluded() (rest Text) {
 	return rest
 }
 
-// Change is the rows that an UPDATE or a DELETE is about.
+// Change is the rows that an UPDATE, a DELETE or a locking SELECT is about.
 type Change struct {
 	Table  Text
 	Alias  string // by which the statement names that table
 	Source Text   // a FROM clause, with any WHERE clause, that finds those rows. Its parameters are numbered anew, and
 	Params []int  // are these of the statement's, from 0
+	// Locking is the locking clause of a SELECT. Source is then the rest of that SELECT, and there is no Table.
+	Locking Text
+	Counted bool // the statement's count of rows is that of Source
 }
 
 // Fits reports whether a statement with so many parameters has all those of the change.
@@ -147,10 +219,10 @@ func (c *Change) Fits(params int) bool {
 	return !slices.ContainsFunc(c.Params, func(i int) bool { return i < 0 || i >= params })
 }
 
-// Changes returns the statement's own change, and those in its WITH clause.
+// Changes returns the statement's own change, and those in its WITH clause and its subqueries.
 func (t Text) Changes() (changes []*Change) {
 	for i, first := range t {
-		if !first.is("update", "delete") || i > 0 && !t[i-1].is("(", ")") {
+		if !first.is("select") && (!first.is("update", "delete") || i > 0 && !t[i-1].is("(", ")")) {
 			continue
 		}
 		var part Text
@@ -162,6 +234,7 @@ func (t Text) Changes() (changes []*Change) {
 			part = append(part, token)
 		}
 		if change := part.Change(); change != nil {
+			change.Counted = i == 0 && first.is("delete") && !part.has("using")
 			changes = append(changes, change)
 		}
 	}
@@ -171,6 +244,9 @@ func (t Text) Changes() (changes []*Change) {
 // Change returns nil for any other statement.
 func (t Text) Change() *Change {
 	rest, _ := t.cut("returning")
+	if t.startsWith("select") {
+		return rest.lockingSelect()
+	}
 	rest, condition := rest.cut("where")
 	var target, others Text
 	switch {
@@ -193,8 +269,26 @@ func (t Text) Change() *Change {
 		length += 2
 	}
 	c := &Change{Table: table[:length], Alias: target[len(target)-1].text, Source: slices.Concat(target, others.after(","), condition.after("WHERE"))}
+	return c.renumbered()
+}
+
+// lockingSelect returns nil unless the SELECT locks all the rows that it finds.
+func (t Text) lockingSelect() *Change {
+	if before, after := t.cut("conflict"); after != nil { // of the INSERT that it is in
+		t = before[:len(before)-1]
+	}
+	query, locking := t.cut("for")
+	if len(locking) == 0 || locking.has("skip") {
+		return nil
+	}
+	locking, limit := t[len(query):].cut("limit")
+	c := &Change{Source: slices.Concat(query, limit.after("LIMIT")), Locking: locking}
+	return c.renumbered()
+}
+
+func (c *Change) renumbered() *Change {
 	for i, token := range c.Source {
-		if number, isParam := strings.CutPrefix(token.text, "$"); isParam {
+		if number, isParam := strings.CutPrefix(token.text, "$"); isParam && !strings.HasSuffix(number, "$") {
 			n, _ := strconv.Atoi(number)
 			if !slices.Contains(c.Params, n-1) {
 				c.Params = append(c.Params, n-1)

@@ -18,9 +18,12 @@ func TestOnlyAdds(t *testing.T) {
 		"UPDATE t SET (n, m) = (n + 1, 2)":                                            false,
 		"WITH u AS (UPDATE t SET n = 1) INSERT INTO t VALUES (1)":                     false,
 		`INSERT INTO t VALUES (E'\'') ON CONFLICT (k) DO UPDATE SET n = 1 -- '`:       false,
-		"DELETE FROM t":          false,
-		"SELECT set_balance($1)": false,
-		"":                       false,
+		"WITH v AS (SELECT 1) INSERT INTO t TABLE v":                                  true,
+		"UPDATE t a SET n = a.n + v.fee FROM v":                                       true,
+		"UPDATE t a SET n = v.n + v.fee FROM v":                                       false,
+		"DELETE FROM t":                                                               false,
+		"SELECT set_balance($1)":                                                      false,
+		"":                                                                            false,
 	} {
 		if got := Scan(sql).OnlyAdds(); got != want {
 			t.Errorf("%s: got %v", sql, got)
@@ -35,6 +38,10 @@ func TestChange(t *testing.T) {
 		"DELETE FROM s.t USING u JOIN v USING (k);":                                 "s.t|t|s.t , u JOIN v USING (k)|[]",
 		"UPDATE t SET n = (SELECT 1 FROM u WHERE true)":                             "t|t|t|[]",
 		"WITH u AS (SELECT 1) DELETE FROM t":                                        "",
+		`DELETE FROM t WHERE k ~ '\' AND m = E'\' $1' /* /* */ $1 */ AND n = $2`:    `t|t|t WHERE k ~ '\' AND m = E'\' $1' AND n = $1|[1]`,
+		"DELETE FROM t WHERE k IN ($a$'$$ $1$a$, $$;$$, $2)":                        "t|t|t WHERE k IN ($a$'$$ $1$a$, $$;$$, $1)|[1]",
+		"SELECT k FROM t WHERE n = $2 FOR UPDATE LIMIT 1":                           "||SELECT k FROM t WHERE n = $1 LIMIT 1|[1]",
+		"SELECT k FROM t FOR UPDATE SKIP LOCKED":                                    "",
 		"UPDATE":                                                                    "",
 	} {
 		var got string

@@ -74,13 +74,17 @@ func (t *transaction) runCall(ctx context.Context, call *driver.Call) error {
 	if err != nil {
 		return err
 	}
-	if err := t.driver.lockTargets(ctx, t.send, call.Request().Statement, q); err != nil {
+	least, err := t.driver.lockTargets(ctx, t.send, call.Request().Statement, q)
+	if err != nil {
 		return err
 	}
 	var count int64
 	q.count = &count
 	if _, err := t.send(ctx, q); err != nil {
 		return err
+	}
+	if count < least {
+		return lockError{}
 	}
 	return checkCount(call, count)
 }

@@ -3,6 +3,7 @@
 package pgdriver_test
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -64,10 +65,13 @@ func TestAReplacedRowIsNotTakenForOneThatAPolicyKeepsFromBeingLocked(t *testing.
 }
 
 // replaceDuring has another program replace all rows of stock while a statement that takes one from each is held up in its condition.
-func replaceDuring(l *lab, tier, sql string) {
+func replaceDuring(l *lab, tier, sql string, grants ...string) {
 	l.start(stockSchema+gateSchema+`CREATE FUNCTION passes(text) RETURNS bool STABLE LANGUAGE plpgsql AS $$ BEGIN PERFORM wait(); RETURN true; END $$;
 		CREATE FUNCTION take(int) RETURNS void LANGUAGE sql AS $$ UPDATE stock SET n = n - $1 WHERE passes(k) $$`,
 		statement("take", tier, sql, "params = ['{n}']"))
+	for _, grant := range grants {
+		l.asRole("GRANT SELECT ON gate TO who; GRANT " + grant + " ON stock TO who")
+	}
 	take := func(n string) {
 		step := l.call("take", `{"n":`+n+`}`)
 		step.Call.Key = n
@@ -93,7 +97,11 @@ func replaceDuring(l *lab, tier, sql string) {
 	})
 	take("1")
 	other.Wait()
-	l.want("SELECT n FROM stock", "99;99")
+	if strings.HasPrefix(sql, "DELETE") {
+		l.want("SELECT count(*) FROM stock", "0")
+	} else {
+		l.want("SELECT n FROM stock", "99;99")
+	}
 }
 
 func TestAStatementMissesNoRowThatIsDeletedAndInsertedAgain(t *testing.T) {
@@ -103,8 +111,27 @@ func TestAStatementMissesNoRowThatIsDeletedAndInsertedAgain(t *testing.T) {
 		"in a WITH clause": func(l *lab) {
 			replaceDuring(l, "bufferable", "WITH taken AS ("+update+" RETURNING k) SELECT count(*) FROM taken")
 		},
+		"with any strings":       func(l *lab) { replaceDuring(l, "bufferable", update+` AND k <> $$;$$ /* a /* b */ c */`) },
+		"with grants on columns": func(l *lab) { replaceDuring(l, "bufferable", update, "SELECT (k, n), UPDATE (n)") },
+		"with no grant to lock": func(l *lab) {
+			replaceDuring(l, "bufferable", "DELETE FROM stock WHERE $1 > 0 AND passes(k)", "SELECT, DELETE")
+		},
+		"from a locking select": func(l *lab) {
+			replaceDuring(l, "bufferable", "INSERT INTO stock SELECT k, n - $1 FROM stock WHERE passes(k) FOR SHARE ON CONFLICT (k) DO UPDATE SET n = excluded.n")
+		},
 		"by itself": func(l *lab) { replaceDuring(l, "irreversible", update) },
 	})
+}
+
+func TestALockTakesTheTypesOfItsStatementsParameters(t *testing.T) {
+	runBothWays(t, map[string]func(*lab){"a fraction": func(l *lab) {
+		const sql = "WITH logged AS (INSERT INTO payments VALUES ($1)) UPDATE stock SET n = n - 2 * $1 WHERE $1 > 0"
+		l.start(stockSchema+"CREATE TABLE payments (amount numeric)", statement("pay", "bufferable", sql, "params = ['{n}']"))
+		for range 2 {
+			l.one("accepted", l.call("pay", `{"n":2.5}`))
+		}
+		l.want("SELECT n FROM stock", "90;90")
+	}})
 }
 
 func TestAFunctionMissesNoRowThatIsDeletedAndInsertedAgain(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 // PostgreSQL finds a statement's tables in the present catalog, whatever its transaction's snapshot. So a snapshot
 // sees none of the rows of a table that has since been truncated and refilled, or rewritten by ALTER COLUMN TYPE. It also
-// reads whichever table now has a name, and the present partitions. A view therefore answers only from relations that are
+// reads whichever table now has a name, and the present partitions, children, columns, views and policies. A view therefore answers only from relations that are
 // the same in both catalogs. A query of pg_class shows the snapshot's, and the functions below show the present one.
 
 var errRewritten = errors.New("a table has been rewritten or replaced since the snapshot was taken")
@@ -22,7 +22,15 @@ const sameRelationsSQL = ` SELECT NOT EXISTS (SELECT FROM used LEFT JOIN pg_clas
 		AND c.relispartition = coalesce(pg_partition_root(c.oid) <> c.oid, false)
 		AND (c.relkind <> 'p' OR NOT EXISTS (SELECT FROM pg_inherits WHERE inhparent = c.oid
 			AND c.oid NOT IN (SELECT pg_partition_ancestors(inhrelid))))
+		AND has_column_privilege(c.oid, (c.relnatts + 1)::int2, 'SELECT') IS NULL
+		AND NOT EXISTS (SELECT FROM (SELECT xmax FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0
+			UNION ALL SELECT xmax FROM pg_inherits WHERE inhparent = c.oid UNION ALL SELECT xmax FROM pg_rewrite WHERE ev_class = c.oid
+			UNION ALL SELECT xmax FROM pg_policy WHERE polrelid = c.oid) parts (deleter) WHERE ` + hasCommittedSQL + `)
 	) IS NOT TRUE)`
+
+// hasCommittedSQL is true if the `deleter` of a row that the snapshot sees has committed. Such a one is no older than the snapshot's xmin, which gives its epoch.
+const hasCommittedSQL = `(SELECT CASE WHEN deleter::text <> '0' AND ahead < 2147483648 THEN pg_xact_status((oldest + ahead)::text::xid8) = 'committed' END
+	FROM (SELECT pg_snapshot_xmin(pg_current_snapshot())::text::int8) s (oldest), LATERAL (SELECT (deleter::text::int8 - oldest) & 4294967295) d (ahead))`
 
 const (
 	lockedRelationsSQL = `WITH used (oid) AS (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation')`

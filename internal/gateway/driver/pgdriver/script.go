@@ -357,7 +357,7 @@ func (w rowWrite) onlyAdds(op *wire.Op) bool {
 func (s *script) runCall(_ context.Context, call *driver.Call) error {
 	q, err := s.t.driver.callQuery(call, s.t.driver.knownTypes(call))
 	known := s.t.driver.knownTargets(call.Request().Statement)
-	if err != nil || known == nil || call.Request().Statement.MinRows > 0 {
+	if err != nil || known == nil || known.count != nil || call.Request().Statement.MinRows > 0 {
 		return errUnforeseen
 	}
 	s.queries = append(s.queries, known.scriptedLocks(q)...)

@@ -48,15 +48,18 @@ func (s *stepper) searchInPlace(ctx context.Context, step *driver.Step) error {
 }
 
 var errReadMissed = misfitf("a SQL read did not see the workflow's earlier writes, which are held until the commit; " +
-	"read before those writes or in a later workflow, or read the records by their keys")
+	"read before those writes or in a later workflow, or read the records by their keys. If only the order differs, give the read an ORDER BY with no ties")
 
 // readInPlace makes a SQL read after the intent's earlier steps, and fails unless that gives what the run was told.
 func (s *stepper) readInPlace(ctx context.Context, step *driver.Step) error {
 	err := s.repeatRead(ctx, step)
-	if errors.Is(err, errStale) {
-		return fmt.Errorf("%s: %w", step.Call.Tool.Name, errReadMissed)
+	if !errors.Is(err, errStale) {
+		return err
 	}
-	return err
+	if stands, err := s.onlyMovedRows(ctx, step.Call); stands || err != nil {
+		return err
+	}
+	return fmt.Errorf("%s: %w", step.Call.Tool.Name, errReadMissed)
 }
 
 func missedOwnWrites(err error) bool {

@@ -75,6 +75,7 @@ type query struct {
 	// parseAgain is for a statement whose parameters' types the server infers. A prepared
 	// statement would keep those types after an ALTER TABLE, and refuse or truncate valid values.
 	parseAgain bool
+	types      []uint32             // of the parameters of one that is parsed again, if the server is not to infer them
 	onTypes    func([]uint32) error // if set, it is parsed again, and this is told those types
 	onlyParse  bool                 // with onTypes, it is not run
 
@@ -147,12 +148,12 @@ func exchange(ctx context.Context, conn *pgconn.PgConn, queries ...query) (succe
 	for _, q := range queries {
 		switch statement := cache.statements[q.sql]; {
 		case q.onTypes != nil:
-			pipeline.SendPrepare("", q.sql, nil)
+			pipeline.SendPrepare("", q.sql, q.types)
 			if !q.onlyParse {
 				pipeline.SendQueryPrepared("", q.params, nil, nil)
 			}
 		case q.parseAgain:
-			pipeline.SendQueryParams(q.sql, q.params, nil, nil, nil)
+			pipeline.SendQueryParams(q.sql, q.params, q.types, nil, nil)
 		case statement != nil:
 			pipeline.SendQueryStatement(statement, q.params, nil, nil)
 		default:

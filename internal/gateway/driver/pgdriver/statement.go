@@ -107,8 +107,9 @@ func (d *Driver) run(ctx context.Context, conn *pgconn.PgConn, call *driver.Call
 	if err := requote(ctx, conn, call, types, &q); err != nil {
 		return driver.Answer{}, err
 	}
+	var least int64
 	if call.Tool.Tier != catalog.Read {
-		if err := d.lockTargets(ctx, sendOn(conn), call.Request().Statement, q); err != nil {
+		if least, err = d.lockTargets(ctx, sendOn(conn), call.Request().Statement, q); err != nil {
 			return driver.Answer{}, err
 		}
 	}
@@ -116,6 +117,9 @@ func (d *Driver) run(ctx context.Context, conn *pgconn.PgConn, call *driver.Call
 	q.onRow, q.count = result.add, &result.count
 	if err := q.receive(conn.ExecParams(ctx, q.sql, q.params, types.oids, nil, nil)); err != nil {
 		return driver.Answer{}, err
+	}
+	if result.count < least {
+		return driver.Answer{}, lockError{}
 	}
 	if err := checkCount(call, result.count); err != nil {
 		return d.failed(driver.Refused, err), nil

@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
+	"strconv"
 	"time"
 
 	"sluice/internal/catalog"
@@ -19,18 +21,32 @@ import (
 
 // targets is how to lock those of one statement.
 type targets struct {
-	locks     []targetLock
+	locks []targetLock
+	// count is for a DELETE whose role may not lock rows. It returns how many the statement must find, or else be tried again.
+	count     *targetLock
+	types     []uint32 // of the statement's parameters
 	described time.Time
 }
 
-// targetLock returns a digest of the row versions that it has seen and not locked, or no row if there are none.
+// targetLock returns a digest of the row versions that it has seen and not locked, or their number, or no row if there are none.
 type targetLock struct {
 	sql    string
-	params []int // among the statement's
+	params []int    // among the statement's
+	types  []uint32 // that they have there, which a part of the statement may not imply
+	// mayRepeat says that the same answer twice means rows that a policy keeps from being locked.
+	mayRepeat bool
+}
+
+func newTargetLock(sql string, change *sqltext.Change, statement *parameterTypes) targetLock {
+	lock := targetLock{sql: sql, params: change.Params}
+	for _, i := range lock.params {
+		lock.types = append(lock.types, statement.oids[i])
+	}
+	return lock
 }
 
 func (l targetLock) query(statement query) query {
-	q := query{sql: l.sql, parseAgain: true}
+	q := query{sql: l.sql, parseAgain: true, types: l.types}
 	for _, i := range l.params {
 		q.params = append(q.params, statement.params[i])
 	}
@@ -41,13 +57,26 @@ const (
 	lockTargetsSQL = `SELECT pg_catalog.sum(pg_catalog.hashtextextended(skipped::text, 0)) FROM (
 		SELECT %[1]s.tableoid, %[1]s.ctid FROM %[2]s EXCEPT SELECT * FROM (SELECT %[1]s.tableoid, %[1]s.ctid FROM %[2]s FOR NO KEY UPDATE OF %[1]s) locked
 	) skipped HAVING pg_catalog.count(*) > 0`
-	// mayLockTargetsSQL is true if the role may lock rows of the table $1, and none of the functions $2 could mind being called again.
-	mayLockTargetsSQL = `SELECT relkind IN ('r', 'p') AND has_any_column_privilege(oid, 'UPDATE') AND has_table_privilege(oid, 'SELECT')
-		AND NOT EXISTS (SELECT FROM pg_proc WHERE proname = ANY (ARRAY(SELECT json_array_elements_text($2::json))::name[]) AND provolatile = 'v')
-		FROM pg_class WHERE oid = to_regclass($1)`
+	// lockAndCountSQL takes a query and its locking clause. It is for rows whose versions cannot be read.
+	lockAndCountSQL = `SELECT seen - locked FROM (SELECT pg_catalog.count(*) FROM (%[1]s) q) a (seen),
+		(SELECT pg_catalog.count(*) FROM (%[1]s %[2]s) q) b (locked) WHERE seen > locked`
+	// targetTraitsSQL returns a targetTraits for the table $1, which may be null, and the functions $2.
+	targetTraitsSQL = `SELECT json_build_object('Table', relkind IN ('r', 'p'), 'MayLock', has_any_column_privilege(oid, 'UPDATE'),
+		'SeesVersions', has_table_privilege(oid, 'SELECT'), 'MayCount', has_any_column_privilege(oid, 'SELECT'),
+		'MayKeepRows', row_security_active(oid) OR relhasrules OR relkind = 'r' AND relhassubclass OR ` + triggersSQL + `,
+		'Policies', EXISTS (SELECT FROM pg_policy WHERE polrelid = c.oid OR c.oid IS NULL),
+		'Volatile', EXISTS (SELECT FROM pg_proc WHERE proname = ANY (ARRAY(SELECT json_array_elements_text($2::json))::name[]) AND provolatile = 'v'))
+		FROM (SELECT) one LEFT JOIN pg_class c ON oid = to_regclass(nullif($1, ''))`
 
 	maxTargetLocks = 3
 )
+
+type targetTraits struct {
+	Table, MayLock, MayCount, SeesVersions bool
+	MayKeepRows                            bool // from a DELETE that finds them
+	Policies                               bool
+	Volatile                               bool // one of the functions could mind being called again
+}
 
 // knownTargets returns a recent description, or nil.
 func (d *Driver) knownTargets(statement *catalog.Statement) *targets {
@@ -60,63 +89,104 @@ func (d *Driver) knownTargets(statement *catalog.Statement) *targets {
 	return nil
 }
 
-// lockTargets comes before a statement, in its transaction. Versions that are skipped twice are those that a policy keeps from being locked.
-func (d *Driver) lockTargets(ctx context.Context, send sender, statement *catalog.Statement, bound query) error {
+// lockTargets comes before a statement, in its transaction. It returns the least number of rows that the statement must then affect.
+func (d *Driver) lockTargets(ctx context.Context, send sender, statement *catalog.Statement, bound query) (least int64, err error) {
 	known, err := d.describeTargets(ctx, send, statement)
 	if err != nil {
-		return err
+		return 0, err
+	}
+	ask := func(lock targetLock) (answer string, err error) {
+		q := lock.query(bound)
+		q.onRow = scan(&answer)
+		if _, err = send(ctx, q); err != nil {
+			d.targets.Delete(statement.SQL)
+		}
+		return answer, err
 	}
 	for _, lock := range known.locks {
 		for try, before := 1, ""; ; try++ {
-			var skipped string
-			q := lock.query(bound)
-			q.onRow = scan(&skipped)
-			if _, err := send(ctx, q); err != nil {
-				d.targets.Delete(statement.SQL)
-				return err
+			skipped, err := ask(lock)
+			if err != nil {
+				return 0, err
 			}
-			if skipped == "" || skipped == before {
+			if skipped == "" || skipped == before && lock.mayRepeat {
 				break
 			}
 			if try == maxTargetLocks {
-				return lockError{}
+				return 0, lockError{}
 			}
 			before = skipped
 		}
 	}
-	return nil
+	if known.count == nil {
+		return 0, nil
+	}
+	count, err := ask(*known.count)
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseInt(count, 10, 64)
 }
 
 func (d *Driver) describeTargets(ctx context.Context, send sender, statement *catalog.Statement) (*targets, error) {
-	if known := d.knownTargets(statement); known != nil {
+	known := d.knownTargets(statement)
+	if known != nil && len(known.types) == 0 {
 		return known, nil
 	}
-	known := &targets{described: time.Now()}
+	types, err := d.describe(ctx, send, statement.SQL) // each time, since a column may have been given another type
+	if err != nil || known != nil && slices.Equal(known.types, types.oids) {
+		return known, err
+	}
+	known = &targets{described: time.Now(), types: types.oids}
 	for _, change := range statement.Text.Changes() {
-		lock := targetLock{fmt.Sprintf(lockTargetsSQL, change.Alias, change.Source), change.Params}
-		if usable, err := mayLockTargets(ctx, send, change, lock.sql); err != nil {
+		if !change.Fits(min(statement.Params(), len(types.oids))) {
+			continue
+		}
+		if err := known.add(ctx, send, change, types); err != nil {
 			return nil, err
-		} else if usable && change.Fits(statement.Params()) {
-			known.locks = append(known.locks, lock)
 		}
 	}
 	d.targets.Store(statement.SQL, known)
 	return known, nil
 }
 
-// mayLockTargets also has the server parse the lock, which fails if it needs another part of its statement.
-func mayLockTargets(ctx context.Context, send sender, change *sqltext.Change, lock string) (bool, error) {
-	functions, _ := json.Marshal(change.Source.Functions()) // strings always can be
-	var usable string
-	_, err := send(ctx, query{sql: "SAVEPOINT describing"},
-		query{sql: mayLockTargetsSQL, params: texts(change.Table.String(), string(functions)), onRow: scan(&usable)},
-		query{sql: lock, onlyParse: true, onTypes: func([]uint32) error { return nil }})
-	if err != nil && causeOf(err) != causeIntent {
-		return false, err
+// add also has the server parse the lock, which fails if it needs another part of its statement.
+func (t *targets) add(ctx context.Context, send sender, change *sqltext.Change, types *parameterTypes) error {
+	lock := newTargetLock(fmt.Sprintf(lockAndCountSQL, "SELECT FROM "+change.Source.String(), "FOR NO KEY UPDATE OF "+change.Alias), change, types)
+	if change.Locking != nil {
+		lock.sql = fmt.Sprintf(lockAndCountSQL, change.Source, change.Locking)
 	}
-	parsed := err == nil
-	_, err = send(ctx, query{sql: "ROLLBACK TO describing"}, query{sql: "RELEASE describing"})
-	return parsed && usable == "t", err
+	var text string
+	_, failure := send(ctx, query{sql: "SAVEPOINT describing"},
+		query{sql: targetTraitsSQL, params: texts(change.Table.String(), jsonList(change.Source.Functions())), onRow: scan(&text)},
+		query{sql: lock.sql, types: lock.types, onlyParse: true, onTypes: func([]uint32) error { return nil }})
+	if failure != nil && causeOf(failure) != causeIntent {
+		return failure
+	}
+	if _, err := send(ctx, query{sql: "ROLLBACK TO describing"}, query{sql: "RELEASE describing"}); err != nil || failure != nil {
+		return err
+	}
+	var traits targetTraits
+	if err := json.Unmarshal([]byte(text), &traits); err != nil || traits.Volatile {
+		return err
+	}
+	switch mayLock := traits.Table && traits.MayLock; {
+	case mayLock && traits.SeesVersions:
+		lock.sql, lock.mayRepeat = fmt.Sprintf(lockTargetsSQL, change.Alias, change.Source), true
+		t.locks = append(t.locks, lock)
+	case mayLock, change.Locking != nil:
+		lock.mayRepeat = traits.Policies
+		t.locks = append(t.locks, lock)
+	case traits.Table && traits.MayCount && change.Counted && !traits.MayKeepRows:
+		lock.sql = "SELECT pg_catalog.count(*) FROM " + change.Source.String()
+		t.count = &lock
+	}
+	return nil
+}
+
+func jsonList(names []string) string {
+	list, _ := json.Marshal(names) // strings always can be
+	return string(list)
 }
 
 // scriptedLocks returns a statement's locks as queries that fail if they skip a row, so that the stepper takes over.

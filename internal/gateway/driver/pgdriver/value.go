@@ -91,7 +91,7 @@ type usage struct {
 	writes    bool
 	// overwrites says that the intent puts or deletes the record without having read it.
 	overwrites bool
-	wasRead    bool // by the run, before it wrote to the record
+	wasRead    bool // by the run, before any put or delete
 	// unknown marks the columns that were added to the configuration after the run had read the record.
 	// The run neither saw them nor meant to reset them. It is nil if there are none.
 	unknown []bool
@@ -101,7 +101,6 @@ func (u *usage) knows(column int) bool { return u.unknown == nil || !u.unknown[c
 
 // saw notes the value that the run was given before it had written to the record.
 func (u *usage) saw(before value) {
-	u.wasRead = true
 	if !slices.Contains(before, "") {
 		return
 	}
@@ -225,6 +224,7 @@ func usages(steps []driver.Step, tableOf func(*driver.Step) (*table, error)) (of
 			before, _ := t.parseValue(step.Before) // a value that does not parse makes the step stale
 			u.saw(before)
 		}
+		u.wasRead = u.wasRead || step.Exact && !u.overwrites
 		u.writes = u.writes || record.Writes(step.Op) || step.Reservation == wire.Reservation_SHARED
 		u.overwrites = u.overwrites || (step.Op.Kind == wire.Op_PUT || step.Op.Kind == wire.Op_DELETE) && !steps[u.firstStep].Exact
 		ofStep[i] = u

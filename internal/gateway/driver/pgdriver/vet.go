@@ -2,7 +2,6 @@ package pgdriver
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,12 +66,16 @@ func (d *Driver) writePlainlyFits(step *driver.Step) bool {
 		return false
 	}
 	_, doubtful, err := t.examine(step)
-	return err == nil && len(doubtful) == 0
+	_, omitted := t.omitted(step)
+	return err == nil && len(doubtful) == 0 && len(omitted) == 0
 }
 
 func (d *Driver) vetWrite(ctx context.Context, conn *pgconn.PgConn, step *driver.Step) error {
 	return d.withTable(ctx, conn, step.Records, func(t *table) error {
 		after, doubtful, err := t.examine(step)
+		if err == nil {
+			err = t.checkOmitted(ctx, conn, step)
+		}
 		if err != nil || len(doubtful) == 0 {
 			return err
 		}
@@ -107,7 +110,7 @@ func (t *table) examine(step *driver.Step) (after value, doubtful []int, err err
 		}
 	}
 	inserts := len(step.Before) == 0
-	if err := cmp.Or(t.checkNulls(step, after, inserts), t.checkOmitted(step, before, after)); err != nil {
+	if err := t.checkNulls(step, after, inserts); err != nil {
 		return nil, nil, err
 	}
 	for i, c := range t.columns {
@@ -141,20 +144,6 @@ func (t *table) checkNulls(step *driver.Step, after value, inserts bool) error {
 	}
 	return nil
 }
-
-// checkOmitted refuses a put that would reset a column of an existing row by leaving it out, as a model may do with all that it does not mean to change.
-func (t *table) checkOmitted(step *driver.Step, before, after value) error {
-	for i, held := range before {
-		if c := t.columns[i]; c.isResetBy(after[i]) && held != "" && (held != "null" || !c.DefaultsToNull) {
-			return misfitf("%s/%s exists, and this value would reset its member %q: give every member, with the value that it is to have",
-				t.records.Name, step.Key, c.Name)
-		}
-	}
-	return nil
-}
-
-// isResetBy reports whether a put with this member, or "" for none, gives the column its default.
-func (c *column) isResetBy(member string) bool { return member == "" && !c.Generated && !c.Identity }
 
 var (
 	plainDecimal = regexp.MustCompile(`^-?(\d{1,30})(\.\d{1,30})?$`)
