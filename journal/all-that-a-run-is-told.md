@@ -38,6 +38,7 @@ A function's undo is opaque. To match all its calls would fail every retry of a 
 
 SQL is judged by its form because the log never sees other programs' writes. That refuses a sound `UPDATE ... WHERE state = 'open'` too, until the workflow reads the row first.
 A resource's name is all that ties two opaque tools, or two statements on a table that is no collection's.
+A tester then broke the rule for SQL in both directions, and [another](unchanged-since-the-snapshot.md) took its place.
 
 The gateway could have attached a snapshot to its caller, but the two may be on different gateways. So the log does, and an HTTP caller that leaves out `covered` pays for one more seal.
 

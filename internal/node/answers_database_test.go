@@ -3,7 +3,8 @@
 package node_test
 
 import (
-	"strconv"
+	"cmp"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -152,44 +153,213 @@ share = { service = "db", tier = "read", resources = ["part"], isolation = "clai
 const walletStatements = `
 cents = { service = "db", tier = "read", resources = ["wallet/{id}"], request = { sql = "SELECT cents FROM wallets WHERE id = $1", params = ["{id}"] } }
 set_cents = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE wallets SET cents = 110 WHERE id = $1", params = ["{id}"] } }
+currency = { service = "db", tier = "read", resources = ["wallet/{id}"], request = { sql = "SELECT currency FROM wallets WHERE id = $1", params = ["{id}"] } }
+purse = { service = "db", tier = "read", resources = ["wallet/{id}"], request = { sql = "SELECT cents FROM purses WHERE id = $1", params = ["{id}"] } }
+total = { service = "db", tier = "read", resources = ["wallet"], isolation = "claim", request.sql = "SELECT sum(cents) FROM wallets" }
+glance = { service = "db", tier = "read", resources = ["wallet"], isolation = "snapshot", request.sql = "SELECT sum(cents) FROM wallets" }
+set_purse = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE purses SET cents = 110 WHERE id = $1", params = ["{id}"] } }
+set_lines = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE lines SET cents = 110 WHERE wallet = $1", params = ["{id}"] } }
+set_later = { service = "db", tier = "irreversible", may_refuse = true, resources = ["later/{id}"], request = { sql = "UPDATE wallets SET currency = 'EUR' WHERE id = $1", params = ["{id}"] } }
+set_both = { service = "db", resources = ["wallet/{id}", "wallet/{other}"], request = { sql = "UPDATE wallets SET cents = 110 WHERE id IN ($1, $2)", params = ["{id}", "{other}"] } }
+set_joined = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE wallets SET cents = v.cents + 10 FROM (VALUES (100)) v (cents) WHERE id = $1", params = ["{id}"] } }
+store = { service = "db", resources = ["wallet/{id}"], request = { sql = "SELECT store($1)", params = ["{id}"] } }
 add_cents = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE wallets SET cents = cents + 10 WHERE id = $1", params = ["{id}"] } }
 `
 
-// No commit here passes on what its snapshot has covered.
+const walletRow = ",'row':{'cents':110,'currency':'EUR','tier':null,'rate':null}}"
+
+// No commit here passes on what its snapshot has covered. With no rival each story commits, unless it uses only records.
 func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
-	_, c := startWithWallets(t, walletStatements)
+	db, c := startWithWallets(t, walletStatements)
+	db.Run(t, `CREATE VIEW purses AS SELECT id, cents FROM wallets;
+		CREATE FUNCTION store(text) RETURNS void LANGUAGE sql AS 'UPDATE wallets SET cents = 110 WHERE id = $1'`)
 	for i, story := range []struct {
-		snapshot, ownRead, write, id string
-		commits                      bool
+		snapshot, ownRead, write string // each is about Bob, unless it names another
+		commits                  bool
 	}{
-		{"get_wallet", "", "put_wallet", "bob", false},
-		{"get_wallet", "", "set_cents", "bob", false},
-		{"cents", "", "set_cents", "bob", false},
-		{"cents", "", "put_wallet", "bob", false},
-		{"cents", "", "put_wallet", "new", true},
-		{"cents", "", "add_cents", "bob", true},
-		{"get_wallet", "", "open_wallet", "ann", true},
-		{"cents", "cents", "set_cents", "bob", true},
-		{"cents", "get_wallet", "put_wallet", "bob", true},
-		{"get_wallet", "get_wallet", "set_cents", "bob", true},
-		{"get_wallet", "cents", "set_cents", "bob", true},
+		{"get_wallet", "", "put_wallet", false},
+		{"get_wallet", "", "set_cents", false},
+		{"cents", "", "set_cents", false},
+		{"cents", "", "put_wallet", false},
+		{"cents", "currency", "set_cents", false},
+		{"get_wallet", "cents", "set_cents", false},
+		{"get_wallet", "currency", "set_cents", false},
+		{"get_wallet", "get_wallet eve", "set_both", false},
+		{"total", "get_wallet eve", "set_both", false},
+		{"purse", "", "put_wallet", false},
+		{"get_wallet", "", "set_purse", false},
+		{"get_wallet", "", "store", false},
+		{"get_wallet", "", "set_later", false},
+		{"cents", "", "set_joined", false},
+		{"glance", "", "set_cents", false},
+		{"glance", "", "put_wallet", false},
+		{"cents", "", "put_wallet new", true},
+		{"cents", "", "set_cents eve", true},
+		{"cents", "", "add_cents", true},
+		{"total", "", "set_lines", true},
+		{"total", "cents", "set_cents", true},
+		{"total", "get_wallet", "set_cents", true},
+		{"get_wallet", "", "open_wallet new", true},
+		{"get_wallet eve", "", "set_cents", true},
+		{"cents eve", "", "put_wallet", true},
+		{"cents", "cents", "set_cents", true},
+		{"cents", "cents", "put_wallet", true},
+		{"cents", "get_wallet", "put_wallet", true},
+		{"cents", "get_wallet", "set_cents", true},
+		{"get_wallet", "get_wallet", "set_cents", true},
+	} {
+		for _, rival := range []bool{true, false} {
+			t.Log(story, rival)
+			db.Run(t, "DELETE FROM wallets WHERE id = 'new'")
+			about := func(call string) (tool, arguments string) {
+				tool, id, _ := strings.Cut(call, " ")
+				return tool, "{'other':'eve','id':'" + cmp.Or(id, "bob") + "'" + walletRow
+			}
+			name := fmt.Sprint("w", i, "-", rival)
+			w := c.begin(name)
+			if story.snapshot == "glance" {
+				w.call("glance", "{}").has("answer.kind", "OK")
+			} else {
+				s := c.snapshot("of-"+name, "'caller':'"+name+"','caller_attempt':1,")
+				s.call(about(story.snapshot)).has("answer.kind", "OK")
+				s.commit().has("outcome.state", "COMMITTED")
+			}
+			if rival {
+				db.Run(t, "UPDATE wallets SET cents = cents + 50 WHERE id = 'bob'")
+			}
+			if story.ownRead != "" {
+				w.call(about(story.ownRead)).has("answer.kind", "OK")
+			}
+			w.call(about(story.write))
+			if story.commits || !rival && i > 0 {
+				w.commit().has("outcome.state", "COMMITTED")
+			} else {
+				last := 0
+				if story.ownRead != "" || story.snapshot == "glance" {
+					last = 1
+				}
+				w.commit().has(fmt.Sprintf("repair.answers.%d.kind", last), "FAILED")
+				w.send("Abort", "")
+			}
+		}
+	}
+}
+
+// The rival's update is not committed when the gateway makes the read again, so only the lane can find it.
+func TestTheLaneChecksASnapshotsReadOnWhichAWriteRests(t *testing.T) {
+	db, c := startWithWallets(t, walletStatements)
+	for read, write := range map[string]string{"get_wallet": "set_cents", "cents": "put_wallet", "total": "set_cents"} {
+		db.Run(t, "UPDATE wallets SET cents = 100 WHERE id = 'bob'")
+		w := c.begin(read)
+		s := c.snapshot("of-"+read, "'caller':'"+read+"','caller_attempt':1,")
+		s.call(read, "{'id':'bob'}").has("answer.kind", "OK")
+		s.commit().has("outcome.state", "COMMITTED")
+		w.call(write, "{'id':'bob'"+walletRow)
+		rival, err := db.Begin(t.Context())
+		if err == nil {
+			_, err = rival.Exec(t.Context(), "UPDATE wallets SET cents = 150 WHERE id = 'bob'")
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		ended := make(chan error, 1)
+		go func() {
+			_, err := rival.Exec(t.Context(), `DO $$ BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks
+				WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))) LOOP PERFORM pg_sleep(0.001); END LOOP; END $$`)
+			ended <- cmp.Or(err, rival.Commit(t.Context()))
+		}()
+		w.commit().has("repair.answers.0.kind", "FAILED")
+		if err := <-ended; err != nil {
+			t.Fatal(err)
+		}
+		w.send("Abort", "")
+		wantRow(t, db, "SELECT cents FROM wallets WHERE id = 'bob'", "150")
+	}
+}
+
+func TestAPutMayOmitAColumnThatHoldsItsDefault(t *testing.T) {
+	db, c := startWithWallets(t, "")
+	for i, id := range []string{"eve", "ann", "ann"} {
+		w := c.begin(fmt.Sprint("w", i))
+		w.call("get_wallet", "{'id':'"+id+"'}")
+		w.call("put_wallet", "{'id':'"+id+"','row':{'cents':1,'currency':'EUR'}}").has("answer.kind", "OK")
+		w.commit().has("outcome.state", "COMMITTED")
+	}
+	db.Run(t, "ALTER TABLE wallets ALTER tier SET DEFAULT CASE WHEN random() < 2 THEN 'basic' END")
+	c.begin("drawn").call("put_wallet", "{'id':'eve','row':{'cents':2,'currency':'EUR'}}").fails(400, "INVALID", "would reset its member")
+}
+
+func TestAPutAfterAnAddKeepsTheSpellingToo(t *testing.T) {
+	db, c := startWithWallets(t, "")
+	w := c.begin("w")
+	w.call("pay_in", "{'id':'bob','n':1}")
+	w.call("get_wallet", "{'id':'bob'}")
+	w.call("put_wallet", "{'id':'bob','row':{'cents':1,'currency':'EUR','tier':'gold','rate':10.5}}")
+	w.commit().has("outcome.state", "COMMITTED")
+	wantRow(t, db, "SELECT cents || ' ' || rate FROM wallets WHERE id = 'bob'", "1 10.50")
+}
+
+func TestAReadStandsIfTheWritesBeforeItHaveOnlyMovedItsRows(t *testing.T) {
+	const sound = 3
+	reads := []string{
+		"SELECT array_agg(id) FROM wallets",
+		"SELECT id FROM wallets LIMIT 1",
+		"SELECT id FROM (SELECT * FROM wallets) w ORDER BY currency",
+		"SELECT sum(cents) FROM wallets",
+		"SELECT * FROM wallets",
+		"SELECT json_agg(w) FROM wallets w",
+		"SELECT sum(b) FROM wallets w (a, b)",
+		"SELECT b FROM wallets w (a, b)",
+		"SELECT a FROM wallets w (a, b) WHERE b % 2 = 0",
+		"SELECT sum(n) FROM amounts",
+		"SELECT sum(worth(id)) FROM wallets",
+		"WITH w AS MATERIALIZED (SELECT cents AS n FROM wallets) SELECT sum(n) FROM w",
+		"SELECT sum(twice) FROM wallets",
+		"SELECT count(*) FROM wallets WHERE cents % 2 = 0",
+	}
+	tools := `bump = { service = "db", resources = ["bump/{id}"], request = { sql = "UPDATE wallets SET cents = cents + 1 WHERE id = $1", params = ["{id}"] } }`
+	for i, sql := range reads {
+		tools += fmt.Sprintf("\nread%d = { service = 'db', tier = 'read', resources = ['read/{id}'], request.sql = %q }", i, sql)
+	}
+	db, c := startWithWallets(t, tools)
+	db.Run(t, `CREATE VIEW amounts (n) AS SELECT cents FROM wallets; ALTER TABLE wallets ADD twice bigint GENERATED ALWAYS AS (2 * cents) STORED;
+		CREATE INDEX ON wallets (id) WHERE cents % 2 = 0;
+		CREATE FUNCTION worth(text) RETURNS bigint STABLE LANGUAGE plpgsql AS 'BEGIN RETURN cents FROM wallets WHERE id = $1; END'`)
+	for _, write := range []string{"pay_in", "bump"} {
+		for i, sql := range reads {
+			t.Log(write, sql)
+			w := c.begin(fmt.Sprint(write, i))
+			w.call(write, "{'n':1,'id':'"+db.Text(t, "SELECT id FROM wallets ORDER BY ctid LIMIT 1")+"'}")
+			w.call(fmt.Sprint("read", i), "{'id':'all'}").has("answer.kind", "OK")
+			if i < sound {
+				w.commit().has("outcome.state", "COMMITTED")
+			} else {
+				w.commit().has("outcome.error.code", "REFUSED_AT_COMMIT")
+			}
+		}
+	}
+}
+
+func TestNoSnapshotReadsAColumnAChildOrAViewThatWasReplacedAfterItsMoment(t *testing.T) {
+	db, c := startWithWallets(t, `
+parts = { service = "db", tier = "read", resources = ["part"], isolation = "claim", request.sql = "SELECT sum(n) AS n FROM parts" }
+shown = { service = "db", tier = "read", resources = ["part"], isolation = "claim", request.sql = "SELECT sum(n) AS n FROM shown" }
+wide = { service = "db", tier = "read", resources = ["part"], isolation = "claim", request.sql = "SELECT sum(wide) AS n FROM parts" }`)
+	for i, story := range []struct{ tool, change string }{
+		{"parts", "ALTER TABLE parts ADD wide bigint; UPDATE parts SET wide = n; ALTER TABLE parts DROP n CASCADE; ALTER TABLE parts RENAME wide TO n"},
+		{"parts", "UPDATE parts SET m = n; ALTER TABLE parts RENAME n TO old; ALTER TABLE parts RENAME m TO n"},
+		{"parts", "INSERT INTO parts TABLE child; DROP TABLE child"},
+		{"wide", "ALTER TABLE parts ADD wide bigint; UPDATE parts SET wide = n"},
+		{"shown", "UPDATE parts SET m = n; CREATE OR REPLACE VIEW shown AS SELECT m AS n FROM parts"},
 	} {
 		t.Log(story)
-		name, id := "w"+strconv.Itoa(i), "{'id':'"+story.id+"'"
-		w := c.begin(name)
-		s := c.snapshot("of-"+name, "'caller':'"+name+"','caller_attempt':1,")
-		s.call(story.snapshot, id+"}")
+		db.Run(t, `DROP TABLE IF EXISTS parts CASCADE; CREATE TABLE parts (n int, m int); CREATE TABLE child () INHERITS (parts);
+			INSERT INTO child VALUES (600, 0); CREATE VIEW shown AS SELECT n FROM parts`)
+		s := c.snapshot(fmt.Sprint("s", i), "")
+		s.call("owed", "{'id':'bob'}").has("answer.kind", "OK")
+		db.Run(t, story.change)
+		s.call(story.tool, "{}").has("answer.value.rows.0.n", "600")
 		s.commit().has("outcome.state", "COMMITTED")
-		if story.ownRead != "" {
-			w.call(story.ownRead, id+"}")
-		}
-		w.call(story.write, id+",'row':{'cents':110,'currency':'EUR','tier':null,'rate':null}}")
-		if story.commits {
-			w.commit().has("outcome.state", "COMMITTED")
-		} else {
-			w.commit().has("repair.answers.0.kind", "FAILED")
-			w.send("Abort", "")
-		}
 	}
 }
 

@@ -41,7 +41,7 @@ func TestSnapshotsOfADatabase(t *testing.T) {
 	db.Run(t, "UPDATE bins SET n = 20 WHERE id = 'b'")
 	s.call("get_bin", "{'id':'a'}").has("answer.value.n", "1")
 	s.call("glance", "{}").has(sum, "11")
-	s.commit().has("outcome.state", "COMMITTED", "outcome.result", `["bins","bins/a"]`)
+	s.commit().has("outcome.state", "COMMITTED", `outcome.result.#(!%"(read)/*")#`, `["bins","bins/a"]`, "outcome.result.#", "5")
 	c.await("the snapshot's transaction has ended", func() bool { return db.Text(t, "SELECT count(*) "+views) == "0" })
 
 	t.Log("a snapshot that loses its transaction is validated")

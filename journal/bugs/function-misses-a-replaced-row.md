@@ -7,4 +7,7 @@ By reading, the same goes for a trigger, a `MERGE`, a view, and a condition that
 
 **Cause.** The rows are locked first only if the statement's own text shows them. That entry has the other ways that were weighed.
 
+The rule for [plain statements](plain-statements-miss-a-replaced-row.md) does not reach it: a count needs the condition, which only the function has.
+To look afterwards for rows that are newer than the statement would scan each table that it has written. That was weighed, and not built.
+
 **Test.** `TestAFunctionMissesNoRowThatIsDeletedAndInsertedAgain` is expected to fail.

@@ -140,6 +140,9 @@ func (t *Attempt) review(ctx context.Context, reliedOn []*api.Tool) (repair *api
 	// needs a confirmed base, which can be newer than the one that a get was just checked against.
 	for fetches := -1; fetches != t.fetches; {
 		fetches = t.fetches
+		if err := t.reviewSnapshots(ctx); err != nil {
+			return nil, err
+		}
 		if repair, err = t.answerAgain(ctx, told); err != nil {
 			return nil, err
 		}
@@ -255,6 +258,7 @@ func (t *Attempt) footprint() (seal *wire.Seal, opaqueReads []callName) {
 			seal.Refusals = append(seal.Refusals, t.pendingCall(c).Effect)
 		}
 	}
+	t.addUnchangedRecords(seal)
 	t.putWritesFirst(seal.Held)
 	t.putPurchasesFirst(seal.Held)
 	t.markLeadingWrites(seal)

@@ -31,21 +31,12 @@ func (t *Attempt) cover(resources []string) {
 	t.covered = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.covered, resources))))
 }
 
-// tableOf stands among covered resources for the rows of a collection that a SQL read may have seen under other names.
-func tableOf(collection string) string { return "(table)/" + collection }
-
 // coveredBy returns what a read covers, if it is made in a snapshot.
 func coveredBy(read *catalog.Call) []string {
 	if read.Search != nil {
 		return []string{search.Range(read.Search)}
 	}
-	covered := slices.Clone(read.Resources)
-	for _, collection := range read.Tool.ReadCollections {
-		if !overlap.Any(read.Resources, []string{collection}) {
-			covered = append(covered, tableOf(collection))
-		}
-	}
-	return covered
+	return read.Resources
 }
 
 // coveredBySnapshot returns, in order, what an attempt that is a snapshot has covered. Its caller may catch a read's failure.
@@ -54,6 +45,9 @@ func (t *Attempt) coveredBySnapshot() []string {
 	for _, c := range t.calls {
 		if c.counts() || c.invalid == nil && c.told == readFailureTag {
 			covered = append(covered, coveredBy(c.Call)...)
+			if c.Tool.DecidedInLane() {
+				covered = append(covered, t.runner.tokenOf(t.seenBy(c, c.Call)))
+			}
 		}
 	}
 	slices.Sort(covered)

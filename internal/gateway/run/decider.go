@@ -211,7 +211,7 @@ func (t *Attempt) addDecider(seal *wire.Seal) (calls []*Call) {
 // Opaque reads and the listings of searches come first, because they saw none of the run's buffered writes.
 // One that follows a write comes a second time, in its place.
 func (t *Attempt) deciderCalls() (calls []*Call) {
-	var reads []*Call
+	reads := t.unchangedReads()
 	for _, c := range t.calls {
 		switch {
 		case !c.counts() || c.Tool.Decider() == "" || c.Tool.Decides:

@@ -29,6 +29,7 @@ const (
 	forInput
 	forPlaceholder
 	forTrace
+	forSeenRead
 )
 
 const signatureBytes = 16

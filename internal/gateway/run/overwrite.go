@@ -2,13 +2,9 @@ package run
 
 import (
 	"slices"
-	"strings"
-
-	"github.com/tidwall/gjson"
 
 	"sluice/api"
 	"sluice/internal/catalog"
-	"sluice/internal/catalog/template"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/frontier"
 )
@@ -19,7 +15,7 @@ type writing int
 const (
 	// harmless is a read, an add, an insert, or a write with a condition that is validated.
 	harmless writing = iota
-	// overwrite is any other write of a record, or SQL statement. It fails.
+	// overwrite is any other write of a record, or SQL statement outside a lane. It fails.
 	overwrite
 	// unknownWrite is any other call, which may as well make something new. It fails if another workflow has committed there since.
 	unknownWrite
@@ -37,12 +33,23 @@ func (t *Attempt) writing(c *Call) writing {
 		return unknownWrite
 	case c.Tool.Request.Statement.Text.OnlyAdds():
 		return harmless
+	case c.Tool.InLane():
+		return unknownWrite
 	}
 	return overwrite
 }
 
+// mayOverwriteRows reports whether a call is subject to the rule in unchanged.go.
+func (t *Attempt) mayOverwriteRows(c *Call) bool {
+	return (c.Tool.InLane() || c.isSQL()) && t.writing(c) != harmless
+}
+
+func (t *Attempt) followsASnapshot(index int) bool {
+	return len(t.covered) > 0 || slices.ContainsFunc(t.calls[:index], func(e *Call) bool { return e.apart != nil })
+}
+
 func (t *Attempt) checkOverwrite(c *Call) *api.Error {
-	if len(t.covered) == 0 && !slices.ContainsFunc(t.calls[:c.index], func(e *Call) bool { return e.apart != nil }) || t.writing(c) == harmless {
+	if !t.followsASnapshot(c.index) || t.writing(c) == harmless {
 		return nil
 	}
 	for _, part := range t.unread(c, c.touches()...) {
@@ -50,18 +57,9 @@ func (t *Attempt) checkOverwrite(c *Call) *api.Error {
 			return seenOnlyInASnapshot(c, part.Resources[0])
 		}
 	}
-	if c.Op != nil || t.writing(c) != overwrite {
-		return nil
-	}
-	// A statement cannot have records among its resources, so it is known by the tables that it names.
-	text := c.Tool.Request.Statement.Text
-	if change := text.Change(); change != nil {
-		text = change.Table
-	}
-	for _, records := range c.Tool.Service.Postgres.Collections {
-		names := text == nil || text.Names(records.Table.Name[len(records.Table.Name)-1])
-		if unread := t.unread(c, records.Name); names && len(unread) > 0 && !t.hasReadItsRow(c, records) {
-			return seenOnlyInASnapshot(c, unread[0].Resources[0])
+	for _, read := range t.restedOn {
+		if c.isSQL() && read.state == outdated && t.mayRestOn(c, read) {
+			return seenOnlyInASnapshot(c, "what "+read.seen.tool+" returns")
 		}
 	}
 	return nil
@@ -82,7 +80,7 @@ func (t *Attempt) unread(c *Call, resources ...string) (parts []*wire.OpaqueRead
 					continue
 				}
 				part = max(part, resource) // the narrower
-				if !slices.ContainsFunc(earlier, func(e *Call) bool { return t.hasRead(e, part) }) {
+				if !slices.ContainsFunc(earlier, func(e *Call) bool { return t.hasRead(e, part) || t.gotARowOf(e, c) && e.hasKeyOf(part) }) {
 					parts = append(parts, &wire.OpaqueRead{Resources: []string{part}, Since: since})
 				}
 			}
@@ -93,6 +91,9 @@ func (t *Attempt) unread(c *Call, resources ...string) (parts []*wire.OpaqueRead
 		if e.apart == nil || !e.counts() {
 			continue
 		}
+		if c.isSQL() && c.Tool.InLane() && e.apart.Tool.Decider() == c.Tool.Decider() {
+			continue // it may have no position in the log, and is judged by its value
+		}
 		var since uint64
 		if read := t.opaqueReads[t.name(e)]; read != nil {
 			since = read.GetSince()
@@ -102,28 +103,9 @@ func (t *Attempt) unread(c *Call, resources ...string) (parts []*wire.OpaqueRead
 	return parts
 }
 
-// hasReadItsRow reports whether the run has read what a statement is about, in a collection's table:
-// with a SQL read of that table on the statement's resources, or as a record whose key is among the statement's parameters.
-func (t *Attempt) hasReadItsRow(c *Call, records *catalog.Records) bool {
-	params, _ := c.Tool.Request.Statement.Bind(&template.Values{Arguments: c.Arguments}) // Vet reports an error
-	isNoParam := func(segment string) bool {
-		return !slices.ContainsFunc(params, func(param gjson.Result) bool { return param.String() == segment })
-	}
-	return slices.ContainsFunc(t.calls[:c.index], func(e *Call) bool {
-		if e.opaqueRead() {
-			return slices.Contains(e.Tool.ReadCollections, records.Name) && c.overlaps(e)
-		}
-		if !e.counts() || e.Op == nil {
-			return false
-		}
-		key, inCollection := strings.CutPrefix(e.Resources[0], records.Name+"/")
-		segments, _ := records.Table.Segments(key) // a bound call's key has them all
-		return inCollection && t.hasRead(e, e.Resources[0]) && !slices.ContainsFunc(segments, isNoParam)
-	})
-}
-
-// mayOnlyInsert reports whether c overwrites a record in a table that a snapshot has read under other names. It is unfit if that record exists.
+// mayOnlyInsert reports whether c overwrites a record that a snapshot's SQL may have shown, and nothing proves that unchanged. It is unfit if that record exists.
 func (t *Attempt) mayOnlyInsert(c *Call) bool {
-	return c.Tool.InLane() && t.writing(c) == overwrite && len(t.unread(c, tableOf(c.Tool.Records.Name))) > 0 &&
-		!slices.ContainsFunc(t.calls[:c.index], func(e *Call) bool { return t.hasRead(e, c.Resources[0]) })
+	return slices.ContainsFunc(t.restedOn, func(read *snapshotRead) bool {
+		return read.state != unchanged && t.mayOverwriteRows(c) && t.mayRestOn(c, read)
+	})
 }

@@ -1,0 +1,13 @@
+# put-cannot-omit-a-default: a put fails although it would reset nothing
+
+**Fixed.** Found by a model that was asked to break an earlier fix.
+
+A put that omitted a column failed even if the column held its default. 0.3.0 committed it.
+
+**Cause.** [The check](put-resets-omitted-columns.md) knew only a default of null.
+
+**Fix.** PostgreSQL evaluates a default that is immutable, and the put passes if the column holds that.
+
+**Test.** `TestAPutMayOmitAColumnThatHoldsItsDefault`.
+
+**Cost.** Two round trips at the call for each such column.
