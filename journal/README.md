@@ -17,6 +17,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [reruns-and-threads](reruns-and-threads.md) | a nested agent that is run again, and two processes on one LangGraph thread |
 | [callers](callers.md) | why the log knows each token's owner |
 | [verdicts](verdicts.md) | which promises have been tried from outside, and how |
+| [open-reports](open-reports.md) | what is reported to be wrong, and has no test yet |
 | [hand-over](hand-over.md) | why the hot record fell off a cliff, and its ceiling |
 | [scarcity](scarcity.md) | why a record that sold out took the cluster down; escrow; accounts that run dry |
 | [deadlocks](deadlocks.md) | why a retry keeps its age, and queues for what it lost; taking turns on an account; a seed that is still late |

@@ -6,7 +6,9 @@ import "testing"
 
 func TestTheConsoleShowsSchedulesAndKeys(t *testing.T) {
 	t.Parallel()
-	b := start(t, "[schedules.often]", "cron = '* * * * * *'", "zone = 'Europe/Berlin'", "workflow = 'job'", "priority = 'low'").browse()
+	c := start(t, "[schedules.often]", "cron = '* * * * * *'", "zone = 'Europe/Berlin'", "workflow = 'job'", "priority = 'low'")
+	b := c.browse()
 	b.sees("#schedules", "often", "Europe/Berlin", "job (no live worker offers it)", "often@")
-	b.sees("#submissions", "often@", "often low")
+	c.curl("Submit", "{'workflow':'by-hand','name':'job','key':'ann','priority':'LOW'}").has("state", "WAITING")
+	b.sees("#submissions", "often@", "ann low")
 }

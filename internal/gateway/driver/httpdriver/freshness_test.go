@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/lab/knownbug"
 )
 
 // read returns a call of a read tool, whose request has these further keys.
@@ -74,4 +77,24 @@ func TestARetryAfterMayHaveAFraction(t *testing.T) {
 			t.Errorf("%s: got %v", header, got)
 		}
 	}
+}
+
+func TestALoadIsNotAnsweredByACacheThatHidesItself(t *testing.T) {
+	if knownbug.Open(t, "cache-loses-updates", "the cache has answered") {
+		return
+	}
+	overEachProtocol(t, func(r *rig) {
+		var cache sync.Map
+		var version atomic.Uint64
+		r.handle(func(w http.ResponseWriter, request *http.Request) {
+			kept, _ := cache.LoadOrStore(request.RequestURI, version.Load())
+			fmt.Fprintf(w, `{"value":1,"version":%d}`, kept)
+		})
+		for range 2 {
+			want := version.Add(1)
+			if answer := r.Load(r.Context(), never, r.catalog.Records["rows"], "a"); answer.Kind == driver.Done && answer.Version != want {
+				r.Error("the cache has answered")
+			}
+		}
+	})
 }

@@ -4,43 +4,7 @@ program, at SERIALIZABLE and with the row locked, closes the account if it has
 no orders. Both commit, which neither serial order allows.
 --control: the other program runs after the workflow."""
 
+import _closing
 import _lab
-import _shop
 
-SCHEMA = """CREATE TABLE customers (name text PRIMARY KEY, open boolean NOT NULL); INSERT INTO customers VALUES ('ann', true);
-CREATE TABLE orders (id text PRIMARY KEY, customer text NOT NULL REFERENCES customers)"""
-CONFIG = """
-[records]
-customers = { service = "a", table = "customers", key_columns = ["name"], columns = ["open"] }
-orders = { service = "a", table = "orders", key_columns = ["id"], columns = ["customer"], own_keys = true }
-""" + _shop.record_tools("customers", "orders")
-CLOSE = """BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT FROM customers WHERE name = 'ann' FOR UPDATE;
-UPDATE customers SET open = false WHERE name = 'ann' AND NOT EXISTS (SELECT FROM orders WHERE customer = 'ann'); COMMIT"""
-
-
-def story(lab):
-    db, web = _lab.Postgres(lab, SCHEMA), _shop.Services()
-    lab.configure(CONFIG + web.config, a=db)
-    gateway = _lab.Cluster(lab).gateway()
-
-    def ship(tx):
-        if tx.call("get_customers", {"key": "ann"})["open"]:
-            tx.call("put_orders", {"key": "o1", "value": {"customer": "ann"}})
-            tx.call("book", {"key": "o1"})
-
-    web.slow = not lab.control
-    shipment = _lab.Later(_lab.attempt, gateway.client(), "ship", ship, 50)
-    assert _lab.until(lambda: shipment.value or web.slow and web.made("book"), 30), shipment.error
-    other = _lab.Later(db.tries, CLOSE)
-    other.get(5)  # it may be refused, or wait
-    web.slow = False
-    ended, closing = shipment.get(55), other.get(20)
-    got = db.one("SELECT open FROM customers"), db.one("SELECT count(*) FROM orders"), len(web.made("book"))
-    return (
-        got == (True, 1, 1) or got == (False, 0, 0) and not lab.control,
-        "an open account with its order and booking, or a closed one with neither",
-        "open {}, {} order, {} booking".format(*got) + f"; the workflow: {ended}; the other program: {closing}",
-    )
-
-
-_lab.main(story)
+_lab.main(lambda lab: _closing.story(lab, by_sql=False))
