@@ -8036,6 +8036,7 @@ type TokenOwner struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Fingerprint   string                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"` // the start of the token's hash
 	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`             // as in Grant
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8080,6 +8081,13 @@ func (x *TokenOwner) GetFingerprint() string {
 func (x *TokenOwner) GetOwner() string {
 	if x != nil {
 		return x.Owner
+	}
+	return ""
+}
+
+func (x *TokenOwner) GetName() string {
+	if x != nil {
+		return x.Name
 	}
 	return ""
 }
@@ -12749,11 +12757,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aCallers\x12\x16\n" +
 	"\x06anyone\x18\x01 \x01(\bR\x06anyone\x12/\n" +
 	"\x06owners\x18\x02 \x03(\v2\x17.sluice.wire.TokenOwnerR\x06owners\x12\x18\n" +
-	"\aserving\x18\x03 \x01(\bR\aserving\"D\n" +
+	"\aserving\x18\x03 \x01(\bR\aserving\"X\n" +
 	"\n" +
 	"TokenOwner\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\tR\vfingerprint\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\tR\x05owner\"8\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"8\n" +
 	"\bOriginal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\x97\x02\n" +
