@@ -210,12 +210,12 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 	} {
 		for _, rival := range []bool{true, false} {
 			t.Log(story, rival)
-			db.Run(t, "DELETE FROM wallets WHERE id = 'new'")
+			name := fmt.Sprint("w", i, "-", rival)
+			db.Run(t, "INSERT INTO wallets VALUES ('"+name+"bob', 100, 'EUR'), ('"+name+"eve', 0, 'EUR')")
 			about := func(call string) (tool, arguments string) {
 				tool, id, _ := strings.Cut(call, " ")
-				return tool, "{'other':'eve','id':'" + cmp.Or(id, "bob") + "'" + walletRow
+				return tool, "{'other':'" + name + "eve','id':'" + name + cmp.Or(id, "bob") + "'" + walletRow
 			}
-			name := fmt.Sprint("w", i, "-", rival)
 			w := c.begin(name)
 			if story.snapshot == "glance" {
 				w.call("glance", "{}").has("answer.kind", "OK")
@@ -225,7 +225,7 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 				s.commit().has("outcome.state", "COMMITTED")
 			}
 			if rival {
-				db.Run(t, "UPDATE wallets SET cents = cents + 50 WHERE id = 'bob'")
+				c.once("rival-"+name, "pay_in", "{'id':'"+name+"bob','n':50}")
 			}
 			if story.ownRead != "" {
 				w.call(about(story.ownRead)).has("answer.kind", "OK")

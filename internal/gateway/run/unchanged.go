@@ -105,7 +105,7 @@ func (t *Attempt) mayValidate(read *Call, writes []*Call) bool {
 // fetchAgain claims nothing and waits for nobody, since the lane will check what it finds.
 func (t *Attempt) fetchAgain(ctx context.Context, read *Call) error {
 	switch _, known := t.foundBy(read); {
-	case known:
+	case known && (read.Op == nil || t.bases[read.Resources[0]].confirmed): // the log's hint may lack another program's write
 		return nil
 	case read.Op != nil:
 		return t.loadDecided(ctx, read)
