@@ -36,3 +36,8 @@ Since a replay now stops more often, operators make more writes by hand. The old
 
 A dead old primary must not be waited for, and a gateway that starts later must know which host that is. The log could keep it, but a row in the database reaches exactly the servers that descend from that primary, and `resolve-prepared` can read it with no cluster.
 A primary that rejoins as a standby is waited for from the moment that a gateway sees it, which takes about a second.
+
+## Two older tests
+
+`TestAStoppedLaneSaysThatAnApplyHasItsBooking` hung. A copy of the cluster had moved the lane on, and the audit took the copy's verdict for that of an intent which the operator had retried. An audit now ignores a lane that has gone past all that this log gave out.
+`TestAStatementFromAnotherServerIsAuditedByEveryGateway` sent its statement after a loss was named, which is now barred. Its statement is now under way by then.

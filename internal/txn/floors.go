@@ -32,7 +32,7 @@ func (m *Machine) rememberVerdict(t *attempts.Attempt, v *wire.Verdict) {
 		m.confirmIntent(t, v)
 		m.intents.NoteWritten(t.Seal(), v)
 	} else if m.intents.IsContested(t) {
-		m.ruleOut(t)
+		m.ruleOut(t, 0)
 	}
 }
 
@@ -58,12 +58,12 @@ func (m *Machine) confirmIntent(t *attempts.Attempt, v *wire.Verdict) {
 	}
 }
 
-// ruleOut notes that no database may have an intent which some server may have accepted.
-func (m *Machine) ruleOut(t *attempts.Attempt) {
+// ruleOut notes that no database may have an intent which some server may have accepted. issued is as in wire.Confirmed.
+func (m *Machine) ruleOut(t *attempts.Attempt, issued uint64) {
 	if t.Seal().Decline != nil {
 		return
 	}
-	c := &wire.Confirmed{Surplus: true}
+	c := &wire.Confirmed{Surplus: true, Issued: issued}
 	m.intents.Describe(t, c)
 	for _, database := range c.Databases {
 		m.tail.Contest(database, c)
@@ -77,7 +77,8 @@ func (m *Machine) rememberReceipts(e *wire.Effect, result *wire.Result) {
 	if e.Links.Intent != 0 && m.intents.StoppedIntent(e) != nil {
 		t := m.attempts.BornAt(e.Links.Intent)
 		if !done {
-			m.ruleOut(t)
+			stopped := m.intents.StoppedIntent(e)
+			m.ruleOut(t, stopped.Decided+uint64(len(stopped.Ids)))
 		} else if t.Seal().Decline == nil {
 			made = &wire.Confirmed{}
 			m.intents.Describe(t, made)

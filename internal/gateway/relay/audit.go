@@ -224,7 +224,7 @@ func (c *Relay) askAudit(ctx context.Context, audit *wire.Audit) (*wire.AuditRep
 
 // checkContested compares the verdicts that the database has with the log's, where a count cannot show that they are the same.
 func (a *auditor) checkContested(ctx context.Context, contested []*wire.Confirmed) error {
-	contested = slices.DeleteFunc(contested, a.mayLack)
+	contested = slices.DeleteFunc(slices.DeleteFunc(contested, a.mayLack), a.hasAnothersLane)
 	numbers, applied := map[string][]uint64{}, map[string]map[uint64]bool{}
 	for _, c := range contested {
 		lane := a.laneName(c.Lane, c.Incarnation)
@@ -329,6 +329,12 @@ func without(list []*wire.Reach, r *wire.Reach) []*wire.Reach {
 
 func (a *auditor) mayLack(c *wire.Confirmed) bool {
 	return slices.Contains(c.Databases, a.service.Name) && a.asked.MayLack(c.ReachIn(a.service.Name))
+}
+
+// hasAnothersLane reports whether the database has more of an intent's lane than this log ever gave out. A copy of the cluster
+// has then used those numbers, so their verdicts are of other intents.
+func (a *auditor) hasAnothersLane(c *wire.Confirmed) bool {
+	return c.Issued != 0 && c.ReachIn(a.service.Name).In(a.asked.Reaches).GetNumber() > c.Issued
 }
 
 // askAboutStatements says, by their keys, whether the database has those that it may lack. One that it may have forgotten counts as there.

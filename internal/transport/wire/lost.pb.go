@@ -115,6 +115,7 @@ type Confirmed struct {
 	Place         uint64       `protobuf:"varint,7101,opt,name=place,proto3" json:"place,omitempty"`                     // its first id in the tail, which orders a replay. It is set once the entry is named or contested
 	Copies        []*Confirmed `protobuf:"bytes,7102,rep,name=copies,proto3" json:"copies,omitempty"`                    // the other numbers and keys under which a database may have it
 	Surplus       bool         `protobuf:"varint,7103,opt,name=surplus,proto3" json:"surplus,omitempty"`                 // it did not commit, so no database may have it
+	Issued        uint64       `protobuf:"varint,7900,opt,name=issued,proto3" json:"issued,omitempty"`                   // of a surplus in a stopped lane: the last number that the log gave out there
 	Others        []string     `protobuf:"bytes,7104,rep,name=others,proto3" json:"others,omitempty"`                    // the intent's other databases, if this entry is only about one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -267,6 +268,13 @@ func (x *Confirmed) GetSurplus() bool {
 		return x.Surplus
 	}
 	return false
+}
+
+func (x *Confirmed) GetIssued() uint64 {
+	if x != nil {
+		return x.Issued
+	}
+	return 0
 }
 
 func (x *Confirmed) GetOthers() []string {
@@ -1860,7 +1868,7 @@ var File_internal_transport_wire_lost_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/transport/wire/lost.proto\x12\vsluice.wire\x1a%internal/transport/wire/promise.proto\"\xa6\x04\n" +
+	"\"internal/transport/wire/lost.proto\x12\vsluice.wire\x1a%internal/transport/wire/promise.proto\"\xbf\x04\n" +
 	"\tConfirmed\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1c\n" +
 	"\tdatabases\x18\x02 \x03(\tR\tdatabases\x123\n" +
@@ -1881,6 +1889,7 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x05place\x18\xbd7 \x01(\x04R\x05place\x12/\n" +
 	"\x06copies\x18\xbe7 \x03(\v2\x16.sluice.wire.ConfirmedR\x06copies\x12\x19\n" +
 	"\asurplus\x18\xbf7 \x01(\bR\asurplus\x12\x17\n" +
+	"\x06issued\x18\xdc= \x01(\x04R\x06issued\x12\x17\n" +
 	"\x06others\x18\xc07 \x03(\tR\x06others\"A\n" +
 	"\rConfirmedList\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.sluice.wire.ConfirmedR\aentries\"\x89\x01\n" +
