@@ -17,6 +17,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [reruns-and-threads](reruns-and-threads.md) | a nested agent that is run again, and two processes on one LangGraph thread |
 | [callers](callers.md) | why the log knows each token's owner |
 | [verdicts](verdicts.md) | which promises have been tried from outside, and how |
+| [open-reports](open-reports.md) | what is reported to be wrong, and has no test yet |
 | [hand-over](hand-over.md) | why the hot record fell off a cliff, and its ceiling |
 | [scarcity](scarcity.md) | why a record that sold out took the cluster down; escrow; accounts that run dry |
 | [deadlocks](deadlocks.md) | why a retry keeps its age, and queues for what it lost; taking turns on an account; a seed that is still late |
@@ -111,6 +112,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [configuration](configuration.md), [cluster-identity](cluster-identity.md), [restore](restore.md) | changing the tools of a running cluster; wrong files, copied disks and lost majorities; restored and rewound histories |
 | [hosted-tools](hosted-tools.md) | a worker's own functions as tools: the worker is a driver |
 | [own-functions-audit](own-functions-audit.md) | what an auditor and a new user found in functions, records and submitted workflows |
+| [unchanged-since-the-snapshot](unchanged-since-the-snapshot.md) | a write in a database is judged by what its snapshot read, and not by its text |
 | [all-that-a-run-is-told](all-that-a-run-is-told.md) | failures that are validated, undos that cannot be told apart, and writes after a snapshot |
 | [declines](declines.md), [failed-reads](failed-reads.md), [undo-traces](undo-traces.md) | three rules in place of asking opaque services again |
 | [reports](reports.md) | snapshots, and why a claim on a whole table is followed by a rest |
