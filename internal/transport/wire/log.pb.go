@@ -4227,6 +4227,7 @@ type PendingCall struct {
 	SharesWithOpposites  bool                   `protobuf:"varint,231,opt,name=shares_with_opposites,json=sharesWithOpposites,proto3" json:"shares_with_opposites,omitempty"` // since level 3, an entry without it waits for those of the other sign
 	HasNeighbours        bool                   `protobuf:"varint,950,opt,name=has_neighbours,json=hasNeighbours,proto3" json:"has_neighbours,omitempty"`                     // of a purchase's hold: another purchase may have a hold on its resources at the same time
 	UndoTarget           uint64                 `protobuf:"fixed64,7000,opt,name=undo_target,json=undoTarget,proto3" json:"undo_target,omitempty"`                            // with leaves_trace: see catalog.Undo. It is 0 below level 5
+	IncidentalPaths      []string               `protobuf:"bytes,7050,rep,name=incidental_paths,json=incidentalPaths,proto3" json:"incidental_paths,omitempty"`               // with undo_target: the undo_paths that do not tell two undos apart
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -4455,6 +4456,13 @@ func (x *PendingCall) GetUndoTarget() uint64 {
 		return x.UndoTarget
 	}
 	return 0
+}
+
+func (x *PendingCall) GetIncidentalPaths() []string {
+	if x != nil {
+		return x.IncidentalPaths
+	}
+	return nil
 }
 
 // Undo compensates pending calls, and replies when that is delivered.
@@ -12340,7 +12348,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\binformed\x18x \x01(\bR\binformed\x12,\n" +
 	"\abeneath\x18\xe8\a \x03(\v2\x11.sluice.wire.ToldR\abeneath\"&\n" +
 	"\fErasingTools\x12\x16\n" +
-	"\x06routes\x18\x01 \x03(\tR\x06routes\"\xa9\a\n" +
+	"\x06routes\x18\x01 \x03(\tR\x06routes\"\xd5\a\n" +
 	"\vPendingCall\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
 	"\rmade_clock_us\x18\xc8\x06 \x01(\x03R\vmadeClockUs\x12\x17\n" +
@@ -12377,7 +12385,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x15shares_with_opposites\x18\xe7\x01 \x01(\bR\x13sharesWithOpposites\x12&\n" +
 	"\x0ehas_neighbours\x18\xb6\a \x01(\bR\rhasNeighbours\x12 \n" +
 	"\vundo_target\x18\xd86 \x01(\x06R\n" +
-	"undoTargetB\b\n" +
+	"undoTarget\x12*\n" +
+	"\x10incidental_paths\x18\x8a7 \x03(\tR\x0fincidentalPathsB\b\n" +
 	"\x06_floorB\n" +
 	"\n" +
 	"\b_ceiling\" \n" +
