@@ -10,8 +10,9 @@ import threading
 import time
 
 import _rig
-import sluice
 from launch import CONTROL
+
+import sluice
 
 
 def trial():
@@ -45,7 +46,9 @@ def trial():
             told = f"committed, {app.run(ship, id=limit, **{limit: 2})}"
         except (sluice.AbortedError, sluice.UnknownOutcomeError) as error:
             told = repr(error)
-        print(f"{limit}: the second run gave {told}. The id is {app.client.outcome(limit).state}, and ends {final(limit)}")
+        print(
+            f"{limit}: the second run gave {told}. The id is {app.client.outcome(limit).state}, and ends {final(limit)}"
+        )
         misled += [limit] * (told.startswith("AbortedError") and final(limit) == "COMMITTED")
     return "AbortedError for a commit in []", f"AbortedError for a commit in {misled}"
 

@@ -44,7 +44,11 @@ def test(rig, control):
     rig.ask("Submit", workflow="ship/8", name="ship", input={"suggest": not control})
     assert rig.state("ship/8", 40)["state"] == "COMMITTED", "a new order commits without its suggestion"
     end = rig.state("ship/7", 50)
-    return end["state"] == "COMMITTED", "COMMITTED once the rates are back", f"{end['state']} after {end['starts']} starts {end.get('reason', '')}"
+    return (
+        end["state"] == "COMMITTED",
+        "COMMITTED once the rates are back",
+        f"{end['state']} after {end['starts']} starts {end.get('reason', '')}",
+    )
 
 
 main(test)

@@ -36,9 +36,16 @@ def test(rig, control):
     assert until(lambda: rig.state("order/ann").get("state") != "COMMITTED", 20)
     rig.ask("Submit", workflow="order/ann", name="order", input={})
     second = rig.state("order/ann", 4)["state"]
-    count = lambda what: len({n["key"] for n in rig.notes() if n["what"] == what})
+
+    def count(what):
+        return len({n["key"] for n in rig.notes() if n["what"] == what})
+
     until(lambda: count("deliver") == 2, 32)
-    return count("charge") == count("deliver"), "a delivery for each charge", f"{count('deliver')} for {count('charge')}, and the second order {second}"
+    return (
+        count("charge") == count("deliver"),
+        "a delivery for each charge",
+        f"{count('deliver')} for {count('charge')}, and the second order {second}",
+    )
 
 
 main(test)

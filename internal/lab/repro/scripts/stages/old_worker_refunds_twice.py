@@ -64,7 +64,11 @@ def test(rig, control):
         rig.must("submissions", "retry", "booked/7")
     until(rig.notes, 10)
     refunds = len({n["key"] for n in rig.notes()})
-    return (by_hand, refunds) == (False, 1), "1 refund", f"a stage {stage['state']}, {by_hand:d} asked of the operator, and {refunds} by the stage"
+    return (
+        (by_hand, refunds) == (False, 1),
+        "1 refund",
+        f"a stage {stage['state']}, {by_hand:d} asked of the operator, and {refunds} by the stage",
+    )
 
 
 main(test)

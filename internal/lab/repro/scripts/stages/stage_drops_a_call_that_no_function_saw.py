@@ -54,7 +54,11 @@ def test(rig, control):
         rig.ask("Resolve", effect=e["effect"], round=e["round"], action="RETRY")
     booked = until(lambda: [n for n in rig.notes() if "booked" in n], 15)
     told = rig.state("booked/7").get("outcome", {}).get("result")
-    return len(booked) == 1, "1 parked effect, and a booking after its retry", f"{len(parked)} parked, {len(booked)} bookings, and a stage that was told {told}"
+    return (
+        len(booked) == 1,
+        "1 parked effect, and a booking after its retry",
+        f"{len(parked)} parked, {len(booked)} bookings, and a stage that was told {told}",
+    )
 
 
 main(test)
