@@ -386,3 +386,27 @@ func TestAStaleRunWhoseWritesNoLongerFitIsRepaired(t *testing.T) {
 	c.once("rival", "pay_out", "{'id':'bob','n':100}")
 	w.commit().has("repair.answers.0.value.cents", "0")
 }
+
+func TestAStatementCommitsOnASnapshotsSearchOnlyIfThatIsUnchanged(t *testing.T) {
+	db, c := pgtest.Start(t), prepare(t)
+	c.text = strings.Replace(c.text, "[runtime]", "[runtime]\nrecords = 'db'", 1) + "\n[services.db]\ndriver = 'postgres'\ntimeout = '2m'\nurl = '" + db.URL + `'
+[tools]
+wipe = { service = "db", resources = ["wipe"], request.sql = "UPDATE records_notes SET value = '0'" }
+[records.notes]
+`
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	c.once("first", "notes.put", "{'key':'a','value':1}")
+	for name, end := range map[string][]string{"alone": {"outcome.state", "COMMITTED"}, "overtaken": {"repair.answers.0.kind", "FAILED"}} {
+		w := c.begin(name)
+		s := c.snapshot("of-"+name, "'caller':'"+name+"','caller_attempt':1,")
+		s.call("notes.find", "{}").has("answer.value.0.key", "a")
+		s.commit().has("outcome.state", "COMMITTED")
+		if name == "overtaken" {
+			c.once("rival", "notes.put", "{'key':'a','value':2}")
+		}
+		w.call("wipe", "{}").has("answer.kind", "HELD")
+		w.commit().has(end...)
+		w.send("Abort", "")
+	}
+}
