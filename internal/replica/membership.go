@@ -41,6 +41,8 @@ func bindMembership(cfg Config, d disk) error {
 		return writeMembers(cfg, given+"\n")
 	case err != nil:
 		return err
+	case stored != given+"\n" && sum == checksum(given+"\n"):
+		return writeFile(cfg, given+"\n", "MEMBERS") // the sum shows what it said, and this disk may be the last
 	case stored != given+"\n" && sum != "" && sum != checksum(stored):
 		return fmt.Errorf("%w: %s does not have its checksum", core.ErrDamaged, cfg.path("data", "MEMBERS"))
 	case stored != given+"\n":

@@ -255,7 +255,6 @@ func TestDamageIsSetAsideAndRebuilt(t *testing.T) {
 		"tables":   "data/checkpoint/*/*.sst",
 		"manifest": "data/checkpoint/*/MANIFEST*",
 		"format":   "data/FORMAT",
-		"members":  "data/MEMBERS",
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := prepare(t, 3).start()
@@ -274,6 +273,30 @@ func TestDamageIsSetAsideAndRebuilt(t *testing.T) {
 			f.Start(2)
 			f.Await(func(replica.Status) bool { f.write(100); return len(f.files(2, "damaged")) == 1 }, 2)
 			f.audit(2)
+		})
+	}
+}
+
+func TestADamagedMembersFileCostsTheDataOnlyIfItsSumIsDamagedToo(t *testing.T) {
+	for setAside, pattern := range []string{"MEMBERS", "MEMBERS*"} {
+		t.Run(fmt.Sprint(setAside), func(t *testing.T) {
+			f := prepare(t, 3).start()
+			for len(f.files(2, "data/checkpoint/*/*.sst")) < 2 {
+				f.write(500)
+			}
+			f.Stop(2)
+			for _, path := range f.files(2, "data/"+pattern) {
+				data, err := os.ReadFile(path)
+				f.must(err)
+				data[2] ^= 0x40
+				f.must(os.WriteFile(path, data, 0o600))
+			}
+			f.Start(2)
+			f.Await(func(replica.Status) bool { f.write(100); return len(f.files(2, "damaged")) >= setAside }, 2)
+			f.audit(2)
+			if got := f.files(2, "damaged"); len(got) != setAside {
+				t.Fatalf("set aside: %v", got)
+			}
 		})
 	}
 }

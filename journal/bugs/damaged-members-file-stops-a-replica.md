@@ -6,6 +6,6 @@
 
 **Cause.** Nothing told a damaged file from wrong flags.
 
-**Fix.** A checksum is kept beside the file, where 0.3.0 overlooks it. A mismatch is damage, so the data is set aside and rebuilt.
+**Fix.** A checksum is kept beside the file, where 0.3.0 overlooks it. A mismatch is damage. The file is [written again](damaged-members-file-hides-the-survivor.md) if the checksum matches the flags, and otherwise the data is set aside and rebuilt.
 
-**Test.** `TestDamageIsSetAsideAndRebuilt/members`.
+**Test.** `TestADamagedMembersFileCostsTheDataOnlyIfItsSumIsDamagedToo`.
