@@ -24,9 +24,10 @@ func (o *Outbox) awaitNewerUndo(e *wire.Effect) bool {
 	return true
 }
 
-// hasFailedSinceLoss takes an undo that stalls. Until an operator has retried it, only failing requests count.
+// hasFailedSinceLoss takes an undo that stalls. Until an operator has retried it, only failing requests and a refusal count.
+// No refusal is from before the restore, which turns those into doubt.
 func hasFailedSinceLoss(e *wire.Effect) bool {
-	return e.Links.Blockers == 0 && (e.InheritedSend == 0 || e.Parked == nil)
+	return e.Links.Blockers == 0 && (e.InheritedSend == 0 || e.Parked == nil || e.Parked.Kind == wire.Result_REFUSED)
 }
 
 func (o *Outbox) leaveUndoOrder(e *wire.Effect) {
