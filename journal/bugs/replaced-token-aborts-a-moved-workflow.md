@@ -1,0 +1,14 @@
+# replaced-token-aborts-a-moved-workflow: replacing a token aborts a workflow that has moved to the new one
+
+**Fixed.** Found by a model that tried to break the fixes of the operator's tools.
+
+An operator adds a token of the same name, moves the clients over, and deletes the old entry, as the guide says. An HTTP workflow that began with the old token has been resumed with the new one, and has made calls with it. It aborts for good with "its token was removed", and its charge is refunded.
+0.3.0 commits it, so this comes from the fix of [removed-tokens-workflows-stay-open](removed-tokens-workflows-stay-open.md).
+
+**Cause.** `endWithToken` aborts each attempt in the old token's session, though another token has taken it over since.
+
+**Fix.** The gateway spares an attempt that a listed token has begun there too.
+
+**Test.** The script `operator/replaced_token_aborts_a_moved_workflow.py`.
+
+**Cost.** None measured. An attempt that the new token has resumed on another gateway is still aborted, since the log does not know which token began it.
