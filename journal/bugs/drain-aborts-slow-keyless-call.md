@@ -10,4 +10,4 @@
 
 **Test.** `TestADrainWaitsForTheWholeTimeoutOfACallThatCannotBeResent`.
 
-**Cost.** That worker's other workflows wait as long. To hold back just one attempt would need a change in every SDK.
+**Cost.** [Some](drain-times-out-a-neighbour.md) of that worker's other workflows wait as long. To hold back just one attempt would need a change in every SDK.

@@ -44,6 +44,7 @@ type openAttempt struct {
 	details     *history.Attempt   // nil unless they are recorded
 	liveness    *liveness          // nil on a stream
 	waiting     singleflight.Group // its unanswered unary calls, by request
+	awaitsMove  bool               // a drain has dropped one of its requests. It belongs to the stream's reader
 
 	kept kept
 	// shedding aborts it once, if it keeps too much.
