@@ -7,8 +7,8 @@ The protocol says that it waits only until the newer undo fails anew. 0.3.0 send
 
 **Cause.** `hasFailedSinceLoss` takes every parking of an undo with `InheritedSend` for the restore's own. Only a retry clears that, and a resend does not.
 
-**Fix.** An undo that is refused after the restore leaves the order, so the older one goes.
+**Fix.** An undo that its relay parks after a resend leaves the order, so the older one goes. A first try looked for a refusal, and failed: a relay reports the refusal of a resend as doubt.
 
 **Test.** The script `operator/refused_undo_keeps_a_resent_refund.py`.
 
-**Cost.** None measured. A newer undo that is parked again in doubt still keeps the older one waiting, unlisted, until an operator resolves it.
+**Cost.** A newer undo also leaves the order if it is parked unsent because its key has expired. `why` still does not show an undo that waits for a withheld one.

@@ -386,9 +386,6 @@ func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 		o.finishJob(e, r.Result)
 	case e.Undo && e.Links.Account:
 		o.Park(e, inDoubtIfInherited(e, r.Result))
-		if kind == wire.Result_REFUSED {
-			o.leaveUndoOrder(e) // it has failed anew, even if it is parked in doubt
-		}
 	case kind == wire.Result_REFUSED && (isCall(e) || e.Links.Intent != 0):
 		o.finishJob(e, r.Result) // an answer to a call, which owes nothing
 	default:

@@ -24,10 +24,11 @@ func (o *Outbox) awaitNewerUndo(e *wire.Effect) bool {
 	return true
 }
 
-// hasFailedSinceLoss takes an undo that stalls. Until an operator has retried it, only failing requests and a refusal count.
-// No refusal is from before the restore, which turns those into doubt.
+// hasFailedSinceLoss takes an undo that stalls. It has not failed if it is parked for the loss alone:
+// it is still withheld, or is older than any key, so that no relay sends it.
 func hasFailedSinceLoss(e *wire.Effect) bool {
-	return e.Links.Blockers == 0 && (e.InheritedSend == 0 || e.Parked == nil || e.Parked.Kind == wire.Result_REFUSED)
+	forLossAlone := e.InheritedSend != 0 && e.Parked != nil && (e.Links.Inherited || e.FirstWallMs == wire.BeforeAnyKey)
+	return e.Links.Blockers == 0 && !forLossAlone
 }
 
 func (o *Outbox) leaveUndoOrder(e *wire.Effect) {
