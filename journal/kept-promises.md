@@ -14,7 +14,7 @@ Most of the scripts needed no entry there, only a true rehearsal. A fold now mak
 | --- | --- |
 | refuse the promise | An order with `created DEFAULT now()` is an ordinary shop |
 | skip the comparison in the second pass | The mail would quote a price that the row never had |
-| **store what was read** | Chosen. It is refused only where an update trigger would have the last word |
+| **store what was read** | Chosen. It is refused where a trigger could copy the value or have the last word, or the role may not update it |
 
 ## Lock what a step reaches
 

@@ -9,7 +9,7 @@ import (
 )
 
 // mendable matches a collection's mistake that ends with the SQL which mends it.
-var mendable = regexp.MustCompile(`^(records\.([^:]+): .*?); run:? ((?:ALTER|CREATE) .*?);?$`)
+var mendable = regexp.MustCompile(`^(records\.([^:]+): .*?); run:? ((?:ALTER|CREATE|DO) .*?);?$`)
 
 // describeMistakes lists what the drivers have found, and then the SQL that they ask for, as a script that can be pasted.
 func describeMistakes(file string, c *catalog.Catalog, mistakes []string) string {

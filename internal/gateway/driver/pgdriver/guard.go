@@ -38,7 +38,7 @@ const (
 	outsideGuardSQL = `pronamespace IS DISTINCT FROM to_regnamespace('sluice_guard')`
 
 	// keepersSQL lists the arguments of those of the guard's triggers that are enabled in all the `parts` of the table c.
-	keepersSQL = `ARRAY(SELECT encode(tgargs, 'hex') FROM pg_trigger g WHERE tgrelid = c.oid AND starts_with(tgname, 'sluice_keep_')
+	keepersSQL = `ARRAY(SELECT encode(tgargs, 'hex') FROM pg_trigger g WHERE tgrelid = c.oid AND starts_with(tgname, 'sluice_room_keep_')
 		AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (parts) AND tgname = g.tgname AND tgenabled IN ('D', 'R')))`
 
 	// guardInstalledSQL also returns the role. It asks for the event triggers only if that could make them.
@@ -84,7 +84,7 @@ func (k KeptTable) version() string { return fmt.Sprintf("%.8x", sha256.Sum256(f
 
 var keptEvents = []string{"insert", "update", "delete", "truncate"}
 
-// Statements makes the triggers.
+// Statements makes the triggers. Their names start as a room's do, since a gateway of 0.3.0 takes any other for the user's.
 func (k KeptTable) Statements() string {
 	var before, after, statements []string
 	for _, column := range k.Key {
@@ -98,7 +98,7 @@ func (k KeptTable) Statements() string {
 		"truncate": "STATEMENT WHEN (sluice_guard.is_kept(0))",
 	}
 	for _, event := range keptEvents {
-		statements = append(statements, fmt.Sprintf("CREATE OR REPLACE TRIGGER sluice_keep_%s AFTER %s ON %s FOR EACH %s EXECUTE FUNCTION sluice_guard.keep_row('%s', '%s');",
+		statements = append(statements, fmt.Sprintf("CREATE OR REPLACE TRIGGER sluice_room_keep_%s AFTER %s ON %s FOR EACH %s EXECUTE FUNCTION sluice_guard.keep_row('%s', '%s');",
 			event, strings.ToUpper(event), k.Table, when[event], k.version(), strings.ReplaceAll(k.Held, "'", "''")))
 	}
 	return strings.Join(statements, " ")

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"sluice/internal/gateway/driver/pgdriver"
 	"sluice/internal/transport/wire"
 )
 
@@ -45,7 +46,7 @@ func TestWhatAPromiseHasReadIsKept(t *testing.T) {
 		"or the promise is refused": func(l *lab) {
 			l.startPromising(shopSchema, shopConfig)
 			read := order(l)
-			l.db.Run(l, "ALTER TABLE customers DISABLE TRIGGER sluice_keep_delete")
+			l.db.Run(l, "ALTER TABLE customers DISABLE TRIGGER sluice_room_keep_delete")
 			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, read...).Reason, "tools check")
 			l.wantIn(l.unmet(), "nothing keeps the rows")
 		},
@@ -133,6 +134,7 @@ func TestAMigrationCannotBreakAPromise(t *testing.T) {
 			l.want("SELECT count(*) FROM pg_event_trigger", "0"+l.unmet())
 			l.pass("accepted", wire.Pass_PROMISE, 1, l.get("t/b"), shared(l.add("t/a", -1)))
 			l.wantFailure("INSERT INTO t VALUES ('b', 1)", "40001")
+			l.wantFailure(pgdriver.GuardStatements("CURRENT_USER"), "belongs to another role") // who may have left code in it
 		},
 	})
 }

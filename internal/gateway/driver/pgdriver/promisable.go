@@ -58,8 +58,7 @@ const promisingSQL = `SELECT json_build_object('Pins', ` + pinsNameSQL + `, 'Pin
 	'Parts', ` + tablePartsSQL + `,
 	'Partitioning', ARRAY(SELECT attname FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (objid, objsubid) WHERE classid = c.tableoid
 		AND objid = ANY (parts || ARRAY(SELECT pg_partition_ancestors(c.oid)::oid)) AND (refclassid, refobjid, refobjsubid) = (classid, objid, 0)),
-	'BeforeUpdate', ARRAY(SELECT prosrc FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
-		WHERE tgrelid = ANY (parts) AND NOT tgisinternal AND NOT ` + ownTriggerSQL + ` AND tgtype & 18 = 18),
+	'Filling', ` + fillingSQL + `,
 	'Unsteady', EXISTS (SELECT FROM (SELECT conbin::text FROM pg_constraint WHERE conrelid = ANY (parts) OR contypid IN (` + usersTypesSQL + `)) checks (tree)
 		WHERE tree ~ 'SQLVALUEFUNCTION' OR EXISTS (SELECT ` + callsSQL + ` WHERE provolatile <> 'i'))
 		OR EXISTS (SELECT FROM (SELECT adbin::text, adnum FROM pg_attrdef WHERE adrelid = c.oid) defaults (tree, n),
@@ -84,8 +83,8 @@ type promising struct {
 	Roomy        map[string]bool // see room.go
 	GuardUsable  *bool           // or nil if there is none (guard.go)
 	Keepers      []string
-	BeforeUpdate []string // the code of the triggers that run before an update, and so have the last word on the row
-	Unsteady     bool     // a check or a default may give another result the next time
+	Filling      filling
+	Unsteady     bool // a check or a default may give another result the next time
 
 	// See judgeParts.
 	entangled      []string // the columns to which no add can be promised

@@ -77,6 +77,15 @@ func TestAPromiseIsMadeOnlyIfItCanBeApplied(t *testing.T) {
 			l.pass("accepted", wire.Pass_APPLY, 1, readBack(l, `{"n":1,"m":1}`)...)
 			l.want("SELECT m FROM t WHERE k = 'new'", "1")
 		},
+		"unless a trigger has copied it": func(l *lab) {
+			l.startPromising(keptSchema+prices+"CREATE TABLE log (m int);"+trigger("price", "BEFORE INSERT ON t", setPrice+"; INSERT INTO log VALUES (new.m)"), keptConfig+soleWriter+vouched)
+			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, readBack(l, `{"n":1,"m":100}`)...).Reason, "read it in a later workflow")
+		},
+		"a constant default may be copied": func(l *lab) {
+			l.startPromising(keptSchema+"CREATE TABLE log (m int); ALTER TABLE t ALTER m SET DEFAULT 7;"+trigger("audit", "AFTER INSERT ON t", "INSERT INTO log VALUES (new.m)"), keptConfig+soleWriter+vouched)
+			l.pass("accepted", wire.Pass_PROMISE, 1, readBack(l, `{"n":1,"m":7}`)...)
+			l.pass("accepted", wire.Pass_APPLY, 1, readBack(l, `{"n":1,"m":7}`)...)
+		},
 		"unless a trigger could overrule that": func(l *lab) {
 			l.startPromising(keptSchema+prices+trigger("price", "BEFORE INSERT OR UPDATE ON t", setPrice), keptConfig+soleWriter+vouched)
 			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, readBack(l, `{"n":1,"m":100}`)...).Reason, "read it in a later workflow")

@@ -83,9 +83,17 @@ func (d *Driver) reachOfWrite(ctx context.Context, conn *pgconn.PgConn, tool *ca
 	if l == nil {
 		return driver.Reach{}, err
 	}
+	var inPartition string
+	if _, err := exchange(ctx, conn, query{sql: partitionTriggersSQL, params: texts(t.Qualified), onRow: scan(&inPartition)}); err != nil || inPartition != "f" {
+		return driver.Reach{}, err
+	}
 	reach.Tables = append(reach.Tables, l.logs...)
 	return reach, nil
 }
+
+// partitionTriggersSQL is true if a partition of the table $1 has a trigger that the table has not.
+const partitionTriggersSQL = `SELECT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (ARRAY` + partitionsSQL + `)
+	AND tgparentid = 0 AND NOT tgisinternal AND NOT ` + ownTriggerSQL + `) FROM pg_class c WHERE c.oid = to_regclass($1)`
 
 // surveyLasts is how long a gateway goes by what the catalog has said.
 const surveyLasts = time.Second

@@ -2,6 +2,7 @@ package pgdriver
 
 import (
 	"context"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -14,6 +15,36 @@ import (
 //
 //	a promise inserts an order, and reads that it was created at 12:00:00     the call is accepted
 //	the apply inserts it at 12:00:02, and is stale
+//
+// It does so with an UPDATE, which mends that row alone. So a value that may change is promised only where nothing can have copied it.
+
+const (
+	usersTriggersSQL = `FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = ANY (parts) AND NOT tgisinternal AND NOT ` + ownTriggerSQL
+
+	// mayWriteSQL is false if the function p is in PL/pgSQL, and names no command or function that could write.
+	mayWriteSQL = `(prolang NOT IN (SELECT oid FROM pg_language WHERE lanname = 'plpgsql')
+		OR regexp_split_to_array(regexp_replace(lower(prosrc), '''(insert|update|delete)''', '', 'g'), '[^[:alnum:]_]+')
+		&& ('{insert, update, delete, merge, truncate, copy, create, alter, execute, call, do, notify, pg_notify, set_config, setval}'::text[]
+			|| ARRAY(SELECT lower(proname) FROM pg_proc WHERE oid >= 16384 AND provolatile = 'v' AND prorettype <> 'trigger'::regtype)))`
+
+	// fillingSQL describes the table c, which has these `parts`, as a filling struct in JSON.
+	fillingSQL = `json_build_object('BeforeInsert', ARRAY(SELECT prosrc ` + usersTriggersSQL + ` AND tgtype & 6 = 6),
+		'BeforeUpdate', ARRAY(SELECT prosrc ` + usersTriggersSQL + ` AND tgtype & 18 = 18),
+		'Watched', c.relhasrules OR row_security_active(c.oid)
+			OR EXISTS (SELECT ` + usersTriggersSQL + ` AND tgtype & 20 <> 0 AND (tgtype & 2 = 0 OR ` + mayWriteSQL + `)),
+		'Updatable', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attidentity <> 'a' AND has_column_privilege(attrelid, attnum, 'UPDATE')),
+		'Varying', ARRAY(SELECT attname FROM pg_attribute JOIN pg_type y ON y.oid = atttypid LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
+			LATERAL (SELECT coalesce(adbin, typdefaultbin)::text) defaults (tree) WHERE attrelid = c.oid
+			AND (attidentity <> '' OR tree ~ 'SQLVALUEFUNCTION|COERCEVIAIO' OR EXISTS (SELECT ` + callsSQL + ` WHERE provolatile <> 'i'))))`
+)
+
+// filling describes what fills in a table's rows, and what stands in the way of an UPDATE that puts such a value back.
+type filling struct {
+	BeforeInsert, BeforeUpdate []string // the code of those triggers
+	Varying                    []string // the columns whose default may be another the next time
+	Updatable                  []string // the columns that the role can set
+	Watched                    bool     // a trigger, a rule or a policy could copy a value elsewhere, or refuse that UPDATE
+}
 
 // keepReadBack precedes the comparison of a record with what its step expects.
 func (s *stepper) keepReadBack(ctx context.Context, u *usage, expected value) error {
@@ -27,6 +58,10 @@ func (s *stepper) keepReadBack(ctx context.Context, u *usage, expected value) er
 	case s.Pass.Kind == wire.Pass_PROMISE && same:
 		return s.checkReadBack(ctx, u, written)
 	case s.Pass.Kind == wire.Pass_APPLY && !same && whole:
+		p, err := promisingOf(ctx, s.send, u.table)
+		if err != nil || p.Filling.Watched {
+			return err
+		}
 		return s.write(ctx, u, expected)
 	}
 	return nil
@@ -49,19 +84,31 @@ func (s *stepper) asWritten(u *usage) (text []byte, whole bool) {
 	return text, whole
 }
 
-// checkReadBack refuses a promise that has read what a trigger filled in, if that trigger could also overrule the second pass.
+// checkReadBack refuses a promise that has read a value which may be another in the second pass, unless that could put it back.
 func (s *stepper) checkReadBack(ctx context.Context, u *usage, written []byte) error {
 	p, err := promisingOf(ctx, s.send, u.table)
-	if err != nil || len(p.BeforeUpdate) == 0 {
+	if err != nil {
 		return err
 	}
 	own, err := u.parseValue(written)
 	if err != nil {
 		return err
 	}
-	for i, stored := range s.records[u].value {
+	f, r := &p.Filling, s.records[u]
+	refuse := func(c *column) error {
+		return p.refuse("the workflow reads what a default or a trigger has put in the column " + c.quoted + " of " + u.resource() +
+			", which could be something else after the call; read it in a later workflow, or leave it out of columns")
+	}
+	isSetByUpdates := func(c *column) bool { return mayAssign(f.BeforeUpdate, c) }
+	canUpdate := !f.Watched && !slices.ContainsFunc(u.columns, isSetByUpdates)
+	for i, stored := range r.value {
 		c, converted := u.columns[i], value{own[i]}
-		if c.Generated || own[i] == stored || own[i] == "" && stored == "null" || !p.mayAssign(c) {
+		if r.initial != nil && assigns(f.BeforeUpdate, c) { // even if to the value that it had, as a clock does within a second
+			return refuse(c)
+		}
+		isSteady := !isSetByUpdates(c) && !mayAssign(f.BeforeInsert, c) && !slices.Contains(f.Varying, c.Name)
+		canPutBack := canUpdate && slices.Contains(f.Updatable, c.Name)
+		if c.Generated || own[i] == stored || own[i] == "" && stored == "null" || isSteady || canPutBack {
 			continue
 		}
 		if own[i] != "" {
@@ -70,17 +117,30 @@ func (s *stepper) checkReadBack(ctx context.Context, u *usage, written []byte) e
 			}
 		}
 		if converted[0] != stored {
-			return p.refuse("the workflow reads what a trigger has put in the column " + c.quoted + " of " + u.resource() +
-				", which could be something else after the call; read it in a later workflow, or leave it out of columns")
+			return refuse(c)
 		}
 	}
 	return nil
 }
 
-// mayAssign reports whether the code that runs before an update could set a column.
-func (p *promising) mayAssign(c *column) bool {
-	return slices.ContainsFunc(p.BeforeUpdate, func(source string) bool {
+// mayAssign reports whether the code of some triggers could set a column.
+func mayAssign(sources []string, c *column) bool {
+	return slices.ContainsFunc(sources, func(source string) bool {
 		_, isSimple := logsOf(source)
-		return !isSimple || strings.Contains(strings.ToLower(source), strings.ToLower(c.Name))
+		return !isSimple || findsColumn(newField, source, c)
 	})
+}
+
+// assigns reports whether it has a statement that plainly does.
+func assigns(sources []string, c *column) bool {
+	return slices.ContainsFunc(sources, func(source string) bool { return findsColumn(assignedField, source, c) })
+}
+
+var (
+	newField      = regexp.MustCompile(`(?i)\bnew\."?(\w+)`)
+	assignedField = regexp.MustCompile(`(?i)(?:;|\b(?:begin|then|else|loop))(?:\s|--.*\n)*new\."?(\w+)"?\s*:?=`)
+)
+
+func findsColumn(field *regexp.Regexp, source string, c *column) bool {
+	return slices.ContainsFunc(field.FindAllStringSubmatch(source, -1), func(match []string) bool { return strings.EqualFold(match[1], c.Name) })
 }

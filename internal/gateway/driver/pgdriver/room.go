@@ -17,16 +17,13 @@ import (
 //
 // The trigger changes nothing, and fails as a pin's foreign key does. So it does not count as the user's code.
 
-// keepsRoomSQL is true for the row of such a trigger in pg_trigger.
-const keepsRoomSQL = `starts_with(tgname, 'sluice_room_')`
-
-// ownTriggerSQL is also true for those of the guard, which change nothing either.
-const ownTriggerSQL = `(` + keepsRoomSQL + ` OR starts_with(tgname, 'sluice_keep_'))`
+// ownTriggerSQL is true for the row of such a trigger in pg_trigger, and for those of the guard, which change nothing either.
+const ownTriggerSQL = `starts_with(tgname, 'sluice_room_')`
 
 // roomySQL lists the columns of the table c whose trigger is enabled in all its `parts`, and counts its present pins. It says of each whether that asks the guard.
 const roomySQL = `(SELECT json_object_agg(attname, strpos(prosrc, 'sluice_guard') > 0) FROM pg_trigger g JOIN pg_proc f ON f.oid = tgfoid JOIN pg_depend ON (classid, objid) = (g.tableoid, g.oid)
 	JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
-	WHERE tgrelid = c.oid AND attrelid = c.oid AND ` + keepsRoomSQL + ` AND strpos(prosrc, ` + pinsNameSQL + ` || ' ') > 0
+	WHERE tgrelid = c.oid AND attrelid = c.oid AND ` + ownTriggerSQL + ` AND strpos(prosrc, ` + pinsNameSQL + ` || ' ') > 0
 	AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (parts) AND tgname = g.tgname AND tgenabled IN ('D', 'R')))`
 
 // Room describes a credited column. Its names are as they would stand in SQL.
