@@ -75,10 +75,10 @@ func TestWritesGoAheadOfAToolOnceARepairSaysThatItUsesTheirCollection(t *testing
 		const charge, ok = `tool:"charge" arguments_json:"{}"`, `call{answer{kind:OK}}`
 		s.expect(`call{run:1 index:0 ` + charge + `}`).reply(ok)
 		s.expect(`call{run:1 index:1 ` + put + `}`).reply(ok)
-		s.expect(`commit{run:1 calls:2 result_json:"1" relied_on{name:"charge"}}`).reply(`commit{repair{tools{name:"charge" collection:"*"}}}`)
+		s.expect(`commit{run:1 calls:2 result_json:"1" relied_on{name:"charge"} unseen:"counts/k"}`).reply(`commit{repair{tools{name:"charge" collection:"*"}}}`)
 		s.expect(`call{run:2 index:0 ` + put + `}`).reply(ok)
 		s.expect(`call{run:2 index:1 ` + charge + `}`).reply(ok)
-		s.expect(`commit{run:2 calls:2 result_json:"1" relied_on{name:"charge" collection:"*"}}`).commits()
+		s.expect(`commit{run:2 calls:2 result_json:"1" relied_on{name:"charge" collection:"*"} unseen:"counts/k"}`).commits()
 		r.wantValue(1)
 	})
 }

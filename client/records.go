@@ -216,7 +216,7 @@ func (tx *Tx) write(ctx context.Context, operation string, at address, plan func
 			}
 			if hasLast {
 				tx.setReading(at, e.applyTo(last))
-			} else if fetched {
+			} else if fetched || tx.layer.parent != nil { // a search may overtake a write that is kept back
 				tx.run.unseen = append(tx.run.unseen, at.String())
 			}
 		})

@@ -7,6 +7,9 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"strings"
+
+	"github.com/tidwall/gjson"
 
 	"sluice/api"
 )
@@ -18,8 +21,10 @@ type recordedRead struct {
 	Answer          *api.Answer
 }
 
-// recordedReads has the answers that have not been given again yet.
-type recordedReads map[signature][]*api.Answer
+type recordedReads struct {
+	answers map[signature][]*api.Answer // that have not been given again yet
+	records map[address]string          // the JSON of each record in any answer
+}
 
 var errNotRecorded = errors.New("its snapshot is taken anew, since this read is not recorded")
 
@@ -36,19 +41,38 @@ func packReads(calls []*call) ([]byte, error) {
 	return packed.Bytes(), err
 }
 
-func unpackReads(packed []byte) (recordedReads, error) {
+func unpackReads(packed []byte) (*recordedReads, error) {
 	r, err := zlib.NewReader(bytes.NewReader(packed))
 	if err != nil {
 		return nil, err
 	}
 	var reads []recordedRead
 	err = json.NewDecoder(r).Decode(&reads)
-	answers := recordedReads{}
+	recorded := &recordedReads{answers: map[signature][]*api.Answer{}, records: map[address]string{}}
 	for _, read := range reads {
-		sig := signature{read.Tool, read.Arguments}
-		answers[sig] = append(answers[sig], read.Answer)
+		recorded.add(read)
 	}
-	return answers, err
+	return recorded, err
+}
+
+func (r *recordedReads) add(read recordedRead) {
+	sig := signature{read.Tool, read.Arguments}
+	r.answers[sig] = append(r.answers[sig], read.Answer)
+	if read.Answer.GetKind() != api.Answer_OK {
+		return
+	}
+	if at, isGet := gotBy(sig); isGet {
+		r.records[at] = read.Answer.ValueJson
+	} else if collection, isFind := strings.CutSuffix(read.Tool, ".find"); isFind {
+		for _, row := range gjson.Parse(read.Answer.ValueJson).ForEach {
+			r.records[address{collection, row.Get("key").Str}] = row.Get("value").Raw
+		}
+	}
+}
+
+func gotBy(sig signature) (at address, isGet bool) {
+	collection, isGet := strings.CutSuffix(sig.tool, ".get")
+	return address{collection, gjson.Get(sig.arguments, "key").Str}, isGet
 }
 
 // replaySnapshot reports whether fn has succeeded with no other reads than those that are packed.
@@ -69,11 +93,15 @@ func replaySnapshot(ctx context.Context, caller *attempt, packed []byte, fn func
 }
 
 // replay answers a call from the record, or ends the attempt.
+//
+// The earlier run was spared a get if another function of an All had fetched its record first.
 func (r *run) replay(c *call) {
-	answers := r.replayed[c.signature]
-	if len(answers) == 0 {
+	at, isGet := gotBy(c.signature)
+	if answers := r.replayed.answers[c.signature]; len(answers) > 0 {
+		c.answer, r.replayed.answers[c.signature] = answers[0], answers[1:]
+	} else if record, found := r.replayed.records[at]; isGet && found {
+		c.answer = &api.Answer{Kind: api.Answer_OK, ValueJson: record}
+	} else {
 		r.attempt.cancel(errNotRecorded)
-		return
 	}
-	c.answer, r.replayed[c.signature] = answers[0], answers[1:]
 }

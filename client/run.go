@@ -20,7 +20,7 @@ type run struct {
 	tools      map[string]*api.Tool // as the client had them when the run began
 	transcript *transcript          // nil in the first run
 	changes    []*api.Change
-	replayed   recordedReads // nil unless it is a snapshot's function that is run again
+	replayed   *recordedReads // nil unless it is a snapshot's function that is run again
 
 	// Guarded by attempt.mu.
 	layer        layer // of the workflow's own function

@@ -252,13 +252,16 @@ func (t *attempt) recall(key stepKey) []byte {
 	if result := t.steps.get(key); result != nil || a == nil || len(a.recorded) == 0 {
 		return result
 	}
-	return a.recorded[string(key.digest())]
+	return a.recall(key.digest())
 }
 
 // remember leaves a result for later runs and workers. It is called with t.mu held.
 func (t *attempt) remember(key stepKey, result []byte) {
 	t.steps.set(key, result)
 	if t.workflow.assignment != nil {
+		if key.name == snapshotStep {
+			result = t.recordParts(result)
+		}
 		t.record(key.digest(), result)
 	}
 }

@@ -81,6 +81,9 @@ func (p *performance) play(c clause) {
 	stored := records{"money/K": "10", "products/K": cmp.Or(c.product, `{"stock":10}`)}
 	p.put("money", stored["money/K"])
 	p.put("products", stored["products/K"])
+	if c.before != nil {
+		c.before(p)
+	}
 	done := p.perform(c)
 	switch {
 	case c.refused == "":
@@ -221,4 +224,15 @@ func manySets(n int) string {
 		sets[i] = fmt.Sprintf(`["set","products","K/%d",{"stock":1}]`, i)
 	}
 	return strings.Join(sets, ",")
+}
+
+// storeLargeProducts stores what a snapshot packs into about 1.5 MB, under two prefixes, since that is too much for one search.
+func storeLargeProducts(p *performance) {
+	for i := range 35 {
+		var buyer strings.Builder
+		for buyer.Len() < 50_000 {
+			buyer.WriteString(rand.Text())
+		}
+		p.callAlone("products.put", client.Args{"key": fmt.Sprint(p.key, "/", i%2, "/", i), "value": object{"buyer": buyer.String()}})
+	}
 }

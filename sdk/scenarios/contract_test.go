@@ -17,6 +17,7 @@ type clause struct {
 	product      string // by default {"stock":10}
 	submitTo     string
 	branches     int
+	before       func(*performance)
 	meanwhile    func(*performance) // at the script's first wait
 	slowCharges  bool               // the shop makes charges, but does not answer until the workflow is decided
 	answers      []string           // a person's, in JSON
@@ -412,6 +413,10 @@ var contract = []clause{
 		script: `[["snapshot",[["get","products","K"]]], ["update","K",{"stock":9}]]`, refused: "only in a snapshot",
 	},
 	{
+		name:   "nor by a set that a search overtakes [set-then-find-after-snapshot-loses-a-commit]",
+		script: `[["snapshot",[["get","products","K"]]], ["function",[["set","products","K",{"stock":9}], ["find","K"]]]]`, refused: "only in a snapshot",
+	},
+	{
 		name:   "nor if the get comes too late",
 		script: `[["snapshot",[["get","products","K"]]], ["function",[["update","K",{"stock":9}], ["get","products","K"]]]]`, refused: "only in a snapshot",
 	},
@@ -443,6 +448,18 @@ var contract = []clause{
 		name:   "what a snapshot has read is not overwritten after a pause",
 		script: `[` + peekAtMoney + `, ["pause","go on?"], ["set","money","K",9]]`, submitTo: "play", answers: []string{"true"},
 		refused: "only in a snapshot", errorType: "parked",
+	},
+	{
+		name: "a snapshot outlasts a repair in which a get overtakes the search that had spared it [snapshot-with-all-asks-for-ever]",
+		script: `[["by_run", [["snapshot",[["find","K"], ["get","products","K"], ["get","money","K"]]]],
+			[["snapshot",[["get","products","K"], ["find","K"], ["get","money","K"]]]]], ["get","money","K"], ["wait"], ["set","money","K",1]]`,
+		meanwhile: meddle, value: `[[[10,["K"],10]],4,null,null]`, repairs: 1, stored: records{"money/K": "1"},
+	},
+	{
+		name:   "a snapshot whose reads are too large for one step outlasts a pause [large-snapshot-asks-for-ever]",
+		before: storeLargeProducts, submitTo: "play", answers: []string{"true"},
+		script: `[["snapshot",[["find","K/0/"], ["find","K/1/"], ["get","money","K"]]], ["apart",["run",[["set","money","K",4]]]], ["pause","go on?"]]`,
+		value:  `[["?","?",10],"?",true]`, stored: records{"money/K": "4"},
 	},
 	{
 		name:   "a snapshot outlasts a pause",

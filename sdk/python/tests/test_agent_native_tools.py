@@ -139,6 +139,15 @@ def test_a_tool_that_fails_after_its_write_keeps_nothing(app, add, serve, kind, 
     assert count_of(app, add) == 0
 
 
+@each_way
+@pytest.mark.parametrize("kind", ["custom", "shell", "patch"])
+def test_a_tool_that_fails_after_its_write_and_then_succeeds_keeps_one_write(app, add, serve, kind, streamed):
+    address, divisors = serve(CALLS[kind]("1"), CALLS[kind]("1"), say("Done.")), [0, 1]
+    tool = TOOLS[kind](lambda tx, text: str(add(tx, int(text)) // divisors.pop(0)))
+    app.run(lambda tx: play(tx, address, tool, streamed=streamed))
+    assert (count_of(app, add), divisors) == (1, [])
+
+
 @each_kind
 def test_a_refusal_is_shown_to_the_model(app, add, serve, kind):
     def code(tx, text):

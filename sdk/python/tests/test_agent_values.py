@@ -1,12 +1,18 @@
 """A tool gets the values that its model wrote, and a conversation can be stored."""
 
+import contextlib
+import datetime
+import uuid
 from decimal import Decimal
+from typing import Any
 
+import pydantic
 import pytest
 from test_agent_contract import OpenAIAgents, adapter, play, provider  # noqa: F401
 from test_agent_functions import app  # noqa: F401
 
 import sluice
+from sluice._tx.held import as_history, explain
 
 # ruff: noqa: F811
 
@@ -70,3 +76,73 @@ def test_a_record_can_keep_a_conversation_with_a_held_call(adapter, provider, pl
     else:
         with pytest.raises(sluice.CallError, match="placeholder"):
             play(*script)
+
+
+def test_a_long_number_is_a_float_where_no_type_wants_its_digits(adapter, play):
+    got = []
+
+    class Split(pydantic.BaseModel, strict=type(adapter).__name__.startswith(("Pydantic", "OpenAI"))):
+        day: datetime.date  # which LangChain never takes in a strict model
+        share: float
+
+    def divide(tx, split: Split, loose: Any) -> None:
+        got.extend([split.share, loose])
+
+    third = "0.33333333333333333333"
+    text = f'{{"split": {{"day": "2027-01-01", "share": {third}}}, "loose": {third}}}'
+    play(adapter.workflow(divide), [("divide", text)], "Done.")
+    assert got == [1 / 3, 1 / 3]
+
+
+def test_an_amount_keeps_its_scale(adapter, play):
+    paid = []
+
+    def pay(tx, amounts: list[Decimal]) -> None:
+        paid.extend(map(str, amounts))
+
+    play(adapter.workflow(pay), [("pay", '{"amounts": [10.50, 3.00, 7]}')], "Done.")
+    assert paid == ["10.50", "3.00", "7"]
+
+
+@pytest.mark.parametrize(("second", "calls"), [(["fax"], 2), ([], 1), (["phone", "fax"], None)])
+def test_calls_that_erase_other_members_are_no_repeats(adapter, play, app, order, sent, second, calls):
+    @app.configured
+    def email(order: str, phone: str | None = None, fax: str | None = None) -> None: ...
+
+    turns = [[("email", {"order": order.id, **dict.fromkeys(names)})] for names in (["phone"], second)]
+    calls = 1 if isinstance(adapter, OpenAIAgents) else calls  # whose strict mode sends no null
+    with contextlib.nullcontext() if calls else pytest.raises(sluice.AbortedError, match="a repeat or a new call"):
+        play(adapter.workflow(email), *turns, "Done.")
+    assert len(sent) == (calls or 1)
+
+
+def test_a_function_that_is_run_again_makes_no_second_record(adapter, play, app, order):
+    lists = app.records("invoice_lists", list)
+
+    def invoice(tx) -> None:
+        lists.set(tx, f"{order.id}/{uuid.uuid4()}", list(lists.get(tx, order.id, [])))
+
+    def note(tx) -> None:
+        lists.set(tx, order.id, ["invoiced"])
+
+    with pytest.raises(sluice.AbortedError, match="the set of records that it writes"):
+        play(adapter.workflow(invoice, note), [("invoice", {})], [("note", {})], [("invoice", {})], "Done.")
+
+
+@pytest.mark.parametrize("shape", [lambda ref: f"Booked as {ref}", lambda ref: {"booked": ref}], ids=["text", "object"])
+def test_a_reference_within_a_tools_result_is_explained(adapter, provider, play, order, shape):
+    def ship(tx):
+        return shape(tx.call("book", order.text()).ref("reference"))
+
+    play(adapter.workflow(ship), [("ship", {})], "Done.")
+    (told,) = provider.results()
+    assert ":0.reference}}" in told and ":0}} stands for its result" in told
+
+
+def test_a_placeholder_beside_a_conversation_is_left_for_the_gateway_to_refuse():
+    held = sluice.Placeholder("{{sluice:5f0c2a91be07:0}}")
+    ref = held.ref("tracking")
+    messages = [{"parts": [{"content": explain(held)}]}, {"parts": [{"content": ref}]}]
+    (run,) = as_history([{"messages": messages, "tracking": ref}], [held])
+    assert run["tracking"] == ref and "{{" not in str(run["messages"])
+    assert as_history([messages, ref], [held]) == [run["messages"], ref]

@@ -7,8 +7,9 @@ from typing import Annotated, Any
 
 import pydantic
 import pytest
-from support import app, unique  # noqa: F401
+from support import GATEWAYS, app, unique  # noqa: F401
 
+import sluice
 from sluice._values.codec import Codec
 from sluice._values.json import decode, encode
 
@@ -85,3 +86,35 @@ def test_an_append_keeps_the_other_items_as_they_are_stored(app, nested):  # noq
 
     stored = app.run(prepend).value
     assert (stored["at"] if nested else stored) == [new.isoformat(), old]
+
+
+class Timed(pydantic.BaseModel, frozen=True):
+    id: int
+    at: datetime
+
+
+@pytest.mark.parametrize("case", ["new item", "one of two alike", "unread"])
+def test_no_item_is_given_the_stored_value_of_another(app, case):  # noqa: F811
+    key, at, logs = unique(), "2027-01-02T01:30:00.123456", app.records(f"t{unique()}", dict[str, list[Timed]])
+    old = [{"id": 1, "at": at + nanoseconds} for nanoseconds in ("111", "999")[: 2 if "two" in case else 1]]
+    item = {"id": 9 if case == "new item" else 1, "at": at}
+    app.run(lambda tx: tx.call(f"{logs.name}.put", {"key": key, "value": {"events": old}}))
+
+    def replace(tx):
+        if case != "unread":
+            logs.get(tx, key)
+        logs.update(tx, key, events=[Timed(**item)])
+        return tx.call(f"{logs.name}.get", {"key": key})
+
+    assert app.run(replace).value == {"events": [item]}
+
+
+def test_a_steps_result_keeps_its_scale():
+    own = sluice.App(GATEWAYS)
+
+    @own.recorded
+    def price() -> Decimal:
+        return Decimal("10.50")
+
+    with own:
+        assert own.run(lambda tx: str(price(tx))).value == "10.50"

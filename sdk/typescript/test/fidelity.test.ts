@@ -62,3 +62,17 @@ test("a loser's retraction leaves the winner's text", async () => {
   await app.run(stream, { branches: 2 });
   assert.deepEqual(shown, ["branch 1"]);
 });
+
+test("no item is given the stored value of another that reads alike", async () => {
+  const [first, second, asRead] = ["123456", "123999", "123"].map((fraction) => ({ at: `2027-01-02T01:30:00.${fraction}Z` }));
+  for (const [events, reads] of [[[first, second], true], [[first], false]] as const) {
+    const key = unique();
+    const { value } = await app.run(async (tx) => {
+      await tx.call("timed_loads.put", { key, value: { events } });
+      if (reads) await loads.get(tx, key);
+      await loads.update(tx, key, { events: [{ at: new Date(second.at) }] });
+      return tx.call("timed_loads.get", { key });
+    });
+    assert.deepEqual(value, { events: [asRead] });
+  }
+});

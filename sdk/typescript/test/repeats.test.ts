@@ -169,3 +169,10 @@ test("a model's repeat of what code has done aborts", () => {
     await generate(recorded(tx, settings(scripted(order.charge(), "Done."))));
   });
 });
+
+test("a function that is run again makes no second record", async () => {
+  const order = unique();
+  const invoice = withTx(async (tx) => counts.set(tx, unique(), (await counts.get(tx, order)) ?? 0));
+  const model = scripted([["invoice", {}]], [["set", { order, n: 1 }]], [["invoice", {}]], "Done.");
+  await assert.rejects(play(model, undefined, { invoice }), /the set of records that it writes/);
+});

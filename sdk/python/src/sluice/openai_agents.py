@@ -7,9 +7,10 @@ result = await runner.run(tx, agent, "We sold 3 crates.")
 
 import asyncio
 import copy
+import functools
 import inspect
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, overload
 
 import agents
@@ -17,13 +18,13 @@ from agents.run_internal.items import run_items_to_input_items
 from agents.tool_context import ToolContext
 
 from ._agents.alone import run_alone, split_tx
-from ._agents.arguments import leave_out_all_nones, leave_out_nones, validate_unrounded
+from ._agents.arguments import leave_out_all_nones, leave_out_nones, restore_scales, validate_unrounded
 from ._agents.functions import Function, Work, catalog_work, choose_tools, names_of
 from ._agents.loan import Loan, lend
 from ._agents.openai.items import members_of
 from ._agents.openai.models import recording
 from ._agents.openai.run import RunnerRun
-from ._agents.run import NothingChanged, current_use, tell_refusal, written_arguments
+from ._agents.run import NothingChanged, current_use, is_listed, tell_refusal, written_arguments, written_text
 from ._errors import Code, MissingTx, SluiceError
 from ._tx.handle import AsyncTx, Tx
 from ._types import Options, Result, Tool
@@ -65,14 +66,18 @@ def tools(*functions: Callable[..., Any], **settings: Any) -> list[agents.Tool]:
             raise error
         return tell(context, error)
 
-    def mend(bound: inspect.BoundArguments) -> None:
-        validate_unrounded(bound, written_arguments())
+    def mend(name: str, bound: inspect.BoundArguments) -> None:
+        validate_unrounded(bound, written_arguments(), is_listed(name))
+        restore_scales(bound, written_text())
         if settings.get("strict_mode", True):
             leave_out_all_nones(bound)
         else:
             leave_out_nones(bound, written_arguments())
 
-    made = [Function(f).with_context(agents.RunContextWrapper, "context", _make, mend, ToolContext) for f in functions]
+    made = [
+        f.with_context(agents.RunContextWrapper, "context", _make, functools.partial(mend, f.name), ToolContext)
+        for f in map(Function, functions)
+    ]
     return [agents.function_tool(each, failure_error_function=on_failure, **settings) for each in made]
 
 
@@ -234,7 +239,8 @@ def _refuse_unsafe(input: object, settings: dict[str, Any]) -> None:
 
 async def _make(context: Any, work: Work) -> Any:
     use = current_use(context, work.name, _NEW_LINE)
-    return await use.run.make(AWAITING, use, work)
+    may_be_final = getattr(context.agent, "tool_use_behavior", None) != "run_llm_again"
+    return await use.run.make(AWAITING, use, replace(work, may_be_final=may_be_final))
 
 
 def _function_tool(tool: Tool) -> agents.FunctionTool:

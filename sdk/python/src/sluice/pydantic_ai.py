@@ -20,11 +20,11 @@ from pydantic_ai.tools import ToolDefinition
 from pydantic_ai.toolsets import AbstractToolset, FunctionToolset
 
 from . import _types
-from ._agents.arguments import as_written, has_long_number, leave_out_nones, unrounded
+from ._agents.arguments import ExactPlaces, as_written, has_long_number, leave_out_nones, restore_scales, unrounded
 from ._agents.functions import ABORT_TOOL, Function, Work, catalog_work, choose_tools, names_of
 from ._agents.loan import lend
 from ._agents.pydantic.run import HookedArguments, PydanticRun, RecordedModel, WatchedTools
-from ._agents.run import current_use, describe, written_arguments
+from ._agents.run import current_use, describe, written_arguments, written_text
 from ._tx.handle import AsyncTx, BaseTx, Tx
 from ._wire.style import AWAITING, BLOCKING, Job, Style, finish
 from ._worker.client import BaseClient
@@ -122,6 +122,7 @@ def _recording(tx: BaseTx, style: Style, require: Iterable[Any]) -> AbstractAsyn
 
 
 def _mend(bound: inspect.BoundArguments) -> None:
+    restore_scales(bound, written_text())
     leave_out_nones(bound, written_arguments())
 
 
@@ -132,7 +133,7 @@ async def _make(context: RunContext[Any], work: Work) -> Any:
 
 def _catalog_tool(tool: _types.Tool) -> Tool[Any]:
     async def call(context: RunContext[Any], /, **arguments: Any) -> Any:
-        return await _make(context, catalog_work(tool, arguments))
+        return await _make(context, catalog_work(tool, unrounded(arguments, written_arguments())))
 
     return Tool.from_schema(call, tool.name, tool.description, {"properties": {}, **tool.schema}, takes_ctx=True)
 
@@ -182,7 +183,10 @@ class _Recorded(AbstractCapability[Any]):
         """Notes what the other capabilities' hooks have made of the model's arguments."""
         given = dataclasses.replace(call, args=args).args_as_dict()
         if has_long_number(written := as_written(call.args)):
-            args = given = unrounded(given, written)
+            is_sent = self._run.loan.frame.listed(call.tool_name) is not None
+            exact = ExactPlaces(tool_def.parameters_json_schema, is_sent).only(written)
+            args = unrounded(given, exact) if has_long_number(exact) else args  # a text is validated as JSON
+            given = unrounded(given, written)
         self._run.arguments[call.tool_call_id] = HookedArguments(describe(given))
         return args
 

@@ -17,6 +17,8 @@ export interface ToolUse {
   thrown?: { error: unknown };
   /** Is set once the tool has returned. It has no layer if the call was not made again. */
   done?: { value: unknown; layer?: Layer };
+  /** The layer of the same call's earlier run, if it is run again. */
+  firstRun?: Layer;
   /** It did nothing, and output says why. */
   refused?: boolean;
   /** What the model is to be shown. */
@@ -106,7 +108,10 @@ export class Conversations {
     if (!layer) return undefined;
     const entered = [...this.#entered.keys()];
     const later = entered.slice(entered.indexOf(layer)).filter(({ chain }) => !chain.some((each) => each === layer || each.dropped));
-    if (await this.#runsAgain(twin, layer, later, now)) return undefined;
+    if (await this.#runsAgain(twin, layer, later, now)) {
+      use.firstRun = layer;
+      return undefined;
+    }
     const [calls, afterCalls, written] = [layer.toolCalls(), now.run.calls.length, later.flatMap((each) => [...each.written.keys()])];
     if (calls.length === 0 || (calls.at(-1)! + 1 === afterCalls && written.length === 0)) return twin;
     now.run.skipped.push({ calls, afterCalls, written });
@@ -128,8 +133,13 @@ export class Conversations {
       const isOutdated = later.some((each) => [...each.written.values()].some(isFound)) || (await anyDiffers(new Map([...seen.records, ...written]), now));
       if (!isOutdated || !buildsOn(layer)) return isOutdated; // a second run that read what the first wrote might add to it, as a deposit would
     }
-    const advice = "Give the tool an argument that says what it acts on, or declare repeat: true";
-    return now.run.refuse(`the model called ${first.tool} again with the same arguments, but a record that it read has changed, so that may be a repeat or a new call. ${advice}`);
+    return refuseDoubt(now.run, first, "a record that it read");
+  }
+
+  /** Refuses a second run that has written a record which the first did not, such as one with a new id. */
+  refuseAddition(use: ToolUse, { run, written }: Layer): void {
+    const { firstRun } = use;
+    if (firstRun && [...written.keys()].some((resource) => !firstRun.written.has(resource))) refuseDoubt(run, use, "the set of records that it writes");
   }
 
   /**
@@ -152,6 +162,11 @@ export class Conversations {
 
 export function hasChanged({ done }: ToolUse): boolean {
   return !!done?.layer && done.layer.written.size + done.layer.effects().length > 0;
+}
+
+function refuseDoubt(run: Run, { tool }: ToolUse, changed: string): never {
+  const advice = "Give the tool an argument that says what it acts on, or declare repeat: true";
+  return run.refuse(`the model called ${tool} again with the same arguments, but ${changed} has changed, so that may be a repeat or a new call. ${advice}`);
 }
 
 async function anyDiffers(records: ReadonlyMap<string, Write>, now: Layer): Promise<boolean> {

@@ -4,7 +4,7 @@ import { asSchema, parsePartialJson, type Tool, type ToolExecutionOptions } from
 import { Turns } from "../context.js";
 import { BadKey, CallError, causeOf, describe, Fail, MissingTx, Refused, RefusedError } from "../errors.js";
 import type { TxHandle } from "../handle/handle.js";
-import { explain } from "../handle/held.js";
+import { explain, heldIn, withExplanations } from "../handle/held.js";
 import { onSluicesBehalf } from "../handle/unadapted.js";
 import { Placeholder } from "../run/answer.js";
 import type { Tx } from "../run/tx.js";
@@ -123,6 +123,7 @@ export class Toolbox {
       };
       const done = await tx.enter(`the tool ${name}`, body, repeat || conversations.isSeparate(tx.layer));
       if (!(done.value instanceof Refusal)) use.done = done;
+      conversations.refuseAddition(use, done.layer);
       if (!repeat && conversations.isARerun(use)) {
         const advice = "To retry an agent, give it the messages of its first run. If both are meant, run the agents under separateTasks";
         state.refuse(`an agent called ${name} without knowing that this workflow had already, and both calls would take effect. ${advice}`);
@@ -144,9 +145,10 @@ export class Toolbox {
       return tx.record({ name: `tool ${use.tool}`, inputJson: encode([use.id, args], use.tool), pure: kind === "pure", fn: () => lastOf(tool.execute!(input, options)) });
     }
     const value = await lastOf(tool.execute(input, withTx(options, tx)));
-    if (!(value instanceof Placeholder)) return value;
-    tx.state.explained.push(value);
-    return explain(value);
+    const isForCode = this.goal.finalTools.has(use.tool) || tool.toModelOutput; // which would take the notice for data
+    const held = value instanceof Placeholder ? [value] : isForCode ? [] : heldIn(value, tx.state.calls);
+    tx.state.explained.push(...held);
+    return value instanceof Placeholder ? explain(value) : withExplanations(value, held);
   }
 
   #refusalOf(error: unknown): Refusal {

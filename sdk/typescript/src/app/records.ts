@@ -118,7 +118,7 @@ export class Records<T> {
       for (const read of readings) {
         for (const name of Object.keys(taken)) this.#requireUnchanged(key, `its ${name}`, isObject(read) ? read[name] : undefined, now[name]);
       }
-      const spelled = asHistory(await this.#membersOf(key, now, taken), handle.state.explained);
+      const spelled = asHistory(await this.#membersOf(key, now, taken, readings.length > 0), handle.state.explained);
       const edit = (read: unknown) => ({ ...(read as object), ...spelled });
       return { document: edit(now), edit };
     });
@@ -196,7 +196,7 @@ export class Records<T> {
         const { document, edit = () => document } = sent ?? (await prepare(() => layer.current(this.name, key), readings));
         if (!sent) layer.write({ collection: this.name, key, document });
         if (last !== undefined) own.set(resource, edit(last));
-        else if (layer.hasFetched(resource)) handle.state.unseen.add(resource);
+        else if (layer.hasFetched(resource) || handle.layer.chain.length > 1) handle.state.unseen.add(resource); // a search may overtake a write that is kept back
         return first === undefined ? undefined : edit(first);
       });
       if (edited !== undefined) handle.firstReadings.set(resource, edited);
@@ -241,7 +241,7 @@ export class Records<T> {
   }
 
   /** Is documentOf for the members of an update. */
-  async #membersOf(key: string, stored: Record<string, unknown>, members: Record<string, unknown>): Promise<object> {
+  async #membersOf(key: string, stored: Record<string, unknown>, members: Record<string, unknown>, wasRead: boolean): Promise<object> {
     const [path, names] = [`${this.name}/${key}`, Object.keys(members)];
     const nested = names.filter((name) => Object(stored[name]) === stored[name]);
     const known = nested.length > 0 ? await this.#knownOf(key, stored) : {};
@@ -250,6 +250,7 @@ export class Records<T> {
     const back: any = await this.#load(`the new value of ${path}`, { ...stored, ...throughJson(members, path) });
     requireReadBack(members, { ...back }, path);
     const spelled = Object.fromEntries(names.map((name) => [name, throughJson(back[name], path)]));
+    if (!wasRead) return spelled;
     const containers = nested.filter((name) => Array.isArray(stored[name]) || isObject(stored[name]));
     const kept = { ...spelled, ...Object.fromEntries(containers.map((name) => [name, withStoredParts(spelled[name], stored[name], known[name])])) };
     return (await this.#readAlike(key, { ...stored, ...kept }, { ...stored, ...spelled })) ? kept : spelled;

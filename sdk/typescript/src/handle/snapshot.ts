@@ -3,14 +3,13 @@
 // A closure has no name and no input, so only its place finds the record, and a later run may put Bob's snapshot in the place of Ada's.
 // So no result is reused. The function runs again, and is given the recorded answers.
 import { AbortedError, SluiceError, UnknownOutcomeError } from "../errors.js";
+import { snapshotStep as name } from "../link/assignment.js";
 import { Replay } from "../run/replay.js";
 import { Run } from "../run/run.js";
 import type { Tx } from "../run/tx.js";
 import { decodeReturned } from "../values/json.js";
 import { encodeResult } from "../values/values.js";
 import { Place, type Trail } from "./steps.js";
-
-const name = "(snapshot)";
 
 type Body = (tx: Tx) => unknown;
 type Enter = (run: Run, fn: Body) => Promise<unknown>;

@@ -119,7 +119,7 @@ export class Place {
     this.#key = `step ${trail.place(this.#identity)} ${step.pure ? "" : trail.heard()}`;
     refuseInSnapshot(run, `step ${step.name}`);
     owner.stepped = true;
-    const kept = owner.steps.get(this.#key) ?? owner.job.assignment?.recorded.get(digest(this.#key));
+    const kept = owner.steps.get(this.#key) ?? owner.job.assignment?.recall(digest(this.#key));
     this.found = kept === forgotten ? undefined : kept;
   }
 

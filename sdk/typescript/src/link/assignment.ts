@@ -1,9 +1,13 @@
 import { createHash, randomInt } from "node:crypto";
+import { StringDecoder } from "node:string_decoder";
 import type * as pb from "../gen/sluice_pb.js";
 import type { Body, Stream } from "./stream.js";
 
 const keyBytes = 16;
 const maxRecordedBytes = 1 << 20;
+const maxPartedBytes = 3 * maxRecordedBytes; // which leaves a quarter of a workflow's room to its other steps
+const partsPrefix = "parts ";
+export const snapshotStep = "(snapshot)";
 const warned = new Set<string>(); // the names of steps that could not be recorded
 
 /** Returns a key, in hex. */
@@ -41,13 +45,35 @@ export class Assignment {
 
   /** Notes a step's record to be sent, unless it is too large. */
   record(name: string, key: string, resultJson: string): void {
-    if (Buffer.byteLength(resultJson) > maxRecordedBytes) {
+    const size = Buffer.byteLength(resultJson);
+    if (size > maxRecordedBytes) {
+      if (name === snapshotStep && size <= maxPartedBytes) return this.record(name, key, this.#recordParts(resultJson));
       if (!warned.has(name)) process.emitWarning(`sluice: step ${name} is not recorded, so another worker would repeat it: it has over ${maxRecordedBytes} bytes`);
       warned.add(name);
       return;
     }
     const { workflow, grant } = this.given;
     this.unsaved.set({ case: "recordSteps", value: { workflow, grant, steps: [{ key: Buffer.from(key, "hex"), resultJson }] } }, undefined);
+  }
+
+  /** A snapshot reads far more than it returns. This keeps its record as several, each under the digest of its text, and returns their list. */
+  #recordParts(record: string): string {
+    const [bytes, decoder, length] = [Buffer.from(record), new StringDecoder(), maxRecordedBytes / 2];
+    const keys: string[] = [];
+    for (let start = 0; start < bytes.length; start += length) {
+      const part = decoder.write(bytes.subarray(start, start + length));
+      keys.push(digest("part", part));
+      this.record(snapshotStep, keys.at(-1)!, part);
+    }
+    return partsPrefix + keys.join(" ");
+  }
+
+  /** Returns the whole record that an earlier worker left under a key, if any. */
+  recall(key: string): string | undefined {
+    const record = this.recorded.get(key);
+    if (!record?.startsWith(partsPrefix)) return record;
+    const parts = record.slice(partsPrefix.length).split(" ").map((each) => this.recorded.get(each));
+    return parts.includes(undefined) ? undefined : parts.join("");
   }
 
   /** Queues the steps that a stream has not carried, ahead of the attempt's next request. */

@@ -1,9 +1,10 @@
 // Runs a snapshot's function again, over the reads that an earlier run has recorded.
 import { deflateSync, inflateSync } from "node:zlib";
-import { fromJson, toJson } from "@bufbuild/protobuf";
+import { create, fromJson, toJson } from "@bufbuild/protobuf";
 import type { Context } from "../context.js";
 import { AbortedError } from "../errors.js";
 import * as pb from "../gen/sluice_pb.js";
+import { decode, decodeStored, encode } from "../values/json.js";
 import type { Attempt, Job } from "./job.js";
 import type { Call, Owner } from "./run.js";
 
@@ -27,6 +28,8 @@ export class Replay implements Owner {
   slowestStepMs = 0;
   covered: string[] = [];
   readonly #answers = new Map<string, pb.Answer[]>();
+  readonly #reads: [question: string, answer: pb.Answer][];
+  readonly #records = new Map<string, Map<string, string>>(); // by collection and key
 
   constructor({ job, info, life }: Owner, packed: string) {
     this.job = { id: job.id, inputJson: "", link: job.link, tools: job.tools, caller: { workflow: job.id, attempt: info.id } };
@@ -35,10 +38,29 @@ export class Replay implements Owner {
     for (const [question, answer] of JSON.parse(inflateSync(Buffer.from(packed, "base64")).toString())) {
       this.#answers.set(question, [...(this.#answers.get(question) ?? []), fromJson(pb.AnswerSchema, answer, { ignoreUnknownFields: true })]);
     }
+    this.#reads = [...this.#answers].map(([question, [answer]]) => [question, answer]);
   }
 
   takeShortcut(call: Call): void {
-    call.answer = this.#answers.get(questionOf(call))?.shift();
+    call.answer = this.#answers.get(questionOf(call))?.shift() ?? this.#recordFor(call);
+  }
+
+  /** Answers a get that the earlier run was spared, because another function of tx.all had come first. */
+  #recordFor({ tool, argumentsJson, forRecords }: Call): pb.Answer | undefined {
+    if (!forRecords || !tool.endsWith(".get")) return undefined;
+    const collection = tool.slice(0, -".get".length);
+    if (!this.#records.has(collection)) this.#records.set(collection, new Map(this.#recordsOf(collection)));
+    const valueJson = this.#records.get(collection)!.get(decode(argumentsJson).key);
+    return valueJson === undefined ? undefined : create(pb.AnswerSchema, { kind: pb.Answer_Kind.OK, valueJson });
+  }
+
+  *#recordsOf(collection: string): Iterable<[key: string, json: string]> {
+    const [get, find] = [`${collection}.get `, `${collection}.find `];
+    for (const [question, { kind, valueJson }] of this.#reads) {
+      if (kind !== pb.Answer_Kind.OK) continue;
+      if (question.startsWith(get)) yield [decode(question.slice(get.length)).key, valueJson];
+      if (question.startsWith(find)) for (const { key, value } of decodeStored(valueJson)) yield [key, encode(value, key)];
+    }
   }
 
   /** Is called only for a read that has found no answer. */

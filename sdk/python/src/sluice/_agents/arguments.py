@@ -1,14 +1,16 @@
 """Gives a tool what its model wrote. A framework's parser rounds long numbers, and its validator fills in defaults."""
 
 import inspect
+import json
 from contextlib import suppress
 from decimal import Decimal
 from typing import Any
 
 import pydantic
 
+from .._values.binary import Places, Schemas, with_parts
 from .._values.json import decode
-from .._values.parts import parts
+from .._values.parts import members, parts
 from .._values.signature import kind_of
 
 
@@ -32,12 +34,63 @@ def unrounded(parsed: Any, written: Any) -> Any:
     return written if isinstance(written, Decimal) and type(parsed) is float and parsed == float(written) else parsed
 
 
-def validate_unrounded(bound: inspect.BoundArguments, written: dict[str, Any]) -> None:
+class ExactPlaces(Places):
+    """Where a tool's JSON Schema may stand for a `Decimal` or an `int`. Elsewhere its code expects a float."""
+
+    def __init__(self, schema: dict[str, Any], is_sent: bool):
+        """If the call `is_sent` to the cluster, a value with no type keeps its digits too."""
+        self._definitions, self._is_sent = schema.get("$defs", {}), is_sent
+        self._root = list(self._choices([schema]))
+
+    def only(self, written: Any, schemas: Schemas | None = None) -> Any:
+        """Rounds the long numbers in all other places."""
+        schemas = self._root if schemas is None else schemas
+        if isinstance(written, dict):
+            return {name: self.only(member, self._at(schemas, name)) for name, member in written.items()}
+        if isinstance(written, list):
+            return [self.only(item, self._at(schemas, index)) for index, item in enumerate(written)]
+        kinds = {str(schema["type"]) for schema in schemas if "type" in schema} - {"null"}
+        is_exact = ("string" in kinds or "number" not in kinds) if kinds else self._is_sent
+        return float(written) if isinstance(written, Decimal) and not is_exact else written
+
+
+def validate_unrounded(bound: inspect.BoundArguments, written: dict[str, Any], is_sent: bool) -> None:
     """Validates again each argument that has a long number, where a framework has no hook ahead of its validator."""
     for name in bound.arguments.keys() & written.keys():
         if has_long_number(written[name]):
-            kind = kind_of(bound.signature.parameters[name].annotation)
-            bound.arguments[name] = pydantic.TypeAdapter(kind).validate_python(written[name])
+            adapter = pydantic.TypeAdapter(kind_of(bound.signature.parameters[name].annotation))
+            if has_long_number(exact := ExactPlaces(adapter.json_schema(), is_sent).only(written[name])):
+                bound.arguments[name] = adapter.validate_python(exact)
+
+
+def restore_scales(bound: inspect.BoundArguments, text: Any) -> None:
+    """Makes 10.50 again of each `Decimal` that has become 10.5 by way of a float. That changes no amount."""
+    if isinstance(text, str) and as_written(text):
+        bound.arguments.update(_scaled(dict(bound.arguments), _with_decimals(text)))
+
+
+def float_loses_digits(text: str) -> bool:
+    numbers = (part for _, part in parts(_with_decimals(text)) if isinstance(part, Decimal))
+    return any(str(number) != str(_by_float(number)) for number in numbers)
+
+
+def _with_decimals(text: str) -> Any:
+    return json.loads(text, parse_float=Decimal, parse_int=str)
+
+
+def _by_float(number: Decimal) -> Decimal:
+    return Decimal(repr(float(number)))
+
+
+def _scaled(value: Any, written: Any) -> Any:
+    if isinstance(written, Decimal) and type(value) is Decimal and value == written:
+        is_bare = str(value) in (str(_by_float(written)), str(written.to_integral_value()))
+        return written if is_bare else value  # or else a validator has chosen its scale
+    if not isinstance(written, dict | list):
+        return value
+    given, old = dict(members(written)), list(members(value))
+    new = [_scaled(part, given.get(step)) for step, part in old]
+    return value if all(ours is part for ours, (_, part) in zip(new, old, strict=True)) else with_parts(value, new)
 
 
 def leave_out_nones(bound: inspect.BoundArguments, written: dict[str, Any]) -> None:

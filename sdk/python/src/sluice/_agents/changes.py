@@ -46,12 +46,13 @@ class Arguments:
     validated: str | None
     code: object = None  # of the function, since the agents of one conversation may each have a tool of one name
     context: object = None  # the contents of what the framework supplied
+    blanks: frozenset[object] = frozenset()  # the places of the empty values that a tool can tell from omitted ones
 
     def same(self, other: "Arguments") -> bool:
         if self.code is not other.code:
             return False
         if self.validated and other.validated and same_value(self.validated, other.validated):
-            return True
+            return self.blanks <= other.blanks or other.blanks <= self.blanks  # or each may erase something else
         return same_value(self.given, other.given)
 
 

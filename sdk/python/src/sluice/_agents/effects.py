@@ -51,6 +51,10 @@ class Effects:
         """Reports whether the call would now read something else, other than its own writes."""
         return self._finds_any(later._written()) or await _differ(reader, style, self._read() | self._written())
 
+    def adds_to(self, first: "Effects") -> bool:
+        """Reports whether a second run has written a record that the first did not, such as one with a new id."""
+        return not self._written().keys() <= first._written().keys()
+
     def builds_on(self, other: "Effects") -> bool:
         """Reports whether a second run would read something that the other has written."""
         written = other._written()

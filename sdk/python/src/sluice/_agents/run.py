@@ -15,7 +15,7 @@ import pydantic_core
 
 from .. import sluice_pb2 as pb
 from .._errors import BadKey, CallError, Code, Fail, MissingTx, Refused, RefusedError, SluiceError
-from .._tx.held import explain
+from .._tx.held import explain, held_in, with_explanations
 from .._types import Placeholder
 from .._values.codec import contents_of, plain
 from .._values.json import encode
@@ -104,6 +104,7 @@ class AgentRun:
         self.loops: set[Where] = set()  # the subgraphs that are one conversation each
         self.raised: list[Raised] = []  # the changing calls that have raised, and have not succeeded since
         self._required = required
+        self._first_runs: dict[tuple[Call, int], Change] = {}  # of each call, and part, that is run again
         self._last_work: Event | None = None  # is set when that has ended
         self._failure: Exception | None = None
         self.outage: SluiceError | None = None  # of the latest model request
@@ -332,7 +333,8 @@ class AgentRun:
 
     async def make(self, style: Style, use: Use, work: Work) -> Any:
         """Does a tool's work with a `tx` of its own, unless that would make a change twice."""
-        arguments = Arguments(describe(use.given), _exact_json(work.arguments), work.code, _contents(work.context))
+        given, validated = describe(use.given), _exact_json(work.arguments)
+        arguments = Arguments(given, validated, work.code, _contents(work.context), work.blanks)
         listed = self.loan.frame.listed(work.name) if work.configured else None
         repeat = work.repeat or bool(listed and listed.repeat)
         async with self._alone(style):
@@ -344,6 +346,9 @@ class AgentRun:
                 self.loan.run.explained.append(value)
                 result = value = explain(value)
             else:
+                if use.call.id != BY_CODE and not work.may_be_final:  # so that no code takes the notice for data
+                    self.loan.run.explained += (held := held_in(value, self.loan.run.calls))
+                    value = with_explanations(value, held)
                 result = encode(value) if work.as_json else value
             use.call.tools_used.add(work.name)
             self.note_change(use, arguments, effects, value, result)
@@ -400,6 +405,8 @@ class AgentRun:
             if skipped := first.effects.skipped_before(changes.after(first), len(self.loan.run.calls)):
                 self._note_skipped(call, skipped)
             return (first.as_repeat(),)
+        if first:
+            self._first_runs[call, use.part] = first
         self._refuse_unknown(use, arguments, repeat)
         return None
 
@@ -421,6 +428,8 @@ class AgentRun:
             self._refuse_doubt(first.call, "a record that it read")
         if arguments.context != first.arguments.context:
             self._refuse_doubt(first.call, "the context or state that it is given")
+        if arguments.blanks > first.arguments.blanks:
+            self._refuse_doubt(first.call, "which of the empty ones it spells out")
         return False
 
     def _refuse_doubt(self, call: Call, changed: str) -> NoReturn:
@@ -434,6 +443,8 @@ class AgentRun:
         if effects.stand():
             if self.all.changes.made_by(use.call, use.part):  # a hook has run it twice at once
                 self._refuse_second_run(use.call)
+            if (first := self._first_runs.get((use.call, use.part))) and effects.adds_to(first.effects):
+                self._refuse_doubt(use.call, "the set of records that it writes")
             value = getattr(value, "return_value", value)
             self.all.changes.add(
                 Change(use.path, use.part, arguments, effects, result, _exact_json(value) or describe(value))
@@ -481,10 +492,20 @@ def current_use(context: object, tool: str, new_line: str) -> Use:
     lacks_tx(tool, new_line)
 
 
-def written_arguments() -> dict[str, Any]:
-    """Returns the arguments of the running tool's call, as its model wrote them."""
+def written_text() -> Any:
+    """Returns the arguments of the running tool's call, as its model wrote them. Some providers give an object."""
     here = place.get()
-    return as_written(here.call.arguments) if isinstance(here, Use) else {}
+    return here.call.arguments if isinstance(here, Use) else None
+
+
+def written_arguments() -> dict[str, Any]:
+    return as_written(written_text())
+
+
+def is_listed(tool: str) -> bool:
+    """Reports whether a tool of the running agent is one of the cluster's."""
+    run = running()
+    return run is not None and run.loan.frame.listed(tool) is not None
 
 
 def lacks_tx(tool: str, new_line: str) -> NoReturn:

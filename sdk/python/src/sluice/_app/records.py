@@ -228,7 +228,7 @@ class Records(Generic[T]):
         """Checks `with_stored_parts`, which a validator that sorts a list would mislead."""
         return encode(a) == encode(b) or encode(self._known(key, a)) == encode(self._known(key, b))
 
-    def _members(self, key: str, given: dict[str, Any], stored: Any) -> dict[str, Any]:
+    def _members(self, key: str, given: dict[str, Any], stored: Any, was_read: bool) -> dict[str, Any]:
         """Returns the JSON of some new members of a record, and of those that its type changes with them."""
         resource, codec = f"{self.name}/{key}", self._codec
         if not isinstance(stored, dict):
@@ -258,7 +258,7 @@ class Records(Generic[T]):
                 raise TypeError(f"{changed}: {HOW_TO_KEEP}{old_name if has_unknown(stored, known) else ''}")
             if has_unknown(stored.get(name), known.get(name)):  # a newer worker's street may not be in the new city
                 raise _would_lose_members(f"{resource}.{name}")
-        nested = [name for name in members if isinstance(stored.get(name), list | dict)]
+        nested = [name for name in members if was_read and isinstance(stored.get(name), list | dict)]
         kept = members | {name: with_stored_parts(members[name], stored[name], known.get(name)) for name in nested}
         return kept if not nested or self._read_alike(key, stored | kept, stored | members) else members
 

@@ -8,7 +8,7 @@ from typing import Any, ParamSpec, TypeVar, overload
 from .._tx.handle import BaseTx
 from .._tx.steps import Step
 from .._values.codec import contents_of
-from .._values.json import decode, encode
+from .._values.json import decode_stored, encode
 from .._values.signature import Members, Signature, with_own_defaults
 from .._wire.style import AWAITING, on_own_thread
 from .base import BaseApp
@@ -128,5 +128,5 @@ class _RecordedFunction:
         return encode([sent.members["result"], sent.unset], ordered=True)
 
     def _load(self, record: str) -> Any:
-        result, unset = decode(record)
+        result, unset = decode_stored(record)
         return self._result.load(encode({"result": result}, ordered=True), unset)["result"]

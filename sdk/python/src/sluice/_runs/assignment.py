@@ -24,6 +24,8 @@ from .._wire.stream import Stream
 
 KEY_BYTES = 16
 MAX_RECORDED_BYTES = 1 << 20
+MAX_PARTED_BYTES = 3 * MAX_RECORDED_BYTES  # which leaves a quarter of a workflow's room to its other steps
+PARTS_PREFIX, SNAPSHOT_STEP = "parts ", "(snapshot)"
 MAX_REASON_BYTES = 2000
 PAUSE_BEFORE_LEVEL_4_MS = 10_000
 
@@ -97,13 +99,31 @@ class Assignment:
 
     def record(self, name: str, key: bytes, text: str) -> None:
         """Has a step's record go with the attempt's next request."""
-        if len(text.encode()) <= MAX_RECORDED_BYTES:
+        if (size := len(text.encode())) <= MAX_RECORDED_BYTES:
             self.unsaved[key] = text, None
+        elif name == SNAPSHOT_STEP and size <= MAX_PARTED_BYTES:  # which reads far more than it returns
+            self.record(name, key, self._record_parts(text))
         elif name not in _warned:
             _warned.add(name)
             log.warning(
                 "step %s has over %d bytes to record, so another worker would repeat it", name, MAX_RECORDED_BYTES
             )
+
+    def _record_parts(self, text: str) -> str:
+        """Keeps a large record as several, each under the digest of its text, and returns their list."""
+        length = MAX_RECORDED_BYTES // 4  # a character has at most four bytes
+        parts = [text[start : start + length] for start in range(0, len(text), length)]
+        keys = [digest("part", part) for part in parts]
+        self.unsaved.update((key, (part, None)) for key, part in zip(keys, parts, strict=True))
+        return PARTS_PREFIX + " ".join(key.hex() for key in keys)
+
+    def recall(self, key: bytes) -> str | None:
+        """Returns the whole record that an earlier worker left under a key, if any."""
+        record = self.recorded.get(key)
+        if record is None or not record.startswith(PARTS_PREFIX):
+            return record
+        parts = [self.recorded.get(bytes.fromhex(each), "") for each in record.removeprefix(PARTS_PREFIX).split()]
+        return "".join(parts) if all(parts) else None
 
     def release(self, failure: Exception) -> pb.Release:
         reason = _reason_of(failure).encode(errors="replace")[:MAX_REASON_BYTES]

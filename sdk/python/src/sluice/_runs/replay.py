@@ -4,13 +4,14 @@ import base64
 import json
 import zlib
 from collections import defaultdict, deque
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from google.protobuf import json_format
 
 from .. import sluice_pb2 as pb
 from .._errors import SluiceError
 from .._types import Attempt
+from .._values.json import decode, decode_stored, encode
 from .attempt import AttemptState
 from .run import Entry
 
@@ -42,13 +43,34 @@ class Replay(AttemptState):
             self._answers[tuple(identity)].append(
                 json_format.ParseDict(answer, pb.Answer(), ignore_unknown_fields=True)
             )
+        self._reads = [(identity, answers[0]) for identity, answers in self._answers.items()]
+        self._records: dict[str, dict[str, str]] = {}
 
     def take_shortcut(self, entry: Entry) -> bool:
         if answers := self._answers[entry.made.identity()]:
             entry.settle(answers.popleft())
+        elif (document := self._record_for(entry)) is not None:
+            entry.settle(pb.Answer(kind=pb.Answer.OK, value_json=document))
         else:
             self.cancel(SluiceError("its snapshot is taken anew, since this read is not recorded"))
         return True
+
+    def _record_for(self, entry: Entry) -> str | None:
+        """Answers a get that the earlier run was spared, because another function of `tx.all` had come first."""
+        collection, _, verb = entry.made.tool.rpartition(".")
+        if verb != "get":
+            return None
+        if collection not in self._records:
+            self._records[collection] = dict(self._records_of(collection))
+        return self._records[collection].get(decode(entry.made.arguments_json)["key"])
+
+    def _records_of(self, collection: str) -> Iterator[tuple[str, str]]:
+        for (tool, arguments, *_), answer in self._reads:
+            if answer.kind == pb.Answer.OK and tool == f"{collection}.get":
+                yield decode(arguments)["key"], answer.value_json
+            if answer.kind == pb.Answer.OK and tool == f"{collection}.find":
+                for row in decode_stored(answer.value_json):
+                    yield row["key"], encode(row["value"], ordered=True)
 
     def advance(self) -> None:
         """It has nothing to send."""

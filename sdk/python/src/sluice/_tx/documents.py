@@ -109,7 +109,7 @@ async def replace(
         if readings:
             _require_unchanged(record, "it", readings, await as_it_is(frame, style, record))
             document = merge(document, readings[-1]) if merge else document
-        elif record in frame.run.documents:
+        elif record in frame.run.documents or frame.layer.parent:  # a search may overtake a write that is kept back
             frame.run.unseen.add("/".join(record))
         await _keep(frame, style, record, document)
         _note_write(frame, record, document, lambda _: document)
@@ -118,9 +118,9 @@ async def replace(
 
 
 async def update(
-    frame: Frame, style: Style, record: RecordId, names: Collection[str], spell: Callable[[Any], dict[str, Any]]
+    frame: Frame, style: Style, record: RecordId, names: Collection[str], spell: Callable[[Any, bool], dict[str, Any]]
 ) -> None:
-    """Writes some members of a record. `spell` is given its JSON, and returns theirs."""
+    """Writes some members of a record. `spell` is given its JSON and whether code has read it, and returns theirs."""
 
     def changes_to(present: Any) -> dict[str, Any]:
         if present is None:
@@ -129,7 +129,7 @@ async def update(
             _require_unchanged(
                 record, f"its {name}", [_member(each, name) for each in readings], _member(present, name)
             )
-        changes: dict[str, Any] = as_history(spell(present), frame.run.explained)
+        changes: dict[str, Any] = as_history(spell(present, bool(readings)), frame.run.explained)
         if not readings:
             frame.run.unseen.add("/".join(record))
         return changes

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from functools import lru_cache, partial
 from typing import Any
 
+from .._runs.assignment import SNAPSHOT_STEP
 from .._runs.attempt import AttemptState
 from .._runs.history import NotedStep
 from .._runs.replay import Replay, pack_reads
@@ -19,15 +20,13 @@ from .._wire.style import Style
 from .frame import Frame
 from .steps import Step
 
-_STEP = "(snapshot)"
-
 
 async def take_snapshot(
     frame: Frame, style: Style, function: Callable[[Any], Any], enter: Callable[[AttemptState], Any]
 ) -> Any:
     """`enter` calls the function. A closure may use any earlier answer, so the step is not pure."""
     state, codec = frame.state, _codec_of(_return_type(function))
-    with Step(frame, _STEP, "reads", False) as step:
+    with Step(frame, SNAPSHOT_STEP, "reads", False) as step:
         try:
             covered, reads = decode(step.result) if step.result else ([], "")
             if reads and (replayed := await _replay(state, reads, style, enter)):
@@ -41,7 +40,7 @@ async def take_snapshot(
             step.forget()
             frame.hear("a failed snapshot", type(error).__name__)  # or the next one would take its place
             # The error may quote a secret, so the history must know of the snapshot.
-            frame.run.noted_steps.append(NotedStep(_STEP, "", "", 0, len(frame.run.calls)))
+            frame.run.noted_steps.append(NotedStep(SNAPSHOT_STEP, "", "", 0, len(frame.run.calls)))
             raise
         step.told = text
         if step.result is None:

@@ -46,7 +46,7 @@ class Step:
         self.result: str | None = None  # its JSON, if it is recorded
         self.events: list[Any] = []  # that were recorded with that
         self.told: str | None = None  # the JSON that its caller is given, if that is not the result
-        if record := state.steps.get(self._key) or (state.assignment and state.assignment.recorded.get(self._key)):
+        if record := state.steps.get(self._key) or (state.assignment and state.assignment.recall(self._key)):
             _, end = _scan(record, 1)
             self.result, self.events = record[1:end], decode(f"[0{record[end:]}")[1:]
 

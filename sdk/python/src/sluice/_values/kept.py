@@ -4,33 +4,52 @@ A program appends to a list that it has read. Its type has made a `datetime` of 
 nanoseconds that a Go worker wrote.
 """
 
-from collections import defaultdict, deque
+from collections import Counter, defaultdict, deque
 from typing import Any
 
 from .json import encode
 
 
 def with_stored_parts(written: Any, stored: Any, known: Any) -> Any:
-    """Puts the stored spelling for each single value that is written as it was read. `known` is what was read."""
-    if isinstance(written, list):
-        return _items(written, stored, known) if isinstance(stored, list) and isinstance(known, list) else written
-    if not isinstance(written, dict):
-        return stored if encode(written) == encode(known) else written
-    if not (isinstance(stored, dict) and isinstance(known, dict)):
+    """Puts the stored JSON for each list, object and item that is written wholly as it was read, which is `known`.
+
+    One that has changed cannot be told from a new one in its place, so its single values are written as they are given.
+    """
+    if isinstance(written, list) and isinstance(stored, list) and isinstance(known, list):
+        return _items(written, stored, known) if len(stored) == len(known) else written
+    if not (isinstance(written, dict) and isinstance(stored, dict) and isinstance(known, dict)):
+        return written
+    if encode(written) == encode(known):
+        return written | stored
+    if not (_holds(written, known) or _holds(known, written)):
         return written
     shared = written.keys() & stored.keys() & known.keys()
     return written | {name: with_stored_parts(written[name], stored[name], known[name]) for name in shared}
 
 
+def _holds(whole: Any, part: Any) -> bool:
+    """Reports whether two values differ only by members and items that the first has in addition."""
+    if isinstance(whole, dict) and isinstance(part, dict):
+        return all(name in whole and _holds(whole[name], member) for name, member in part.items())
+    if isinstance(whole, list) and isinstance(part, list):
+        return set(map(encode, part)) <= set(map(encode, whole))
+    return encode(whole) == encode(part)
+
+
 def _items(written: list[Any], stored: list[Any], known: list[Any]) -> list[Any]:
-    """An unchanged item is found wherever it has moved. One that has changed is known only by its place."""
-    places: dict[str, deque[int]] = defaultdict(deque)
-    for index, item in enumerate(known[: len(stored)]):
-        places[encode(item)].append(index)
-    origins = [place.popleft() if (place := places[encode(item)]) else None for item in written]
-    free = {index for place in places.values() for index in place}
-    origins = [index if origin is None and index in free else origin for index, origin in enumerate(origins)]
-    return [
-        item if origin is None else with_stored_parts(item, stored[origin], known[origin])
-        for item, origin in zip(written, origins, strict=True)
-    ]
+    """An unchanged item is found wherever it has moved, unless it could be any of several that only read alike."""
+    texts, read = list(map(encode, written)), list(map(encode, known))
+    if texts[: len(read)] == read:
+        return stored + written[len(read) :]
+    if texts[-len(read) :] == read:
+        return written[: -len(read)] + stored
+    alike: dict[str, deque[Any]] = defaultdict(deque)
+    for text, item in zip(read, stored, strict=True):
+        alike[text].append(item)
+    counts = Counter(texts)
+    origins = {text: items for text, items in alike.items() if _is_certain(items, counts[text])}
+    return [origins[text].popleft() if text in origins else item for text, item in zip(texts, written, strict=True)]
+
+
+def _is_certain(origins: deque[Any], written: int) -> bool:
+    return written == len(origins) or (written < len(origins) and len(set(map(encode, origins))) == 1)

@@ -9,7 +9,7 @@ from typing import Any
 from langchain_core.messages import AIMessage
 from langchain_core.output_parsers import openai_tools
 
-from ..arguments import as_written, has_long_number
+from ..arguments import as_written, float_loses_digits
 from ..run import running
 
 _WRITTEN = "sluice_arguments"  # in a response's metadata, so that it is recorded too
@@ -40,9 +40,9 @@ def parsed_texts() -> Iterator[list[str]]:
 
 
 def keep_long_numbers(response: AIMessage, texts: Sequence[str]) -> None:
-    """Notes in a response the text of each call's arguments, if any has a number that a float would round."""
+    """Notes in a response the text of each call's arguments, if any has a number that a float would shorten."""
     left = [text for text in texts or _texts_in(response) if as_written(text)]
-    if not any(has_long_number(as_written(text)) for text in left):
+    if not any(map(float_loses_digits, left)):
         return
     written = response.response_metadata[_WRITTEN] = []
     for call in response.tool_calls:

@@ -1,7 +1,7 @@
 """Tools and nodes that get a `tx` from the run in their config."""
 
 import dataclasses
-import functools
+import inspect
 from collections.abc import Callable
 from contextvars import ContextVar
 from typing import Any
@@ -15,11 +15,11 @@ from pydantic import BaseModel
 from ..._app.declared import is_async
 from ..._types import Tool
 from ..._wire.style import AWAITING, BLOCKING, Style, finish
-from ..arguments import as_written, leave_out_nones, unrounded
+from ..arguments import ExactPlaces, as_written, leave_out_nones, restore_scales, unrounded
 from ..calls import BY_CODE, State
 from ..changes import Arguments
 from ..functions import Function, Work, catalog_work
-from ..run import NothingChanged, Use, placed
+from ..run import NothingChanged, Use, is_listed, placed
 from .run import current, run_in, tool_names
 
 _asked: ContextVar[tuple[str, Any]] = ContextVar("sluice.asked")
@@ -48,12 +48,21 @@ class SluiceTool(BaseTool):
             _asked.reset(token)
 
     def _parse_input(self, tool_input: Any, tool_call_id: str | None) -> Any:
-        run = run_in(ensure_config())
-        if run and run.written and isinstance(tool_input, dict):
-            given = self._filter_injected_args(tool_input)
-            if call := run.find(tool_call_id or run.id_of(self.name, given), self.name, given):
-                tool_input = unrounded(tool_input, as_written(run.written.get(call)))
+        if written := as_written(self._text_of(tool_call_id, tool_input)):
+            tool_input = unrounded(tool_input, self._exact(written))
         return super()._parse_input(tool_input, tool_call_id)
+
+    def _text_of(self, id: str | None, tool_input: Any) -> str | None:
+        """Returns a call's arguments as its model wrote them, if parsing has lost some digits."""
+        run = run_in(ensure_config())
+        if not (run and run.written and isinstance(tool_input, dict)):
+            return None
+        given = self._filter_injected_args(tool_input)
+        call = run.find(id or run.id_of(self.name, given), self.name, given)
+        return run.written.get(call) if call else None
+
+    def _exact(self, written: dict[str, Any]) -> Any:
+        return written
 
     async def _make(self, style: Style, work: Work) -> Any:
         run, (id, given) = current(self.name), _asked.get()
@@ -62,6 +71,7 @@ class SluiceTool(BaseTool):
         use = Use(run, call, unrounded(given, as_written(run.written.get(call))), None)
         if self.return_direct:
             run.final_tools.add(self.name)
+            work = dataclasses.replace(work, may_be_final=True)
         try:
             return await run.use(style, use, lambda: run.make(style, use, work))
         except NothingChanged as refusal:
@@ -86,7 +96,10 @@ class _CatalogTool(SluiceTool):
 
 
 class _FunctionTool(SluiceTool, StructuredTool):
-    pass
+    def _exact(self, written: dict[str, Any]) -> Any:
+        schema: Any = self.tool_call_schema
+        schema = schema if isinstance(schema, dict) else schema.model_json_schema()
+        return ExactPlaces(schema, is_listed(self.name)).only(written)
 
 
 def catalog_tool(tool: Tool) -> BaseTool:
@@ -95,10 +108,14 @@ def catalog_tool(tool: Tool) -> BaseTool:
 
 
 def function_tool(function: Function, settings: dict[str, Any]) -> BaseTool:
+    def mend(bound: inspect.BoundArguments) -> None:
+        id, given = _asked.get()
+        restore_scales(bound, tool._text_of(id, given))
+        leave_out_nones(bound, as_written(given))
+
     def work(args: Any, kwargs: dict[str, Any]) -> Work:
         supplied = kwargs.keys() - tool._filter_injected_args(kwargs).keys()
         context = [_users_own(kwargs[name]) for name in sorted(supplied - {"callbacks", "run_manager"})]
-        mend = functools.partial(leave_out_nones, written=as_written(_asked.get()[1]))
         return dataclasses.replace(function.work(args, kwargs, supplied, mend), context=context)
 
     def call(*args: Any, **kwargs: Any) -> Any:

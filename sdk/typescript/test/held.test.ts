@@ -1,0 +1,30 @@
+// A conversation only tells of a placeholder. Anywhere else one stands for a value.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { generateText } from "ai";
+import { recorded } from "../src/ai.js";
+import { asHistory, explain } from "../src/handle/held.js";
+import { Placeholder } from "../src/run/answer.js";
+import { Order, scripted, settings, withTx } from "./scripted.js";
+import { makeApp } from "./shop.js";
+
+const app = makeApp();
+
+test("a placeholder beside a conversation is left for the gateway to refuse", () => {
+  const held = new Placeholder("{{sluice:5f0c2a91be07:0}}");
+  const tracking = held.ref("tracking");
+  const messages = [{ content: [{ text: explain(held) }] }, { content: [{ text: tracking }] }];
+  const [run] = asHistory([{ messages, tracking }], [held]);
+  assert.equal(run.tracking, tracking);
+  assert.doesNotMatch(JSON.stringify(run.messages), /sluice:/);
+  assert.deepEqual(asHistory([messages, tracking], [held]), [run.messages, tracking]);
+});
+
+test("a workflow can return a conversation in which its own tool has told a reference", async () => {
+  const order = new Order();
+  const ship = withTx(async (tx) => `Booked as ${(await tx.call<Placeholder>("book", { order: order.id })).ref("reference")}`);
+  const model = scripted([["ship", {}]], "Done.");
+  const { value } = await app.run(async (tx) => JSON.stringify((await generateText(recorded(tx, settings(model, { tools: { ship } })))).response.messages));
+  assert.match(value, /Booked as .*stands for its result/);
+  await order.settlesAs("book()");
+});
