@@ -12,7 +12,7 @@ A revision without sessions was negotiated once, and nothing confirmed it.
 
 ## Fix
 
-Its handshake is repeated before each call, where older revisions get a ping. Negotiating again only after the 400 would leave one call in doubt, since a newer server may give that status after running the tool.
+Its handshake is repeated before each call that cannot be repeated, where older revisions get a ping. Negotiating again only after the 400 would leave one call in doubt, since a newer server may give that status after running the tool.
 
 ## Tests
 
@@ -20,4 +20,4 @@ Its handshake is repeated before each call, where older revisions get a ping. Ne
 
 ## What it cost
 
-One more request for each call.
+One more request for each such call. At first it came before every try of every call, which [starved calls](mcp-handshake-starves-its-call.md) and [made reads time out](mcp-handshake-halves-a-reads-timeout.md).

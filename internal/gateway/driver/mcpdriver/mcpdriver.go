@@ -42,15 +42,18 @@ func New(service *catalog.Service) *Driver {
 }
 
 // Send implements driver.Driver.
-func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
+func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call) (fate driver.Answer) {
 	began := time.Now()
 	preparing, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	s, failure := d.session(preparing)
+	s, failure := d.session(preparing, call.Unrepeatable())
 	if failure != nil {
 		return *failure
 	}
 	defer d.release(s)
+	if call.Unrepeatable() {
+		defer func() { s.awaited.Store(fate.Throttled || fate.NotSent) }()
+	}
 	upstream := call.Request().Upstream
 	arguments := upstream.Arguments.Append(nil, call.Values())
 	headers, failure := d.prepare(preparing, s, upstream.Tool, arguments)
@@ -70,6 +73,13 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 		return d.answer(call, result, valueOf(post.raw()))
 	}
 	d.tendAfterFailure(ctx, s, post)
+	if s.isUnconfirmed() && post.badStatus.Load() && post.turnedAway.Load() == nil { // the server may have gone back to sessions
+		d.drop(s)
+		d.dropFree()
+		if call.Tool.Tier == catalog.Read && d.hasGoneBack(preparing) {
+			return driver.Answer{Kind: driver.Retry, Reason: "the server has gone back to a revision with sessions"}
+		}
+	}
 	switch reply, turnedAway := post.failure(), post.turnedAway.Load(); {
 	case turnedAway != nil:
 		return *turnedAway
@@ -244,7 +254,7 @@ func (d *Driver) Tools(ctx context.Context) ([]*mcp.Tool, error) {
 func (d *Driver) tools(ctx context.Context) (tools []*mcp.Tool, failure *driver.Answer) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout+d.service.Timeout)
 	defer cancel()
-	s, failure := d.session(ctx)
+	s, failure := d.session(ctx, false)
 	if failure != nil {
 		return nil, failure
 	}

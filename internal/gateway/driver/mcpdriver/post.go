@@ -21,6 +21,7 @@ type post struct {
 	sendBy     time.Time                     // unless zero, it must not leave later
 	headers    http.Header                   // see headers.go
 	begun      atomic.Bool                   // it has been handed to the transport, which the library does before its call returns
+	badStatus  atomic.Bool                   // its answer had a status of 400 or more
 	turnedAway atomic.Pointer[driver.Answer] // if it is known to have had no effect
 }
 
@@ -80,6 +81,7 @@ func (p *poster) sendWatched(request *http.Request, watched *post) (*http.Respon
 	}
 	if !resumed {
 		watched.turnedAway.Store(turnedAway)
+		watched.badStatus.Store(err == nil && response.StatusCode >= http.StatusBadRequest)
 	}
 	return response, err
 }

@@ -60,6 +60,7 @@ type session struct {
 
 	dropped bool        // guarded by sessions.mu
 	freed   time.Time   // when it was last kept for a later call; set under sessions.mu by the call that has it
+	awaited atomic.Bool // its handshake was made for an unrepeatable call, which has been throttled or has yet to leave
 	suspect atomic.Bool // a call has timed out, and the server has not answered a ping since
 }
 
@@ -89,25 +90,46 @@ func (s *session) isReady() bool {
 
 // session returns one that the caller must release, or else the fate of its call.
 //
-// The revisions without sessions have no ping, so their handshake is repeated in its place. Otherwise:
+// The revisions without sessions have no ping, so their handshake is repeated before an unrepeatable call. Otherwise:
 //
 //	a server goes back to a revision with sessions     it answers each call with 400, as a newer one may after running the tool
-func (p *sessions) session(ctx context.Context) (*session, *driver.Answer) {
+//
+// One handshake serves all tries of that call. Otherwise:
+//
+//	a server's limit has no burst                      each handshake takes the allowance, and each call gets a 429
+func (p *sessions) session(ctx context.Context, renegotiate bool) (*session, *driver.Answer) {
 	for {
-		s, err := p.take(ctx)
+		s, err := p.take(ctx, renegotiate)
 		switch {
 		case err != nil && s != nil && s.turnedAway.Load() != nil:
 			return nil, beforeTheCall(s.turnedAway.Load())
 		case err != nil:
 			return nil, new(driver.Unsent("cannot connect: " + driver.Describe(err)))
-		case s.freed.IsZero() || s.InitializeResult().ProtocolVersion < sessionlessSince:
+		case !renegotiate || !s.isUnconfirmed() || s.awaited.Load():
 			return s, nil
 		}
 		p.drop(s)
 	}
 }
 
-func (p *sessions) take(ctx context.Context) (*session, error) {
+// isUnconfirmed reports whether a session was kept, and is of a revision in which no ping can confirm it.
+func (s *session) isUnconfirmed() bool { return !s.freed.IsZero() && s.isSessionless() }
+
+func (s *session) isSessionless() bool {
+	return s.InitializeResult().ProtocolVersion >= sessionlessSince
+}
+
+// hasGoneBack follows dropFree. It reports whether the server now speaks a revision with sessions.
+func (p *sessions) hasGoneBack(ctx context.Context) bool {
+	s, failure := p.session(ctx, false)
+	if failure != nil {
+		return false
+	}
+	defer p.release(s)
+	return !s.isSessionless()
+}
+
+func (p *sessions) take(ctx context.Context, awaited bool) (*session, error) {
 	p.mu.Lock()
 	if err := errors.Join(p.life.Err(), ctx.Err()); err != nil {
 		p.mu.Unlock()
@@ -126,6 +148,9 @@ func (p *sessions) take(ctx context.Context) (*session, error) {
 	case <-ctx.Done():
 	}
 	if err := ctx.Err(); err != nil {
+		if awaited && !s.isReady() {
+			s.awaited.Store(true)
+		}
 		p.release(s)
 		return nil, err
 	}
@@ -210,7 +235,7 @@ func (p *sessions) drop(s *session) {
 	p.free = slices.DeleteFunc(p.free, func(other *session) bool { return other == s })
 }
 
-// dropFree follows a ping that has failed. The server has probably restarted, and has forgotten the other sessions too.
+// dropFree follows a failure in a session that was kept. The server has probably restarted, and has forgotten the other sessions too.
 func (p *sessions) dropFree() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
