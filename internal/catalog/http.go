@@ -82,10 +82,6 @@ func parseHTTP(t *table, service *Service) {
 	if !t.has("in_doubt") {
 		service.HTTP.InDoubt = savedByStripe
 	}
-	// retry_statuses = [503] is written to add that status, and must not have every throttled call parked. in_doubt can still claim a 429.
-	if h := &service.HTTP; !slices.Contains(h.Retry, 429) && !slices.Contains(h.Refuse, 429) {
-		h.Retry = append(h.Retry, 429)
-	}
 	for _, status := range service.HTTP.Retry {
 		if slices.Contains(service.HTTP.Refuse, status) {
 			t.failf("retry_statuses", "%d is also in refuse_statuses", status)

@@ -1,6 +1,6 @@
 # 429-parks-a-keyless-effect: a list of retry statuses turns throttling into doubt
 
-**Fixed.**
+**Open.** Put 429 in the list.
 
 ## Who found it, and how it showed
 
@@ -10,14 +10,11 @@ A model that read the documents. With `dedupe = "none"` and `retry_statuses = [5
 
 The list replaced the default, which has 429.
 
-## Fix
+## What we tried
 
-A 429 had no effect unless `in_doubt` or a refusal describes it. We first refused such a file. But the outside check's file and the nodes' own test file are both of that kind, and both mean only to add 503.
+We first refused such a file. But the outside check's file and the nodes' own test file are both of that kind, and both mean only to add 503.
+We then added 429 to every list. That [booked twice](unlisted-429-doubles-a-keyless-call.md) for somebody who had left it out on purpose, so we undid it. Parking is the lesser harm.
 
 ## Tests
 
-`TestA429HadNoEffectUnlessItsServiceDeclaresOtherwise`.
-
-## What it cost
-
-Somebody who left 429 out on purpose must now say `in_doubt.status = [429]`, or the call is resent.
+`TestA429HadNoEffectIfItsServiceOnlyAddsARetryStatus` is expected to fail.

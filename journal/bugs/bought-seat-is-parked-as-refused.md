@@ -1,0 +1,13 @@
+# bought-seat-is-parked-as-refused: an operator is told that a purchase which stands was not made
+
+**Open.** Found by a model that tried to break the fixes of delivery.
+
+A proxy sends a keyed purchase twice and passes on the copy's 429, whose `Retry-After` outlasts the hold. The venue refuses a new hold, since the seat is sold to this very order.
+The purchase is parked with `in_doubt` false, so an operator would refund it or buy again. After a 503 it is parked in doubt.
+ae0300e5 has it too.
+
+**Cause.** `send` in `relay/send.go` asks `mayHaveBeenCopied` about an expired hold only if the tool decides. The catalog refuses a deciding tool that has a hold. A purchase is left out because it keeps its key, but with no new hold it is never resent.
+
+**Proposed rule.** A purchase that has left and then loses its hold is parked in doubt.
+
+**Test.** The script `connectors/bought_seat_is_parked_as_refused.py` is expected to fail.

@@ -1,0 +1,13 @@
+# one-401-spends-the-token-quota: one endpoint still takes a valid token from all others
+
+**Open.** Found by a model that tried to break the fixes of delivery.
+
+One effect always gets a 401, and its renewals use up the provider's quota of tokens. The latest token is good for an hour, but a booking at the same service is not sent in the script's 30 s, and nothing is parked.
+[one-401-stops-the-service](one-401-stops-the-service.md) chose to send nothing after a failed renewal.
+ae0300e5 has it too.
+
+**Cause.** `isUsable` in `access/bearer.go` withholds a rejected token from every tool once its renewal has failed. By reading, an outage of the provider does the same.
+
+**Proposed rule.** Until it expires, withhold a rejected token only from the kinds of request that have drawn a 401 with it.
+
+**Test.** The script `connectors/one_401_spends_the_token_quota.py` is expected to fail.
