@@ -209,6 +209,9 @@ func (e *retryLoop) askLane(ctx context.Context, name string, b *laneBatch) ([]*
 		e.audited.Clear()
 	}
 	if answer.Kind != driver.Done {
+		if ctx.Err() == nil {
+			e.health.noteError(shown(answer.Reason))
+		}
 		return nil, answer
 	}
 	nameWritten(writeSet.Intents, verdicts)

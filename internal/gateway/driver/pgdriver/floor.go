@@ -18,7 +18,8 @@ const (
 	hasNumberSQL  = `SELECT sluice_unexpected() WHERE coalesce((SELECT decided FROM sluice_progress WHERE lane = $1), 0) < $2::numeric`
 	hasAnswersSQL = `SELECT sluice_unexpected() WHERE EXISTS (` + unansweredSQL + `)`
 	// restoredSQL is false while pg_restore is at work, which makes the indexes once it has loaded all rows.
-	restoredSQL = `SELECT count(*) = 2 FROM pg_class WHERE oid IN (to_regclass('sluice_progress'), to_regclass('sluice_calls')) AND relhasindex`
+	restoredSQL   = `SELECT count(*) = 2 FROM pg_class WHERE oid IN (to_regclass('sluice_progress'), to_regclass('sluice_calls')) AND relhasindex`
+	isRestoredSQL = `SELECT sluice_unexpected() WHERE NOT (` + restoredSQL + `)`
 )
 
 var errBehind = errors.New("it lacks commits that it has confirmed; see `sluice replay --help`")
@@ -43,14 +44,17 @@ func (d *Driver) proofOf(floor driver.Floor) (queries []query) {
 	return queries
 }
 
-func (d *Driver) proofFor(batch *driver.Batch) []query {
-	return d.proofOf(batch.Floors[d.service.Name])
+// wholeProofOf also fails while a dump is being restored, since that may load Sluice's rows before the user's.
+func (d *Driver) wholeProofOf(floor driver.Floor) []query {
+	return append(d.proofOf(floor), query{sql: isRestoredSQL, guards: errBehind})
 }
 
-func (d *Driver) proveOn(ctx context.Context, conn *pgconn.PgConn, floor driver.Floor) (err error) {
-	if proof := d.proofOf(floor); len(proof) > 0 {
-		_, err = exchange(ctx, conn, proof...)
-	}
+func (d *Driver) proofFor(batch *driver.Batch) []query {
+	return d.wholeProofOf(batch.Floors[d.service.Name])
+}
+
+func (d *Driver) proveOn(ctx context.Context, conn *pgconn.PgConn, floor driver.Floor) error {
+	_, err := exchange(ctx, conn, d.wholeProofOf(floor)...)
 	return err
 }
 

@@ -15,11 +15,9 @@ import (
 // witness hears of it. Whatever succeeds that server inherits the mark, and a rival or an old primary lacks it.
 
 const (
-	markSQL  = `INSERT INTO sluice_progress (lane, intent_id) VALUES ($1, $2) ON CONFLICT DO NOTHING`
-	marksSQL = `SELECT lane, intent_id FROM sluice_progress WHERE starts_with(lane, 'mark ')`
-	// keepMarkSQL writes nothing while the mark is there.
-	keepMarkSQL = `INSERT INTO sluice_progress (lane, intent_id) SELECT $1::text, $2::numeric
-		WHERE NOT EXISTS (SELECT FROM sluice_progress WHERE lane = $1 AND intent_id = $2) ON CONFLICT (lane) DO UPDATE SET intent_id = excluded.intent_id`
+	markSQL = `INSERT INTO sluice_progress (lane, intent_id) SELECT $1::text, $2::numeric
+		WHERE NOT EXISTS (SELECT FROM sluice_progress WHERE ` + noteNameSQL + ` = $1) ON CONFLICT DO NOTHING`
+	marksSQL = `SELECT ` + noteNameSQL + `, intent_id FROM sluice_progress WHERE starts_with(lane, 'mark ') ORDER BY lane COLLATE "C" DESC`
 	// flushOnlySQL lets a promoted server be read before it has a synchronous standby of its own. A standby that has any later commit has the mark.
 	flushOnlySQL = `SELECT set_config('synchronous_commit', 'local', true)`
 )
@@ -35,7 +33,7 @@ func (p *primary) mark(ctx context.Context, conn *pgconn.PgConn, found server) e
 	}
 	name := markName(timeline)
 	read := query{sql: marksSQL, parseAgain: true, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
-		if string(c[0]) == name {
+		if string(c[0]) == name && timeline.Mark == 0 {
 			timeline.Mark = parseNumber(c[1])
 		} else {
 			timeline.Inherited = append(timeline.Inherited, parseNumber(c[1]))
@@ -65,6 +63,6 @@ func (p *primary) keepMark(ctx context.Context, conn *pgconn.PgConn) error {
 	if present.timeline.GetMark() == 0 || present.started != preparedOn(conn).server {
 		return nil
 	}
-	_, err := exchange(ctx, conn, query{sql: keepMarkSQL, params: texts(markName(present.timeline), number(present.timeline.Mark))}, query{sql: flushOnlySQL})
+	_, err := exchange(ctx, conn, storeNote(markName(present.timeline), present.timeline.Mark), query{sql: flushOnlySQL})
 	return err
 }

@@ -22,12 +22,13 @@ import (
 
 const (
 	// flushedSQL returns the end of all that has been committed, and the hosts that have been the primary.
-	flushedSQL = `SELECT pg_catalog.pg_current_wal_flush_lsn() - '0/0', lane FROM (SELECT) one LEFT JOIN sluice_progress ON starts_with(lane, 'primary at ')`
-	// receivedSQL says which run of which system a server is, and how much it has on disk. That is NULL unless it is a standby.
-	receivedSQL = `SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time()), system_identifier, CASE WHEN pg_catalog.pg_is_in_recovery()
-		THEN greatest(pg_catalog.pg_last_wal_receive_lsn(), pg_catalog.pg_last_wal_replay_lsn()) - '0/0' END FROM pg_catalog.pg_control_system()`
-	hasMarkSQL   = `SELECT EXISTS (SELECT FROM sluice_progress WHERE starts_with(lane, 'mark ') AND intent_id = $1)`
-	deleteRowSQL = `DELETE FROM sluice_progress WHERE lane = $1`
+	flushedSQL = `SELECT pg_catalog.pg_current_wal_flush_lsn() - '0/0', ` + noteNameSQL + `
+		FROM (SELECT) one LEFT JOIN sluice_progress ON starts_with(lane, 'primary at ')`
+	// receivedSQL says which run of a server answers, and how much it has on disk. That is NULL unless it is a standby.
+	receivedSQL = `SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time()), CASE WHEN pg_catalog.pg_is_in_recovery()
+		THEN greatest(pg_catalog.pg_last_wal_receive_lsn(), pg_catalog.pg_last_wal_replay_lsn()) - '0/0' END`
+	systemSQL  = `SELECT system_identifier FROM pg_catalog.pg_control_system()`
+	hasMarkSQL = `SELECT EXISTS (SELECT FROM sluice_progress WHERE starts_with(lane, 'mark ') AND intent_id = $1)`
 
 	firstHostPause, longestHostPause = 200 * time.Microsecond, 50 * time.Millisecond
 )
@@ -117,7 +118,7 @@ func (p *primary) awaitStandbys(ctx context.Context, conn *pgconn.PgConn) error 
 		return err
 	}
 	for i, h := range p.hosts {
-		change := query{sql: deleteRowSQL, params: texts(h.row)}
+		change := deleteNote(h.row)
 		switch wasPrimary := slices.Contains(primaries, h.row); {
 		case wasPrimary && !h.isStandbyOf(present):
 			continue
@@ -128,7 +129,7 @@ func (p *primary) awaitStandbys(ctx context.Context, conn *pgconn.PgConn) error 
 			} else if found != itself {
 				continue
 			}
-			change.sql = createRowSQL
+			change = storeNote(h.row, 0)
 		}
 		if _, err := exchange(ctx, conn, change, query{sql: flushOnlySQL}); err != nil {
 			return err
@@ -186,7 +187,11 @@ func (p *primary) examine(ctx context.Context, h *host, s *hostState, present se
 		}
 	}
 	var started, system, received string
-	if _, err := exchange(ctx, s.conn, query{sql: receivedSQL, onRow: scan(&started, &system, &received)}); err != nil {
+	queries := []query{{sql: receivedSQL, onRow: scan(&started, &received)}}
+	if present.timeline.GetSystem() != "" { // or the role may not ask for it, and the mark shows whom a standby follows
+		queries = append(queries, query{sql: systemSQL, onRow: scan(&system)})
+	}
+	if _, err := exchange(ctx, s.conn, queries...); err != nil {
 		return unknown, err
 	}
 	if received != "" {
@@ -194,6 +199,7 @@ func (p *primary) examine(ctx context.Context, h *host, s *hostState, present se
 	}
 	switch {
 	case started == present.started:
+		h.standbyOf.Store("") // its address may have led to a standby before
 		return itself, nil
 	case received == "":
 		other, _, err := p.identify(ctx, s.conn)
@@ -217,16 +223,21 @@ func (p *primary) examine(ctx context.Context, h *host, s *hostState, present se
 	return following, nil
 }
 
-// tendHost notices what no commit does: that a superseded primary has become a standby, and that an idle host is the primary. It runs until ctx ends.
+// tendHost notices what no commit does: that an address has begun to lead to a standby, or to the primary. It runs until ctx ends.
 func (p *primary) tendHost(ctx context.Context, h *host) {
 	for noted := ""; pause(ctx, lookInterval); {
 		present := p.present()
-		if present.started == "" || present.started == noted || !p.waitsForHosts() {
+		if present.started == "" || !p.waitsForHosts() {
 			continue
 		}
-		if found := p.askHost(ctx, h, present, 0); found == itself && h.notePrimary(ctx) == nil {
-			noted = present.started
-		} else if found != following {
+		found := p.askHost(ctx, h, present, 0)
+		standbys := p.rowsOfStandbys(present)
+		if roles := fmt.Sprint(present.started, standbys); found != itself {
+			noted = ""
+		} else if roles != noted && h.noteRoles(ctx, standbys) == nil {
+			noted = roles
+		}
+		if found != following {
 			pause(ctx, lookTimeout-lookInterval)
 		}
 	}
@@ -235,7 +246,17 @@ func (p *primary) tendHost(ctx context.Context, h *host) {
 	h.turn <- s
 }
 
-func (h *host) notePrimary(ctx context.Context) error {
+func (p *primary) rowsOfStandbys(present server) (rows []string) {
+	for _, h := range p.hosts {
+		if h.isStandbyOf(present) {
+			rows = append(rows, h.row)
+		}
+	}
+	return rows
+}
+
+// noteRoles stores on a host that it is the primary, and that others no longer are, so that a gateway which starts later knows it.
+func (h *host) noteRoles(ctx context.Context, standbys []string) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*lookTimeout)
 	defer cancel()
 	conn, err := pgconn.ConnectConfig(ctx, h.config)
@@ -246,6 +267,10 @@ func (h *host) notePrimary(ctx context.Context) error {
 	if err := createOwnTables(ctx, conn); err != nil {
 		return err
 	}
-	_, err = exchange(ctx, conn, query{sql: createRowSQL, params: texts(h.row)}, query{sql: flushOnlySQL})
+	queries := []query{storeNote(h.row, 0), {sql: flushOnlySQL}}
+	for _, row := range standbys {
+		queries = append(queries, deleteNote(row))
+	}
+	_, err = exchange(ctx, conn, queries...)
 	return err
 }
