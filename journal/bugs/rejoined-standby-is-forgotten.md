@@ -1,9 +1,13 @@
 # rejoined-standby-is-forgotten: a gateway's restart forgets that an old primary is a standby again
 
-**Open.** Found by a model that tried to break the fixes of lost commits.
+**Fixed.** Found by a model that tried to break the fixes of lost commits.
 
 The old primary returns as a standby at a quiet time, and the gateway sees it. Later that standby is down, and the gateway restarts. A sale is confirmed and mailed without it, and the next failover loses that sale with `accept_lost_commits` off. The loss is named.
 
 **Cause.** `examine` in `pgdriver/standbys.go` notes the return only in memory, in `standbyOf`. Only a commit's `awaitStandbys` deletes the row "primary at ...".
 
-**Test.** The script `databases/rejoined_standby_is_forgotten.py` is expected to fail.
+**Fix.** `tendHost` deletes that row on the primary in its next round after the host has answered as a standby.
+
+**Test.** The script `databases/rejoined_standby_is_forgotten.py`.
+
+**Cost.** One write for each change of roles.

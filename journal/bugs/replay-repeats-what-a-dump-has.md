@@ -1,10 +1,14 @@
 # replay-repeats-what-a-dump-has: a gateway spoils a restore, and the replay pays a deposit twice
 
-**Open.** Found by a model that tried to break the fixes of lost commits.
+**Fixed.** Found by a model that tried to break the fixes of lost commits.
 
 An operator makes a new server at the old address and restores a dump. The idle gateway has already made its tables there, with the row "primary at ...", which the dump has too. `pg_restore` reports a duplicate key among its other errors, skips all of `sluice_progress`, and loads the rest. Sluice names the dump's own commits as lost, and a plain `sluice replay` repeats them and reports success: 1,030 cents for 530.
 With a single host that was once promoted, `dropdb`, `createdb`, one workflow and `pg_restore` gave the same sum.
 
 **Cause.** `host.notePrimary` in `pgdriver/standbys.go` writes to a database that lacks its floor. By reading, so do `keepMark` and `mark` in `marks.go`. Their rows have the keys of the dump's.
 
-**Test.** The script `databases/replay_repeats_what_a_dump_has.py` is expected to fail.
+**Fix.** The row that names a primary, and a mark that is put back, have the time of their writing in their keys (`pgdriver/notes.go`), so no dump has those keys. To write only above the floor would not do, since an audit of the empty database lowers the floor. A gateway that starts on a promoted server's empty database still stores its first mark under the plain key, as 0.3.0 does.
+
+**Test.** The script `databases/replay_repeats_what_a_dump_has.py`.
+
+**Cost.** Two gateways may each store a copy of such a row.

@@ -12,14 +12,18 @@ CONFIG = """
 [records]
 stock = { service = "a", table = "stock", key_columns = ["sku"], columns = ["qty"] }
 """ + _shop.take_tool("take", "stock", "qty")
-SCHEMA = "CREATE TABLE stock (sku text PRIMARY KEY, qty bigint NOT NULL); INSERT INTO stock VALUES ('pallet', 9), ('box', 9)"
+SCHEMA = (
+    "CREATE TABLE stock (sku text PRIMARY KEY, qty bigint NOT NULL); INSERT INTO stock VALUES ('pallet', 9), ('box', 9)"
+)
 
 
 def story(lab, control):
     client, db = _shop.start(lab, CONFIG, standby="async", a=SCHEMA)
 
     def sell(id, sku):
-        sale = lambda tx: [tx.call("take", {"key": sku, "n": 1}), tx.call("mail", {"key": id})] and None
+        def sale(tx):
+            return [tx.call("take", {"key": sku, "n": 1}), tx.call("mail", {"key": id})] and None
+
         return _shop.attempt(client, id, sale, 50)
 
     assert sell("first", "box") == "committed"

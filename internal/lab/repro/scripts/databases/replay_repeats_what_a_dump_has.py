@@ -19,7 +19,10 @@ SCHEMA = "CREATE TABLE accounts (name text PRIMARY KEY, cents bigint NOT NULL)"
 
 def story(lab, control):
     client, db = _shop.start(lab, CONFIG, standby="async", a=SCHEMA)
-    deposit = lambda n: _shop.attempt(client, f"deposit-{n}", lambda tx: tx.call("credit", {"key": "ann", "n": n}) and None)
+
+    def deposit(n):
+        return _shop.attempt(client, f"deposit-{n}", lambda tx: tx.call("credit", {"key": "ann", "n": n}) and None)
+
     url, dump = db.url("", [db.primary]), lab.dir / "dump"
     assert deposit(500) == "committed"
     subprocess.run([database_lab.PGBIN / "pg_dump", "-Fc", "-f", dump, url], check=True)

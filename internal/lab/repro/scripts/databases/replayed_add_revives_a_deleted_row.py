@@ -11,12 +11,17 @@ CONFIG = """
 [records]
 accounts = { service = "a", table = "accounts", key_columns = ["name"], columns = ["cents"] }
 """ + _shop.add_tool("credit", "accounts", "cents")
-SCHEMA = "CREATE TABLE accounts (name text PRIMARY KEY, cents bigint NOT NULL); INSERT INTO accounts VALUES ('ann', 900)"
+SCHEMA = (
+    "CREATE TABLE accounts (name text PRIMARY KEY, cents bigint NOT NULL); INSERT INTO accounts VALUES ('ann', 900)"
+)
 
 
 def story(lab, control):
     client, db = _shop.start(lab, CONFIG, a=SCHEMA)
-    credit = lambda n: _shop.attempt(client, f"credit-{n}", lambda tx: tx.call("credit", {"key": "ann", "n": n}) and None)
+
+    def credit(n):
+        return _shop.attempt(client, f"credit-{n}", lambda tx: tx.call("credit", {"key": "ann", "n": n}) and None)
+
     assert credit(1) == "committed"
     subprocess.run([database_lab.PGBIN / "pg_dump", "-Fc", "-f", lab.dir / "dump", db.url()], check=True)
     assert credit(30) == "committed"

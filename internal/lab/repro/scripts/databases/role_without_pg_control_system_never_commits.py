@@ -25,7 +25,10 @@ def story(lab, control):
         return True, expected, said
     assert sound, said
     lab.cluster()
-    credit = lambda tx: tx.call("credit", {"key": "ann", "n": 1}) and None
+
+    def credit(tx):
+        return tx.call("credit", {"key": "ann", "n": 1}) and None
+
     told = _shop.attempt(sluice.Client(lab.addr("g1")), "deposit", credit, 25)
     return told == "committed", expected, f"{told}; the standby has {db.sql('TABLE accounts', db.standby)}"
 

@@ -64,7 +64,10 @@ def story(lab, control):
     assert sound, said
     lab.cluster()
     client = sluice.Client(lab.addr("g1"))
-    sale = lambda tx: [tx.call("take", {"key": "pallet", "n": 1}), tx.call("mail", {"key": tx.id})] and None
+
+    def sale(tx):
+        return [tx.call("take", {"key": "pallet", "n": 1}), tx.call("mail", {"key": tx.id})] and None
+
     assert _shop.attempt(client, "first", sale) == "committed"
 
     lab.kill(db.primary, number=signal.SIGQUIT)

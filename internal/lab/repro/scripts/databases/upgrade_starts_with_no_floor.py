@@ -27,7 +27,9 @@ def build_release(to):
     to.mkdir()
     source = subprocess.check_output(["git", "-C", launch.CHECKOUT, "archive", RELEASE])
     subprocess.run(["tar", "-x", "-C", to], input=source, check=True)
-    subprocess.run(["go", "build", "-trimpath", "-buildvcs=false", "-o", "bin/sluice", "./cmd/sluice"], cwd=to, check=True)
+    subprocess.run(
+        ["go", "build", "-trimpath", "-buildvcs=false", "-o", "bin/sluice", "./cmd/sluice"], cwd=to, check=True
+    )
     return str(to / "bin/sluice")
 
 
