@@ -18,6 +18,8 @@ const (
 	markSQL = `INSERT INTO sluice_progress (lane, intent_id) SELECT $1::text, $2::numeric
 		WHERE NOT EXISTS (SELECT FROM sluice_progress WHERE ` + noteNameSQL + ` = $1) ON CONFLICT DO NOTHING`
 	marksSQL = `SELECT ` + noteNameSQL + `, intent_id FROM sluice_progress WHERE starts_with(lane, 'mark ') ORDER BY lane COLLATE "C" DESC`
+	// correctMarkSQL replaces the mark of a gateway that has come after a restore.
+	correctMarkSQL = `UPDATE sluice_progress SET intent_id = $2 WHERE ` + noteNameSQL + ` = $1 AND intent_id <> $2`
 	// flushOnlySQL lets a promoted server be read before it has a synchronous standby of its own. A standby that has any later commit has the mark.
 	flushOnlySQL = `SELECT set_config('synchronous_commit', 'local', true)`
 )
@@ -63,6 +65,7 @@ func (p *primary) keepMark(ctx context.Context, conn *pgconn.PgConn) error {
 	if present.timeline.GetMark() == 0 || present.started != preparedOn(conn).server {
 		return nil
 	}
-	_, err := exchange(ctx, conn, storeNote(markName(present.timeline), present.timeline.Mark), query{sql: flushOnlySQL})
+	name, mark := markName(present.timeline), present.timeline.Mark
+	_, err := exchange(ctx, conn, query{sql: correctMarkSQL, params: texts(name, number(mark))}, storeNote(name, mark), query{sql: flushOnlySQL})
 	return err
 }
