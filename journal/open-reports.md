@@ -36,3 +36,14 @@
 | sound-work-is-refused | A second put of a row that a trigger has normalized is refused |
 | the console | It says some false things, such as "Nothing is parked" on an emptied second page |
 | the checks | Twenty-four tests and rules were loosened, or excuse too much. The worst lets any workflow end at its deadline |
+
+## Checks that second readers found weaker
+
+| check | what it now misses |
+| --- | --- |
+| the outside check's rule for D14b | Any prepared transaction, or any workflow's wait for a late commit, excuses its probe. Only the probe's own wait should |
+| the outside check's replays | They pass `--inexact`, so the default has no outside trial |
+| `finished_upgrade_is_not_on_disk.py` | It accepts a refusal whose step works, since 0.2.0's binary cannot be mended |
+| `FuzzCommands` | No input has over 600 bytes |
+| the workers of the state machine's scripts | They ask again after an empty Take, so a needless one goes unseen |
+| the simulator | No stage leaves a refusal unread, and no operator retries a lost hold plainly |
