@@ -18,3 +18,5 @@ We then added 429 to every list. That [booked twice](unlisted-429-doubles-a-keyl
 ## Tests
 
 `TestA429HadNoEffectIfItsServiceOnlyAddsARetryStatus` is expected to fail.
+
+**The attempt to break it,** by a model that had not written it. A file with an empty list of retry statuses met a 429 that came after the effect. It now books twice: unlisted-429-doubles-a-keyless-call.

@@ -11,3 +11,5 @@ One workflow inserted an account with a statement, and its add then failed with 
 **Test.** `TestAnAddSeesTheRowThatItsRunsStatementInserts`.
 
 **Cost.** A rehearsal before each such failure that follows a write.
+
+**The attempt to break it,** by a model that had not written it. Took from a row, with a lower bound, after the workflow's own statement had inserted it. The result was right.

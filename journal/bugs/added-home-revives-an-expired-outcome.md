@@ -9,3 +9,5 @@
 **Fix.** Such a write leaves a proxy, and the test stays exact. Using the coarse test always was rejected: one parked effect would keep every outcome near it, and the switch itself would bring outcomes back.
 
 **Test.** `TestAFirstHomeBringsNoOutcomeBack`, and `TestACommitIsRememberedWhileAFirstHomeOwesItsDeferredWrite` for what the coarse test was there for.
+
+**The attempt to break it,** by a model that had not written it. Only read the change and reran its script, which passes.

@@ -27,3 +27,5 @@ A provider's client that parses the arguments itself never shows Sluice the digi
 ## Tests
 
 The first two tests of sdk/python/tests/test_agent_values.py, with and without streams. They failed before the fix.
+
+**The attempt to break it,** by a model that had not written it. Long numbers reach Decimals, nested models and ints exactly. Tools with Any or a strict model now fail on such a number.

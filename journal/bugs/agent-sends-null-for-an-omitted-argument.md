@@ -21,3 +21,5 @@ With the Agents SDK, a model can send a null for such a parameter only with `str
 ## Tests
 
 `test_a_null_is_sent_only_if_the_model_chose_it` in sdk/python/tests/test_agent_values.py, which failed in each adapter.
+
+**The attempt to break it,** by a model that had not written it. Omitted fields stay omitted, in nested models too. But a call that erases the phone is dropped as a repeat of one that erased the email.

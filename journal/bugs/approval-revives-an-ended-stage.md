@@ -21,3 +21,5 @@ The scripts `child_ends_while_its_parent_awaits_a_yes` and `child_ends_while_its
 ## Cost
 
 With homes, a parent with chosen ids that has waited for over `record_memory` seals once more. A wait for a yes is spared that since [yes-is-spoiled-by-a-lookup](yes-is-spoiled-by-a-lookup.md).
+
+**The attempt to break it,** by a model that had not written it. Its script passes, and no id was revived across long approvals or an upgrade. The new lookup runs the parent again, so one with an unrecorded time needs five yeses: yes-is-spoiled-by-a-lookup.

@@ -9,3 +9,5 @@
 **Test.** `TestByDefaultNothingIsConfirmedThatAStandbyLacks`.
 
 **Cost.** Two more round trips and the standby's lag for each batch or statement, and three such waits for a joint batch. Commits stop while a listed standby is down. Standbys behind a single name cannot be seen.
+
+**The attempt to break it,** by a model that had not written it. Twelve failovers under load lost nothing, and three hosts, PgBouncer, a restricted role and a failover after the upgrade all went on committing. Found a moved address and a rejoined standby that are not waited for, a hang without pg_control_system(), a status that hides the wait, and a row that spoils a restore.

@@ -11,3 +11,5 @@
 **Test.** `TestAWriterWaitsForAPromiseThatHasReadItsRow` and `TestTheReachOfAStep`.
 
 **Cost.** Bookings that both read a record and fire such a trigger go one at a time in their database. It takes force at level 5.
+
+**The attempt to break it,** by a model that had not written it. Raced two bookings over a log's trigger, one that writes through a view, a deferred one and one on a partition. Only the last let both commit, behind a SQL read: partitions-trigger-escapes-a-promise.

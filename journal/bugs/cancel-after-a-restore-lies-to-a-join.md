@@ -11,3 +11,5 @@
 **Test.** `TestAJoinIsToldNoMoreOfARestoredChildThanIsKnown`.
 
 **Cost.** A join without a timeout can now see `PENDING`.
+
+**The attempt to break it,** by a model that had not written it. Gave done twice, signalled again after it, and cancelled a woken child that has a handler: the join was told the truth, as it was with a home. With a backup of 0.3.0 it still sees FAILED until upgrade finish.

@@ -21,3 +21,5 @@ A snapshot gives its failed read to its caller. [The design](../one-check-of-an-
 ## Cost
 
 None.
+
+**The attempt to break it,** by a model that had not written it. Caught the failure of an optional snapshot during another service's outage. The workflow then waited for the optional service: caught-snapshot-becomes-the-obstacle.

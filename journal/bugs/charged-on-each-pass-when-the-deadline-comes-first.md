@@ -21,3 +21,5 @@ The word of a stall names the read too, as does an excuse after the event. [The 
 ## Cost
 
 A read that is only slow may be made once more before a later attempt's first reversible call.
+
+**The attempt to break it,** by a model that had not written it. Put a slow read that succeeds before the one that is down. The card was charged at each of 13 starts, where the last release charges twice: slow-read-hides-the-obstacle.

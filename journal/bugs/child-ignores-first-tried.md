@@ -21,3 +21,5 @@ The script `child_may_have_been_forgotten`.
 ## Cost
 
 None.
+
+**The attempt to break it,** by a model that had not written it. Let a child end and be forgotten while its second submitter waited for a yes. That parent was parked as FORGOTTEN, and the child was paid once.

@@ -11,3 +11,5 @@ A workflow took `TOO_LARGE` for an overfull inbox, and closed it. Another had em
 **Test.** `TestASearchThatHasFoundTooMuchIsValidated`.
 
 **Cost.** The failed search sends, and its seal holds, a little over 1 MiB of records.
+
+**The attempt to break it,** by a model that had not written it. Caught TOO_LARGE while a rival shrank the records, and while one deleted some. Both runs were repaired.

@@ -9,3 +9,5 @@
 **Test.** `TestLostStatementsAreNamedAndBarTheirDatabase`, which replaces a test that asserted the old behaviour.
 
 **Cost.** One logged query for each statement, so statements wait while the orderer has no leader. A heartbeat would have been cheaper, but leaves a window.
+
+**The attempt to break it,** by a model that had not written it. Tried to sell a seat again after its statement was parked as lost. The second sale did not commit.

@@ -11,3 +11,5 @@ A supplier answered a repeated number with the cancelled order, and the workflow
 **Test.** `TestACallIsKeptOnlyIfItsUndoIsKnownToDifferFromOneThatWasMade`.
 
 **Cost.** It needs level 5. A retry fails if its undo names only the same arguments, unless the tool states `never_returns_undone`. So does a function that returns the same result each time.
+
+**The attempt to break it,** by a model that had not written it. An undo whose body takes the order's version from the result still lets a repair commit on the cancelled order. One with the call's key in its body was refused by tools check.

@@ -21,3 +21,5 @@ One more pass over a result's text.
 ## Tests
 
 "half an emoji" in sdk/typescript/test/fidelity.test.ts, which failed before the fix.
+
+**The attempt to break it,** by a model that had not written it. Put half of a pair in a TypeScript refusal's message and data, and in a Python function's result. The refusal arrived, and the undo ran.

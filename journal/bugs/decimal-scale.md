@@ -25,3 +25,5 @@ JSON whose type has a `Decimal` is parsed twice.
 ## Tests
 
 `test_a_decimal_keeps_its_scale_and_other_numbers_stay_floats` in sdk/python/tests/test_long_numbers.py, which failed before the fix.
+
+**The attempt to break it,** by a model that had not written it. Sent 10.50 by ten routes. It still becomes 10.5 as a step's result, and as a model's argument in three adapters.

@@ -11,3 +11,5 @@
 **Test.** `TestADigestSettlesJustWhatWasShownWithIt`.
 
 **Cost.** A long list is settled page by page, or with a higher `--limit`.
+
+**The attempt to break it,** by a model that had not written it. With two homes, settled a middle page by its digest, and gave that digest again. Just the page was settled, and the repeat was refused.

@@ -21,3 +21,5 @@ It ends the attempt with `OVERLOADED`. That alone would have charged and refunde
 ## Cost
 
 A workflow that is run directly is undone, where it might have waited out a short outage.
+
+**The attempt to break it,** by a model that had not written it. Read the change and reran its script, which passes. No other route was tried.

@@ -11,3 +11,5 @@
 **Test.** `TestADrainWaitsForTheWholeTimeoutOfACallThatCannotBeResent`.
 
 **Cost.** [Some](drain-times-out-a-neighbour.md) of that worker's other workflows wait as long. To hold back just one attempt would need a change in every SDK.
+
+**The attempt to break it,** by a model that had not written it. Ran a short workflow on the same worker during the drain. It times out, where 0.3.0 committed it: drain-times-out-a-neighbour.

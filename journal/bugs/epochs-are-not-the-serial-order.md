@@ -36,3 +36,5 @@ The outside check's rule for D14b excuses a database that shares a commit in dou
 ## What it cost
 
 Availability. While a joint commit is in doubt, its healthy database commits nothing, for as long as the other is down. Under a steady load of joint commits, nearly every outage of one database leaves such a commit. D14b now says so.
+
+**The attempt to break it,** by a model that had not written it. Looked only for needless waits: each database's standby was stopped in turn, with a joint workflow queued behind it. The other database went on committing.

@@ -11,3 +11,5 @@ Two workflows were told "there is no record" by an add, and each opened the acco
 **Test.** `TestAFailureThatFollowsFromARowIsValidated`, for a commit and a decline.
 
 **Cost.** One more checked row for a run that catches such a failure.
+
+**The attempt to break it,** by a model that had not written it. Caught an add's overflow of an integer column, and reset the row before the commit. The run was repaired, and committed rightly.

@@ -11,3 +11,5 @@ A workflow caught `TOO_LARGE`, and committed "overflowing" after another had del
 **Test.** `TestASearchThatHasFoundTooMuchIsValidated`.
 
 **Cost.** The failed search sends, and its seal holds, a little over 1 MiB of records.
+
+**The attempt to break it,** by a model that had not written it. Caught TOO_LARGE and searched again with a limit, with and without a rival. Each committed the right count.

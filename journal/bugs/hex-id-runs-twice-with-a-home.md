@@ -21,3 +21,5 @@ Any id of that spelling was taken for one that an SDK had derived, so nobody ask
 ## Cost
 
 The children of an SDK of 0.3.0 count as chosen, so each costs a lookup.
+
+**The attempt to break it,** by a model that had not written it. Reran its script, and ran about 5,600 workflows with two homes under kills, pauses and old disks. No id committed twice.

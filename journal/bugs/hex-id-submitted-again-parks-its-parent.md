@@ -21,3 +21,5 @@ The script `child_id_is_not_judged_by_its_spelling`.
 ## Cost
 
 An SDK of 0.3.0 cannot say so, and its parent is still parked: see [old-sdk-loses-its-child](old-sdk-loses-its-child.md).
+
+**The attempt to break it,** by a model that had not written it. Its script passes. With the SDK of 0.3.0, a parent that commits again after outcome_memory now loses its child in silence: old-sdk-loses-its-child.

@@ -25,3 +25,5 @@ A message that uses a placeholder must be stored in one write with the message t
 ## Tests
 
 "a record can keep a conversation" in sdk/python/tests/test_agent_values.py and sdk/typescript/test/agent_errors.test.ts. Both failed before the fix.
+
+**The attempt to break it,** by a model that had not written it. Stored a tracking number in one write with the messages, and it committed as the words for a held call. Messages in which the agent's own tool told a reference still cannot be stored.

@@ -21,3 +21,5 @@ The script `signal_waits_for_no_home`.
 ## Cost
 
 None. A signal that comes before its stage still waits for the home.
+
+**The attempt to break it,** by a model that had not written it. Its script passes, and under faults with two homes about 900 stages each saw their accepted signal.

@@ -9,3 +9,5 @@
 **Test.** That test, which now requires the rows in both databases.
 
 **Cost.** One more insert in each subordinate.
+
+**The attempt to break it,** by a model that had not written it. Failed each of two databases over under joint commits, with synchronous and asynchronous standbys, and in one run with refusals, restarts and a killed gateway. The sums matched the acknowledgements, and nothing was parked.

@@ -26,3 +26,5 @@ A workflow that has logged nothing, and goes on for a minute after its agent, ca
 ## Tests
 
 `test_nor_after_its_id_has_run_again_and_aborted` in sdk/python/tests/test_agent_threads.py failed before the fix. The test after it shows that a slow holder cannot commit too.
+
+**The attempt to break it,** by a model that had not written it. Ran fifteen concurrent turns on three threads, with random cancels, aborts and reruns. Each committed once, on a whole history. The abort of a claim after a minute was not tried.

@@ -22,3 +22,5 @@ To give a copy the first answer again would need every answer to be kept until t
 ## What it cost
 
 A caller that repeats a failed call at the same index, and then succeeds, gets one repair. At the next index it gets none.
+
+**The attempt to break it,** by a model that had not written it. Sent a read, and a refused read, again over HTTP after a rival's change. The copies got the first answer and the commit was repaired, so two differing copies were not reached.

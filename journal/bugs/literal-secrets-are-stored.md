@@ -22,3 +22,5 @@ The text is still stored as it was written. The same report said that a `${NAME}
 ## What it cost
 
 `sluice config` needs an operator's token.
+
+**The attempt to break it,** by a model that had not written it. Put a secret in a tool's path, let its call time out, and searched a viewer's answers from seventeen methods. It was in none.

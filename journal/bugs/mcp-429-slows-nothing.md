@@ -17,3 +17,5 @@ One function reads the answer to a handshake, a ping, a listing and a call. No 4
 ## Tests
 
 `TestAnMCPSessionOutlivesA429`, and "throttling is heard at the first step" in the conformance suite.
+
+**The attempt to break it,** by a model that had not written it. A server without sessions throttled the second of any two close requests. No effect arrived: mcp-handshake-starves-its-call.

@@ -21,3 +21,5 @@ Its handshake is repeated before each call that cannot be repeated, where older 
 ## What it cost
 
 One more request for each such call. At first it came before every try of every call, which [starved calls](mcp-handshake-starves-its-call.md) and [made reads time out](mcp-handshake-halves-a-reads-timeout.md).
+
+**The attempt to break it,** by a model that had not written it. The repeated handshake met a rate limit with no burst, and a server that takes over half of its time-out. Both worked before and now fail: mcp-handshake-starves-its-call and mcp-handshake-halves-a-reads-timeout.

@@ -21,3 +21,5 @@ A change of a service's table makes its postponed effects due. The script still 
 ## What it cost
 
 Any change to the table brings an early retry of each postponed effect.
+
+**The attempt to break it,** by a model that had not written it. The old host asked for an hour's pause with a 503, and with a 429. The mails went to the new url at once after the 503, and after a minute after the 429.

@@ -21,3 +21,5 @@ A rejected token stays in use while its renewal is put off. If the renewal has f
 ## What it cost
 
 A service that rejects every token gets requests, as it does with a fixed token.
+
+**The attempt to break it,** by a model that had not written it. One endpoint always answered 401, and the provider had a quota of tokens. The other tool stopped: one-401-spends-the-token-quota.

@@ -21,3 +21,5 @@ The gateway links a snapshot to its caller, and asks whether that is submitted. 
 ## Cost
 
 A snapshot's Begin waits for its caller's.
+
+**The attempt to break it,** by a model that had not written it. Made a read in a snapshot raise every time. The caller can still catch that, and otherwise is retried without limit, as for its own read.

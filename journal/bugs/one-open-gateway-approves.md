@@ -24,3 +24,5 @@ My first plan was to have that one exit. A process that is both a replica and a 
 ## What it cost
 
 One command at each gateway's start. Tokens cannot be turned off again. While tokens are turned on, the other gateways serve nobody until they are restarted.
+
+**The attempt to break it,** by a model that had not written it. Turned tokens on at one of three gateways, and started one without tokens after an upgrade. A running one answered UNAVAILABLE at once, and the new one did not start.

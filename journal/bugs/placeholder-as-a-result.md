@@ -26,3 +26,5 @@ An agent whose final answer quotes a reference aborts. A caller who takes the wh
 ## Tests
 
 The clauses under this name in sdk/scenarios/contract_test.go, which all three SDKs play. The first failed before the fix. The clause in which a submitted workflow returned a reference asserted the bug, and now returns the whole placeholder.
+
+**The attempt to break it,** by a model that had not written it. Returned agents' conversations. One with an explained placeholder commits, but one whose own tool told the model a reference now aborts.

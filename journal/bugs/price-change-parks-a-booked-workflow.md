@@ -11,3 +11,5 @@
 **Test.** `TestAPromiseIsMadeOnlyIfItCanBeApplied`.
 
 **Cost.** Such a promise holds up every write in its database. A workflow that reads back what an update trigger sets is refused before its call.
+
+**The attempt to break it,** by a model that had not written it. Had another program change the price, with a trigger that copies it to an invoice. The order and its invoice commit with different prices: read-back-splits-a-row-from-its-trigger.

@@ -21,3 +21,5 @@ A delivery with a key that has left, and stops without a verdict, is in doubt.
 ## What it cost
 
 A call that really was turned away for all that time needs an operator, where its workflow used to abort.
+
+**The attempt to break it,** by a model that had not written it. A copy's 429 was followed by an ingress's 400, by a hold's end, and by the worker's death. The first two are refusal-after-a-429-hides-a-payment and bought-seat-is-parked-as-refused, and the third was rightly refunded.

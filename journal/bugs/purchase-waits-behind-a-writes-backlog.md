@@ -21,3 +21,5 @@ The gateway marks each write that a purchase follows, and the log treats it as a
 ## What it cost
 
 A commit may wait for the leading writes of other workflows. Such a write still queues with the reads and calls that have permits already, for up to 10 s.
+
+**The attempt to break it,** by a model that had not written it. An order made eight slow notes of its own before its purchase. It committed and lost its seat: purchase-waits-behind-its-own-writes.

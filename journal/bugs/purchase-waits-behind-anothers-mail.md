@@ -21,3 +21,5 @@ The seal waited for what the purchase would follow, but not for what its writes 
 ## What it cost
 
 The order waits before its commit, for 15 s in the script.
+
+**The attempt to break it,** by a model that had not written it. 100 workflows made notes on three customers under one ordering key, and half of them bought a seat. All was delivered as fast as before, and nothing was parked.

@@ -11,3 +11,5 @@ A workflow read a row, changed one column and put it back. A plain `numeric` los
 **Test.** `TestAPutKeepsTheSpellingOfAColumnThatItPutsBack`.
 
 **Cost.** After a read, a put cannot change only the scale of a number. A statement can.
+
+**The attempt to break it,** by a model that had not written it. A get and a put keep 10.50. An add before that get still lets the put store 10.5.

@@ -21,3 +21,5 @@ A `set` of a list that was read loads that list once more.
 ## Tests
 
 The clauses under this name in sdk/scenarios/contract_test.go, which all three SDKs play. It failed only in Python.
+
+**The attempt to break it,** by a model that had not written it. Replaced records that are lists, sets and tuples, and none was needlessly refused. Items that a Python validator filters out are still dropped by an append.

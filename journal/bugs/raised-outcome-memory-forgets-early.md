@@ -11,3 +11,5 @@
 **Test.** `TestARaiseOfOutcomeMemoryHoldsForAllThatIsRememberedThen`.
 
 **Cost.** The history's list still drops such a workflow at its first time, though its id is known.
+
+**The attempt to break it,** by a model that had not written it. Played it with a home, and the id was remembered.

@@ -9,3 +9,5 @@
 **Fix.** The orderer's checkpoint has the time of its last entry, and that is used. A home's has none, so its effects are still left to `resolve` in this case.
 
 **Test.** `TestARecoveryIsDatedByItsCheckpointIfNoEntryFollows`.
+
+**The attempt to break it,** by a model that had not written it. Only read the change and reran its script, which passes.

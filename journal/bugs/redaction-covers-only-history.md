@@ -23,3 +23,5 @@ An operator still sees all, since consent must cover what will be made.
 ## What it cost
 
 Under `redact`, a viewer sees no reasons or resources outside the history.
+
+**The attempt to break it,** by a model that had not written it. Searched a viewer's answers from seventeen methods for a redacted value of a parked call. It was in none.

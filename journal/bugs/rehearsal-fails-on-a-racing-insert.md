@@ -11,3 +11,5 @@
 **Test.** `TestARehearsalThatMeetsARivalsInsertStartsAgain`.
 
 **Cost.** One savepoint for each rehearsal.
+
+**The attempt to break it,** by a model that had not written it. Raced some 2,000 workflows on tables with a second unique index, partitions, or a trigger that inserts a unique row. None failed.

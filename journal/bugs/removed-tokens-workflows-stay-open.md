@@ -11,3 +11,5 @@
 **Test.** `TestARemovedTokensUnaryWorkflowAborts`.
 
 **Cost.** An attempt whose gateway was restarted before the removal is not found, and still lasts until its deadline or its approval's.
+
+**The attempt to break it,** by a model that had not written it. Replaced a token as the guide says. A workflow that had moved to the new token aborts, which 0.3.0 committed: replaced-token-aborts-a-moved-workflow.

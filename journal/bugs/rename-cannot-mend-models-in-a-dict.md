@@ -9,3 +9,5 @@
 **Fix.** A `*` in a path stands for each member of an object.
 
 **Test.** `TestARenameReachesBelowAnyKeyAndPassesOverOnlyWhatCannotBeWritten`.
+
+**The attempt to break it,** by a model that had not written it. Renamed below keys with dots and stars, through lists, and beside scalars, a 20-digit number and a conflict. All was right.

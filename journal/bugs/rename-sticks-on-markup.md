@@ -9,3 +9,5 @@
 **Fix.** A value is written back as its own text. A page that is too large is halved, and a record that cannot be written is listed and passed over.
 
 **Test.** `TestARenameReachesBelowAnyKeyAndPassesOverOnlyWhatCannotBeWritten`.
+
+**The attempt to break it,** by a model that had not written it. Renamed a record with 9,000 angle brackets, and one whose key has a quote and a backslash. Both were right.

@@ -21,3 +21,5 @@ That question comes first. A function that reads what it writes never runs again
 ## Tests
 
 "a deposit is not made again" in sdk/python/tests/test_agent_repeats.py and sdk/typescript/test/repeats.test.ts. Both failed before the fix.
+
+**The attempt to break it,** by a model that had not written it. Repeated a function that reads a customer and writes an invoice under a new id, after a note on the customer. All four adapters committed two invoices.

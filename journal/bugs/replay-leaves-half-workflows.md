@@ -9,3 +9,5 @@
 **Test.** `TestLostCommitsAreNamedAndReplayedInOrderIfTheirReadsHold`, `TestSeedsOfLossesLeaveEachCommitInItsPlaceOrNamed`.
 
 **Cost.** A person still makes statements, stale workflows and those whose tools have changed, and the database now waits for that person.
+
+**The attempt to break it,** by a model that had not written it. Restored dumps of two databases twice, after a load of joint and single puts, deletes and adds. Each loss was named, and the replays gave the exact rows.

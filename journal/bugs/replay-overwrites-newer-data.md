@@ -9,3 +9,5 @@
 **Test.** `TestNoReplayOverwritesANewerWrite`, `TestSeedsOfLossesLeaveEachCommitInItsPlaceOrNamed`.
 
 **Cost.** Eight bytes in the log for each such row. A verdict that a second relay recalled has no digests, so its replay asks. We considered comparing `xmin` with the point of the failover, but a restored dump gives every row a new one.
+
+**The attempt to break it,** by a model that had not written it. Replayed concurrent blind puts and deletes of three hot rows in two databases, with no false stop. But a replayed add brings back a row that another program has deleted since.

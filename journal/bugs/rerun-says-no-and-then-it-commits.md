@@ -21,3 +21,5 @@ The script `attempts_wait_for_their_ids_verdict`.
 ## Cost
 
 A branch that loses hears so only with the winner's verdict. An attempt that is sealed but has no intent yet is not waited for, since it may itself wait for the other.
+
+**The attempt to break it,** by a model that had not written it. Ran seven kinds of second attempt beside a slow decider, and all heard of the commit. With a short timeout or give_up_after they were told of an abort: rerun-times-out-and-then-it-commits.

@@ -11,3 +11,5 @@
 **Test.** `TestAResendLeavesACallThatAStageHears`.
 
 **Cost.** An operator must ask about each such call after a restore.
+
+**The attempt to break it,** by a model that had not written it. It holds with a home, and with a backup of 0.3.0. With both it still books: old-home-resends-what-a-stage-gave-up.

@@ -11,3 +11,5 @@
 **Test.** `TestAResendAsksForNoSecondHold`. Two older tests wanted the rescue to follow from `resend` alone. They now want the purchase in doubt, retry it, and then check all that they did before.
 
 **Cost.** An operator must ask about each such purchase, unless its tool has a lookup.
+
+**The attempt to break it,** by a model that had not written it. It holds with a home, and with a backup of 0.3.0 after upgrade finish. Before that step the second hold is still taken.

@@ -31,3 +31,5 @@ A backup of 0.3.0 or earlier names no cluster, and nor does its state, so its co
 ## What it cost
 
 A restore that really renames a cluster needs one `config apply`.
+
+**The attempt to break it,** by a model that had not written it. Restored a backup with an owed mail under another name, ran workflows, applied the same file and restarted a node. The copy sent nothing.

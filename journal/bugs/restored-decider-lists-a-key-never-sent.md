@@ -11,3 +11,5 @@
 **Test.** `TestADecidingCallIsListedAfterARestoreAsItWasSent`.
 
 **Cost.** While it is parked, the terms of its tool change only by force.
+
+**The attempt to break it,** by a model that had not written it. Played it with a home, with a backup of 0.3.0, and with both. The listed key was right each time.

@@ -9,3 +9,5 @@
 **Test.** `TestAMarkThatARestoreHasRemovedIsPutBack`.
 
 **Cost.** One query a second. A restore and a restart of the server that no gateway saw in between look just like a rival, and are still refused.
+
+**The attempt to break it,** by a model that had not written it. Dropped, created and restored the database of a promoted server while a workflow arrived. It was not taken for a rival, but the replay paid a deposit twice, which ae0300e5 does not.

@@ -9,3 +9,5 @@
 **Test.** `TestAnExpiredKeyIsMissedUnlessALaterCallMayHaveDeletedIt`, `TestADumpThatIsRestoredOnARunningServerSellsNothingTwice`, `TestSeedsOfLossesLeaveEachCommitInItsPlaceOrNamed`.
 
 **Cost.** One more round trip to the database for each statement.
+
+**The attempt to break it,** by a model that had not written it. A statement made after the upgrade was named and barred its database. One made before it was lost in silence, and its seat sold twice.

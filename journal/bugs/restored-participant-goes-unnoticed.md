@@ -9,3 +9,5 @@
 **Test.** `TestADumpThatIsRestoredOnARunningServerSellsNothingTwice`, `TestSeedsOfLossesLeaveEachCommitInItsPlaceOrNamed`.
 
 **Cost.** One indexed query in a batch that follows another lane's commit or a statement, in the same round trip.
+
+**The attempt to break it,** by a model that had not written it. Dumps restored on running servers were noticed, also under traffic. A SQL write that commits while the dump is still loading is lost in silence.

@@ -9,3 +9,5 @@
 **Fix.** The first retry after a loss also replaces the part of the key that names a history. A jump of the generation was rejected, since operators type the round.
 
 **Test.** `TestARetryAfterALossHasAKeyThatTheLostHistoryHadNot`.
+
+**The attempt to break it,** by a model that had not written it. It holds with a home, and with a backup of 0.3.0 after upgrade finish. Before that step the key is still reused.

@@ -11,3 +11,5 @@
 **Test.** `TestAPlainRetryBuysNothingWithoutAHold`. The simulator's operator and `TestAPurchaseThatAnOperatorForcesIsNotFollowedByTheUndoOfItsHold` now give the flag, and check what they did before.
 
 **Cost.** An operator who wants the old behaviour must say so.
+
+**The attempt to break it,** by a model that had not written it. With a home, a plain retry bought nothing and parked it again. After a restore the new flag is ignored: restore-ignores-without-hold.

@@ -21,3 +21,5 @@ It ends every pause of a submission that has started. [The design](../one-check-
 ## Cost
 
 None.
+
+**The attempt to break it,** by a model that had not written it. Read the change and reran its script, which passes. No other route was tried.

@@ -11,3 +11,5 @@ A rival replaced a shipment. The review tracked the old one again, and the workf
 **Test.** `TestAReadThatFailsOnlyInItsReviewHasItsRunRepaired`.
 
 **Cost.** One more run if the read keeps failing.
+
+**The attempt to break it,** by a model that had not written it. A rival made a stale run's SQL read divide by zero. The workflow committed.

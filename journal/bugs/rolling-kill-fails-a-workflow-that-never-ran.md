@@ -21,3 +21,5 @@ The script `submission_is_granted_to_dead_workers`, and `TestAWorkerWhoseConnect
 ## Cost
 
 After a loss, each idle worker that offers the name sends one more Take. A machine that dies in silence can still cost a workflow one attempt.
+
+**The attempt to break it,** by a model that had not written it. Reran its script, and also froze the workers in place of killing them. The workflow committed after one run.

@@ -11,3 +11,5 @@
 **Test.** `TestAResendLeavesAFollowerThatAnOperatorHasNamed`.
 
 **Cost.** The operator resolves such an effect twice.
+
+**The attempt to break it,** by a model that had not written it. It holds with a home, and with a backup of 0.3.0 after upgrade finish. A recovery before that step still pays twice: unfinished-upgrade-resends-a-named-follower.

@@ -26,3 +26,5 @@ A token must be added before its schedule.
 ## What the attempt to break it changed
 
 A signaller's name and a removed token's were accepted as owners. Only a present worker's token counts now.
+
+**The attempt to break it,** by a model that had not written it. A misspelt or empty owner is refused. A signaller's name and a removed token's are accepted, although no worker has them.

@@ -21,3 +21,5 @@ Such a call is parked for an operator, and a workflow that it decides waits for 
 ## Tests
 
 `TestARefusalByTheSDKSaysNothingOfEarlierRuns` in internal/gateway/driver/workerdriver, and `test_a_refusal_of_the_arguments_is_marked_as_the_sdks` in sdk/python/tests/test_lost_results.py. The tester's script shows it on real processes.
+
+**The attempt to break it,** by a model that had not written it. Looked only for needless doubt: a deciding call whose argument lapsed before its first run was refused cleanly.

@@ -9,3 +9,5 @@
 **Test.** The script `replay_keeps_the_order_of_commits`, `TestSeedsOfLossesLeaveEachCommitInItsPlaceOrNamed`.
 
 **Cost.** Eight bytes for each lost entry.
+
+**The attempt to break it,** by a model that had not written it. Restored the same dumps of two databases again after a replay of about 330 entries, and replayed again. The rows were exact both times.

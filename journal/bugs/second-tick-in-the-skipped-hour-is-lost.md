@@ -22,3 +22,5 @@ Three rows of `TestTicksFollowTheirZone`.
 ## What it cost
 
 Nothing.
+
+**The attempt to break it,** by a model that had not written it. Skipped a test cluster through the changes of seven zones, with gaps at midnight and of two hours, and a repeat of half an hour. All fifteen ticks ran once.

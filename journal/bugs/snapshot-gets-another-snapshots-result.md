@@ -29,3 +29,5 @@ So a result always comes from the caller's own closure, over reads of one moment
 ## Tests
 
 The clauses under this name in sdk/scenarios/contract_test.go, which all three SDKs play. Three of them failed in each SDK before the fix.
+
+**The attempt to break it,** by a model that had not written it. Replayed a dozen kinds of Python snapshot across a pause, and none got a wrong result. One with tx.all, and one with over 1 MiB of reads, asked their person again after every answer, where the last release committed.

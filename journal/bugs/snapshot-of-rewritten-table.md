@@ -11,3 +11,5 @@ One snapshot summed 600, and then 0, while another program truncated and refille
 **Test.** `TestNoSnapshotReadsATableThatWasRewrittenAfterItsMoment`, with six kinds of migration.
 
 **Cost.** One more round trip for each read of a snapshot, which looks at `pg_locks`.
+
+**The attempt to break it,** by a model that had not written it. ALTER COLUMN TYPE is now handled. A snapshot still sums 0 after a column is replaced by a copy, or an inheriting table is merged into its parent.

@@ -11,3 +11,5 @@ A snapshot read 100, another workflow added 50, and a statement stored 110.
 **Test.** `TestNoToolOverwritesARowThatOnlyASnapshotHasRead` and `TestAnOpaqueWriteCommitsOnASnapshotOnlyIfNobodyElseHasCommittedThere`.
 
 **Cost.** A conditional `UPDATE` after a snapshot needs a read first. The rule for opaque tools needs level 5.
+
+**The attempt to break it,** by a model that had not written it. Six neighbouring routes still lose the update: a read of another column or row, a view on either side, a function, and a seeming add. The guard also refuses sound writes after a fresh read, or to another row.

@@ -11,3 +11,5 @@ A workflow deleted an order, summed its lines, and mailed 100 where 30 was right
 **Test.** `TestASQLReadIsCheckedInItsPlaceAmongTheWrites`.
 
 **Cost.** The lane makes such a read three times, where it made it twice.
+
+**The attempt to break it,** by a model that had not written it. A decline on a sum that missed its own debit was refused, as it should be. So are sound reads whose order or LIMIT follows a row's place in the heap.

@@ -21,3 +21,5 @@ The ending says `result_unknown`, and `answer` raises in all three SDKs. To carr
 ## Cost
 
 A stage that wants the rows must read them.
+
+**The attempt to break it,** by a model that had not written it. Read the change and reran its script, which passes. No other route was tried.

@@ -21,3 +21,5 @@ The script `stage_must_read_of_a_refusal`, and `test_only_a_look_at_a_failed_cal
 ## Cost
 
 An SDK of 0.3.0 never says so, and its stages are parked after a refusal.
+
+**The attempt to break it,** by a model that had not written it. 36 kinds of stage, with branches, pauses, approvals and deciders, were parked or committed rightly. But see failing-stage-drops-the-alarm, old-worker-refunds-twice and woke-is-no-longer-json.

@@ -21,3 +21,5 @@ The script `stage_leaves_an_unsent_effect_to_an_operator`.
 ## Cost
 
 A purchase whose hold has expired now needs an operator, though its run has a stage.
+
+**The attempt to break it,** by a model that had not written it. Had a worker's validator reject a committed call, so that its function never ran. It was still given up for its stage: stage-drops-a-call-that-no-function-saw.

@@ -21,3 +21,5 @@ The script `stage_waits_for_its_parents_writes`.
 ## Cost
 
 A stage starts only after its parent's writes.
+
+**The attempt to break it,** by a model that had not written it. Ran blind and loaded writes that were accepted, retried or given up, with and without a home, and restarted all replicas. Every stage was told the truth.

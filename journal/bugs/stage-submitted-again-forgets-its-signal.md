@@ -21,3 +21,5 @@ The script `stage_id_is_kept_with_its_signal`. The end of `signal_outlasts_its_o
 ## Cost
 
 Such an id cannot be used again for 30 days.
+
+**The attempt to break it,** by a model that had not written it. Read the change and reran its script, which passes. No other route was tried.

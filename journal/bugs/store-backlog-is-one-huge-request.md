@@ -21,3 +21,5 @@ After a refusal or a failure, a job goes in batches, and a 413 halves those. Its
 ## What it cost
 
 A large job that has met a failure takes a round trip for each 128 writes.
+
+**The attempt to break it,** by a model that had not written it. A store counted its rate in writes, and was owed more than its bucket holds. The backlog did not drain: store-backlog-draws-429s-for-ever.

@@ -23,3 +23,5 @@ To make up the lag at once would need the log to tell downtime from a step of th
 ## What it cost
 
 Late ticks come in a burst. One is still skipped, and counted, if the run before it has not started, or if a second outage comes first.
+
+**The attempt to break it,** by a model that had not written it. Killed all nodes for 15 s and for 25 s, and then one node. Every later tick ran, and the missed ones were counted.

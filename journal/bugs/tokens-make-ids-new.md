@@ -29,3 +29,5 @@ Adding a token now needs a leader. Removing one does not.
 
 Three accepted files still mailed twice. A replacement token of the same name could lack its `owner`, so now a name keeps its owner too. A new token that was named like the start of the heir's id changed that id's spelling, so such an id is now refused. Both are in the first test.
 The third turns tokens on before `upgrade finish`. It remains: at level 4 nothing records whether a cluster's ids have owners.
+
+**The attempt to break it,** by a model that had not written it. A rename, and tokens after a finished upgrade, kept the ids or were refused. A retry mailed twice after a replacement token with no owner, a new token named like an id's prefix, and tokens turned on before upgrade finish.

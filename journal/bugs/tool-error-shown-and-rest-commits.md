@@ -26,3 +26,5 @@ A tool that relied on an ordinary exception to tell its model something must rai
 ## Tests
 
 sdk/python/tests/test_agent_errors.py and sdk/typescript/test/agent_errors.test.ts. Their cases of a raised error failed before the fix.
+
+**The attempt to break it,** by a model that had not written it. A Vercel tool threw after a charge, and the charge was undone. Models that corrected unfit arguments or a misplaced placeholder still committed.

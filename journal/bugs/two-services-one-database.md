@@ -11,3 +11,5 @@ A workflow put a line through one service and summed through another, and commit
 **Test.** `TestNoRunWritesToADatabaseThroughOneServiceAndUsesItThroughAnother`.
 
 **Cost.** Two queries for each pair of URLs, once in the life of a gateway. A workflow over two such services fails even if their tables are unrelated.
+
+**The attempt to break it,** by a model that had not written it. Wrote through one service, and read or wrote through the other, in turn and with tx.all. Each call failed as it should.

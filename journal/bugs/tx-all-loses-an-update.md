@@ -22,3 +22,5 @@ Such a program is now refused, and is told to read and write in one transactiona
 ## Tests
 
 The clauses under this name in sdk/scenarios/contract_test.go, which all three SDKs play. Two of them failed in Go and TypeScript before the fix.
+
+**The attempt to break it,** by a model that had not written it. Nested tx.all in TypeScript, with sound increments and with stale writes. The sound ones committed, and the stale ones were refused.

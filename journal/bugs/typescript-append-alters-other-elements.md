@@ -22,3 +22,5 @@ A write that keeps another spelling loads the record twice more. To respell the 
 ## Tests
 
 "an append keeps" in sdk/typescript/test/fidelity.test.ts and sdk/python/tests/test_long_numbers.py.
+
+**The attempt to break it,** by a model that had not written it. Replaced and removed items under lossy types. In both SDKs a new item took a stored value of the item whose place it had. An item that is both moved and edited still loses its precision.

@@ -21,3 +21,5 @@ TypeScript scans each record's text once more, and encodes it for each copy.
 ## Tests
 
 "an update keeps the text" in sdk/typescript/test/fidelity.test.ts, which failed before the fix, and `test_an_update_keeps_the_text_of_other_numbers` in sdk/python/tests/test_long_numbers.py.
+
+**The attempt to break it,** by a model that had not written it. Updated, searched and replaced records with 10.0 and 10.50 from both SDKs. Numbers that were not named kept their text.

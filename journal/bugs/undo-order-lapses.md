@@ -11,3 +11,5 @@
 **Test.** `TestUndosKeepTheirOrderThroughARestore`.
 
 **Cost.** A retried undo waits while a newer one is left parked. A backup of level 4 is restored without the list.
+
+**The attempt to break it,** by a model that had not written it. In four runs, 100 undos kept their order through two restores, random resolves, resends and a crash, with and without homes. But if the newer undo is refused after a resend, the older refund waits unlisted, which 0.3.0 sent: refused-undo-keeps-a-resent-refund.

@@ -9,3 +9,5 @@
 **Fix.** `found` asks the same.
 
 **Test.** `TestAHomeThatNeverAnsweredCanBeFoundedAnew`.
+
+**The attempt to break it,** by a model that had not written it. Only read the change and reran its script, which passes.

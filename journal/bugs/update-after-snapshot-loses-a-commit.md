@@ -27,3 +27,5 @@ An `update` of a covered record needs a `get` first, even if its value has nothi
 ## Tests
 
 The clauses under this name in sdk/scenarios/contract_test.go, which all three SDKs play. Three of them failed in each SDK before the fix.
+
+**The attempt to break it,** by a model that had not written it. Set a snapshot's value in a transactional function, and searched afterwards. The search passed for a reading, and a commit was lost in Python and TypeScript.

@@ -26,3 +26,5 @@ An app with `bytes` on a cluster that came from 0.2.0 needs the setting, even if
 ## Tests
 
 `test_stored_bytes_are_read_only_if_they_cannot_be_text` in sdk/python/tests/test_upgrade.py, and the script of this name, which upgrades a real cluster.
+
+**The attempt to break it,** by a model that had not written it. Looked only for needless refusals: fifteen new apps read bytes at once on a new cluster, and none was refused.

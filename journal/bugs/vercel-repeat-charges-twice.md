@@ -22,3 +22,5 @@ The adapter validates a function's arguments once more.
 ## Tests
 
 "a function does not inherit repeat" and "a repeat may spell out a default" in sdk/typescript/test/repeats.test.ts failed before the fix. sdk/python/tests/test_agent_repeats.py has the first for the other adapters.
+
+**The attempt to break it,** by a model that had not written it. Tried repeats with extra members, nulls, transformed arguments and setters. Nothing was charged twice, and no different call was dropped.

@@ -11,3 +11,5 @@
 **Test.** `TestAWriterWaitsForAPromiseThatHasReadItsRow` and `TestTheReachOfAStep`.
 
 **Cost.** One catalog query a second for each statement and gateway. It takes force at level 5.
+
+**The attempt to break it,** by a model that had not written it. Raced two bookings that count through nested views, a function, a view of a function and a partition. One booking was made each time.

@@ -21,3 +21,5 @@ A snapshot that is stalled, or whose last read has met an outage, stalls its cal
 ## Cost
 
 A workflow that catches such a failure and then hangs is excused for as long as the outage lasts.
+
+**The attempt to break it,** by a model that had not written it. Its script passes. A snapshot's failure that its caller catches can hold that up: caught-snapshot-becomes-the-obstacle.

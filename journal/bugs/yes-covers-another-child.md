@@ -21,3 +21,5 @@ The preview has the whole request, except two fields that can only have it refus
 ## Cost
 
 A workflow that a worker in another language resumes derives other ids, so its person is asked again.
+
+**The attempt to break it,** by a model that had not written it. Its script passes, and children with fixed, derived or recorded ids need one yes. One with an unrecorded random id, after an opaque read, had not committed after seven.
