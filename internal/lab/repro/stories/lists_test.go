@@ -4,13 +4,11 @@ package stories
 
 // racy has the bugs that depend on timing, so that their scripts may pass while they are open.
 var racy = []string{
-	"awaiting-many-results-costs-the-lease",
 	"bought-seat-is-parked-as-refused",
 	"fixture-passes-with-an-unfaked-call",
 	"one-401-spends-the-token-quota",
 	"purchase-waits-behind-its-own-writes",
 	"refusal-after-a-credit-collapses",
-	"refused-searches-stall-the-leader",
 	"reports-stall-the-whole-cluster",
 	"rush-under-a-rate-churns-holds",
 	"store-backlog-draws-429s-for-ever",
