@@ -26,7 +26,11 @@ book = {{ service = "broker", resources = [], never_refuses = true, request.path
     client.run(lambda tx: tx.call("book", {"order": 17}) and None, id="order/17")
     until(lambda: len(booked) > 1 or rig.parked(), 25)
     parked = rig.parked()
-    return len(booked) == 1 and parked, "1 booking, parked in doubt", f"{len(booked)} bookings, and {len(parked)} parked"
+    return (
+        len(booked) == 1 and parked,
+        "1 booking, parked in doubt",
+        f"{len(booked)} bookings, and {len(parked)} parked",
+    )
 
 
 main(test)
