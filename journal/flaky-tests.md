@@ -159,3 +159,8 @@ Since the gateway's split, their runner had a catalog of its own, so the timer w
 
 `FuzzCommands` was reported as hung, though its input passed alone in 0.4 s. Go's fuzzer ends a worker whose input takes ten seconds by the wall clock, and nothing bounded a mutated input's length.
 On a crowded machine, without coverage counters, the slowest of twelve scripts took 0.46 s at 600 bytes, 1.6 s at 2,000 and 11.9 s at 6,000. Inputs are now cut at 600 bytes, the length of the seeds. Neither failure was reproduced as such.
+
+## A resolve that met the old primary
+
+`TestLostCommitsAreNamedAndReplayedInOrderIfTheirReadsHold` failed once on a crowded machine: a resolve answered that its server was an old primary. **By our reading the server was wrong.**
+A resolve waited until any server answered, which the old primary still did, and then checked the timeline once. It now repeats that check until the retry timeout. The failure was not reproduced.

@@ -170,6 +170,9 @@ func (c *Relay) LeaveReceipts(ctx context.Context, effect uint64, databases []st
 		}
 		ends := db.TimeOfDay(db.now()).Add(db.service.KeyLifetime - db.service.ClockError)
 		answer := db.checkTimeline(ctx)
+		for answer.Kind != driver.Done && db.sleep(ctx, firstBackoff) == nil { // an old primary may still answer
+			answer = db.checkTimeline(ctx)
+		}
 		if answer.Kind == driver.Done {
 			answer = db.StoreAnswer(ctx, db.deadline(), key, []byte(cmp.Or(result, `{"rows":[],"count":0}`)))
 		}
