@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"sluice/api"
 	"sluice/client"
 )
 
@@ -17,10 +16,9 @@ func TestAwaitAsksAgainIfItsGatewayHasNoRoomForTheWait(t *testing.T) {
 			awaited <- err
 		}()
 		const watch = `submission{wait_ms:30000}`
-		s.expect(watch).send(&api.Response{Body: &api.Response_Error{Error: api.Errorf(api.Error_OVERLOADED, "no room")}})
+		s.expect(watch).reply(`error{code:OVERLOADED message:"no room"}`)
 		time.Sleep(5 * time.Second)
-		committed := &api.Submission{State: api.Submission_COMMITTED, Outcome: &api.Outcome{ResultJson: "1"}}
-		s.expect(watch).send(&api.Response{Body: &api.Response_Submission{Submission: committed}})
+		s.expect(watch).reply(`submission{state:COMMITTED outcome{result_json:"1"}}`)
 		if err := <-awaited; err != nil {
 			s.Error(err)
 		}

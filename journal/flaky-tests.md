@@ -164,3 +164,8 @@ On a crowded machine, without coverage counters, the slowest of twelve scripts t
 
 `TestLostCommitsAreNamedAndReplayedInOrderIfTheirReadsHold` failed once on a crowded machine: a resolve answered that its server was an old primary. **By our reading the server was wrong.**
 A resolve waited until any server answered, which the old primary still did, and then checked the timeline once. It now repeats that check until the retry timeout. The failure was not reproduced.
+
+## Two writers on a scripted gateway's socket
+
+`TestAwaitAsksAgainIfItsGatewayHasNoRoomForTheWait` failed once in CI with a data race, and in none of 200 runs alone. **The test was wrong.**
+It answered without the script's lock, while the scripted gateway could be answering another request. It now sends the same two answers through `reply`, which takes the lock.
