@@ -51,10 +51,41 @@ func (s *Schedule) Next(after time.Time) time.Time {
 	}
 }
 
+// Offset says how many seconds east of UTC the schedule's zone is at a time, by this machine's table of zones.
+func (s *Schedule) Offset(at time.Time) int32 {
+	_, offset := at.In(s.zone).Zone()
+	return int32(offset)
+}
+
+// NextSince is Next for a tick that another machine has set, with its Offset. Where their tables of zones differ,
+// that counts as a change of the clocks just after the tick. Otherwise:
+//
+//	an outdated table has 2:00 at 1:00 UTC, and the job runs     the next gateway's has it at 2:00 UTC, and it runs again
+func (s *Schedule) NextSince(tick time.Time, offset int32) time.Time {
+	next := s.Next(tick)
+	change := zonePeriod{start: tick.Add(time.Second), offset: int(s.Offset(tick)), before: int(offset)}
+	switch settled := change.settled(); {
+	case change.offset < change.before && s.times.Hour&everyHour != everyHour:
+		return s.Next(settled.Add(-time.Second))
+	case change.offset > change.before:
+		if leftOut := s.firstIn(change, change.start); leftOut.Before(settled) && leftOut.Before(next) {
+			return leftOut
+		}
+	}
+	return next
+}
+
+const everyHour = 1<<24 - 1
+
 // zonePeriod is a time in which a zone's clocks are not changed.
 type zonePeriod struct {
 	start, end     time.Time // zero if there is none
 	offset, before int       // in seconds east of UTC: its own, and that of the period before
+}
+
+// settled is the end of the time that the change at the period's start repeats, or leaves out.
+func (p zonePeriod) settled() time.Time {
+	return p.start.Add((time.Duration(p.offset-p.before) * time.Second).Abs())
 }
 
 func periodAt(t time.Time) (p zonePeriod) {
@@ -69,11 +100,10 @@ func periodAt(t time.Time) (p zonePeriod) {
 
 // firstIn returns the first tick at or after a time of a period, as if that period never ended.
 func (s *Schedule) firstIn(p zonePeriod, from time.Time) time.Time {
-	const everyHour = 1<<24 - 1
 	first := func(from time.Time, offset int) time.Time {
 		return s.times.Next(from.Add(-time.Second).In(time.FixedZone("", offset)))
 	}
-	next, settled := first(from, p.offset), p.start.Add((time.Duration(p.offset-p.before) * time.Second).Abs())
+	next, settled := first(from, p.offset), p.settled()
 	switch {
 	case !from.Before(settled):
 	case p.offset < p.before && s.times.Hour&everyHour != everyHour:

@@ -54,8 +54,12 @@ func (g *Gateway) tickOf(schedule *catalog.Schedule, due *wire.DueSchedule, all 
 		first, outageEndMs := time.UnixMilli(due.FromMs), min(cmp.Or(all.HealthySinceMs, math.MaxInt64), now.UnixMilli())
 		at := schedule.Latest(first, time.UnixMilli(max(due.FromMs, outageEndMs)))
 		tick.Missed, tick.NextMs = uint32(schedule.Count(first, at, maxMissed)), schedule.Next(at).UnixMilli()
+		if due.OffsetS != nil && at.Equal(first) {
+			tick.NextMs = schedule.NextSince(at, *due.OffsetS).UnixMilli()
+		}
 		run := schedule.Run(at)
 		tick.AtMs, tick.Run, tick.Digest = at.UnixMilli(), run, g.Runner.InputDigest(run.Workflow, run.Name, run.InputJson)
 	}
+	tick.NextOffsetS = new(schedule.Offset(time.UnixMilli(tick.NextMs)))
 	return tick
 }

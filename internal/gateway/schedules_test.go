@@ -28,3 +28,26 @@ func TestEveryTickSinceAnOutageRunsAndThoseInItAreCounted(t *testing.T) {
 		t.Errorf("the ticks are %q, and not %q", ticks, want)
 	}
 }
+
+// Two zones stand for one zone in two tables. The gateways take turns at ticking, in every order.
+func TestGatewaysWithDifferentTablesOfZonesRunEachTickOnce(t *testing.T) {
+	const day = 24 * time.Hour
+	for cron, perDay := range map[string]int{"0 5 * * *": 1, "30 5,17 * * *": 2, "0 * * * *": 24} {
+		tools, err := catalog.Parse("test", fmt.Appendf(nil, "schedules.0 = {cron = %q}\nschedules.1 = {cron = %[1]q, zone = 'Etc/GMT-1'}", cron))
+		if err != nil {
+			t.Fatal(err)
+		}
+		g := &Gateway{Runner: &run.Runner{}}
+		for turns := range 32 {
+			runs, due := -1, &wire.DueSchedule{}
+			for ; due.FromMs <= 4*day.Milliseconds(); runs++ {
+				gateway := fmt.Sprint(turns >> ((runs + 1) % 5) & 1)
+				tick := g.tickOf(tools.Schedules[gateway], due, &wire.DueSchedules{Now: &wire.Moment{TimeOfDayMs: due.FromMs}})
+				due = &wire.DueSchedule{FromMs: tick.NextMs, OffsetS: tick.NextOffsetS}
+			}
+			if runs != 4*perDay {
+				t.Fatalf("%q ran %d times in four days, with the turns %05b", cron, runs, turns)
+			}
+		}
+	}
+}

@@ -407,6 +407,7 @@ func (m *Machine) raiseLevel(level uint32, erasing *wire.ErasingTools) *wire.Rep
 	default:
 		wire.RequireLevel(level)
 		m.log.Settings.Level = level
+		m.outbox.ExemptAtSwitch(now, level)
 		if now == 3 {
 			m.noteErasingTools(erasing)
 			m.submissions.LeaveLevel3()

@@ -47,6 +47,27 @@ func TestAResendLeavesACallThatAStageHears(t *testing.T) {
 	})
 }
 
+func TestTheSwitchExemptsWhatAHomeHasInheritedAtLevel4(t *testing.T) {
+	w := newWorld(t)
+	w.playSeam("start-at-level 4", "add-home", "grant w", "take w slots=0")
+	w.playSeam("p: hold carrier/1 is=irreversible,chained", "p: submits heard after=EFFECTS", "p: seal")
+	w.playSeam("restore-home 1", "reconnect-home 1", "tick 100ms", "start-gateway 1", "raise-level")
+	w.wantParkedUnsent("e1 of p", "resend carrier")
+}
+
+func TestARetryWithoutAHoldIsHeededWhyEverThePurchaseIsParked(t *testing.T) {
+	afterEachLoss(t, func(t *testing.T, w *world, lose func()) {
+		w.playSeam("a: call hold seat/1 fresh=30s", "deliver e1", "a: hold seat/1 with=e1 is=irreversible", "a: seal")
+		lose()
+		w.step("tick 100ms")
+		w.retryWithoutHold(w.machine.outbox.Parked(w.named("e2").id))
+		w.step("tick 100ms")
+		if sent := w.sending("e2").job.Effects[0]; sent.Generation != 1 || sent.HoldExpiresWallMs != 0 {
+			t.Errorf("its relay would park it once its hold has expired: %v", sent)
+		}
+	})
+}
+
 func TestAResendAsksForNoSecondHold(t *testing.T) {
 	afterEachLoss(t, func(t *testing.T, w *world, lose func()) {
 		w.playSeam("a: call hold seat/1 fresh=30s", "deliver e1", "a: hold seat/1 with=e1 is=irreversible", "a: seal")

@@ -142,7 +142,8 @@ type DueSchedule struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	FromMs        int64                  `protobuf:"varint,3,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"` // the first tick that has come, or 0 if the schedule needs only its next one set
+	FromMs        int64                  `protobuf:"varint,3,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`               // the first tick that has come, or 0 if the schedule needs only its next one set
+	OffsetS       *int32                 `protobuf:"zigzag32,8001,opt,name=offset_s,json=offsetS,proto3,oneof" json:"offset_s,omitempty"` // ScheduleRow.next_offset_s
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -198,6 +199,13 @@ func (x *DueSchedule) GetFromMs() int64 {
 	return 0
 }
 
+func (x *DueSchedule) GetOffsetS() int32 {
+	if x != nil && x.OffsetS != nil {
+		return *x.OffsetS
+	}
+	return 0
+}
+
 // Tick submits a schedule's run, if it has one, and sets the next.
 type Tick struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -209,7 +217,8 @@ type Tick struct {
 	Run                  *api.SubmitRequest     `protobuf:"bytes,6,opt,name=run,proto3" json:"run,omitempty"`
 	Digest               uint64                 `protobuf:"fixed64,7,opt,name=digest,proto3" json:"digest,omitempty"` // as in Submit
 	NextMs               int64                  `protobuf:"varint,8,opt,name=next_ms,json=nextMs,proto3" json:"next_ms,omitempty"`
-	Missed               uint32                 `protobuf:"varint,7900,opt,name=missed,proto3" json:"missed,omitempty"` // from level 5: how many ticks before this one fell in an outage, and are left out
+	Missed               uint32                 `protobuf:"varint,7900,opt,name=missed,proto3" json:"missed,omitempty"`                                        // from level 5: how many ticks before this one fell in an outage, and are left out
+	NextOffsetS          *int32                 `protobuf:"zigzag32,8001,opt,name=next_offset_s,json=nextOffsetS,proto3,oneof" json:"next_offset_s,omitempty"` // as in ScheduleRow
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -307,6 +316,13 @@ func (x *Tick) GetMissed() uint32 {
 	return 0
 }
 
+func (x *Tick) GetNextOffsetS() int32 {
+	if x != nil && x.NextOffsetS != nil {
+		return *x.NextOffsetS
+	}
+	return 0
+}
+
 // Skip says how far a test's skip has got.
 type Skip struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -373,6 +389,7 @@ type ScheduleRow struct {
 	LastWorkflow  string                 `protobuf:"bytes,9,opt,name=last_workflow,json=lastWorkflow,proto3" json:"last_workflow,omitempty"` // as in sluice.v1.Schedule, like the rest
 	Runs          uint64                 `protobuf:"varint,10,opt,name=runs,proto3" json:"runs,omitempty"`
 	Skipped       uint64                 `protobuf:"varint,11,opt,name=skipped,proto3" json:"skipped,omitempty"`
+	NextOffsetS   *int32                 `protobuf:"zigzag32,8001,opt,name=next_offset_s,json=nextOffsetS,proto3,oneof" json:"next_offset_s,omitempty"` // from level 5: how far east of UTC the zone is at next_ms, by the table of the gateway that set it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +501,13 @@ func (x *ScheduleRow) GetSkipped() uint64 {
 	return 0
 }
 
+func (x *ScheduleRow) GetNextOffsetS() int32 {
+	if x != nil && x.NextOffsetS != nil {
+		return *x.NextOffsetS
+	}
+	return 0
+}
+
 // Span is consecutive ticks.
 type ScheduleRow_Span struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -557,11 +581,13 @@ const file_internal_transport_wire_schedule_proto_rawDesc = "" +
 	"\fDueSchedules\x12%\n" +
 	"\x03now\x18\x01 \x01(\v2\x13.sluice.wire.MomentR\x03now\x126\n" +
 	"\tschedules\x18\x02 \x03(\v2\x18.sluice.wire.DueScheduleR\tschedules\x12)\n" +
-	"\x10healthy_since_ms\x18\xdc= \x01(\x03R\x0ehealthySinceMs\"V\n" +
+	"\x10healthy_since_ms\x18\xdc= \x01(\x03R\x0ehealthySinceMs\"\x84\x01\n" +
 	"\vDueSchedule\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x17\n" +
-	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\"\xa5\x02\n" +
+	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x1f\n" +
+	"\boffset_s\x18\xc1> \x01(\x11H\x00R\aoffsetS\x88\x01\x01B\v\n" +
+	"\t_offset_s\"\xe1\x02\n" +
 	"\x04Tick\x12\x1a\n" +
 	"\bschedule\x18\x01 \x01(\tR\bschedule\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12%\n" +
@@ -571,11 +597,13 @@ const file_internal_transport_wire_schedule_proto_rawDesc = "" +
 	"\x03run\x18\x06 \x01(\v2\x18.sluice.v1.SubmitRequestR\x03run\x12\x16\n" +
 	"\x06digest\x18\a \x01(\x06R\x06digest\x12\x17\n" +
 	"\anext_ms\x18\b \x01(\x03R\x06nextMs\x12\x17\n" +
-	"\x06missed\x18\xdc= \x01(\rR\x06missed\"9\n" +
+	"\x06missed\x18\xdc= \x01(\rR\x06missed\x12(\n" +
+	"\rnext_offset_s\x18\xc1> \x01(\x11H\x00R\vnextOffsetS\x88\x01\x01B\x10\n" +
+	"\x0e_next_offset_s\"9\n" +
 	"\x04Skip\x12\x1d\n" +
 	"\n" +
 	"skipped_ms\x18\x01 \x01(\x03R\tskippedMs\x12\x12\n" +
-	"\x04busy\x18\x02 \x01(\tR\x04busy\"\x96\x03\n" +
+	"\x04busy\x18\x02 \x01(\tR\x04busy\"\xd2\x03\n" +
 	"\vScheduleRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05times\x18\x02 \x01(\tR\x05times\x12\x1a\n" +
@@ -589,11 +617,13 @@ const file_internal_transport_wire_schedule_proto_rawDesc = "" +
 	"\rlast_workflow\x18\t \x01(\tR\flastWorkflow\x12\x12\n" +
 	"\x04runs\x18\n" +
 	" \x01(\x04R\x04runs\x12\x18\n" +
-	"\askipped\x18\v \x01(\x04R\askipped\x1aS\n" +
+	"\askipped\x18\v \x01(\x04R\askipped\x12(\n" +
+	"\rnext_offset_s\x18\xc1> \x01(\x11H\x00R\vnextOffsetS\x88\x01\x01\x1aS\n" +
 	"\x04Span\x12\x19\n" +
 	"\bfirst_ms\x18\x01 \x01(\x03R\afirstMs\x12\x17\n" +
 	"\alast_ms\x18\x02 \x01(\x03R\x06lastMs\x12\x17\n" +
-	"\anext_ms\x18\x03 \x01(\x03R\x06nextMsB Z\x1esluice/internal/transport/wireb\x06proto3"
+	"\anext_ms\x18\x03 \x01(\x03R\x06nextMsB\x10\n" +
+	"\x0e_next_offset_sB Z\x1esluice/internal/transport/wireb\x06proto3"
 
 var (
 	file_internal_transport_wire_schedule_proto_rawDescOnce sync.Once
@@ -636,6 +666,9 @@ func file_internal_transport_wire_schedule_proto_init() {
 	if File_internal_transport_wire_schedule_proto != nil {
 		return
 	}
+	file_internal_transport_wire_schedule_proto_msgTypes[2].OneofWrappers = []any{}
+	file_internal_transport_wire_schedule_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_transport_wire_schedule_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

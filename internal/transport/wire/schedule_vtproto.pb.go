@@ -158,6 +158,15 @@ func (m *DueSchedule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OffsetS != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(*m.OffsetS)<<1)^uint32((*m.OffsetS>>31))))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf4
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.FromMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FromMs))
 		i--
@@ -207,6 +216,15 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextOffsetS != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(*m.NextOffsetS)<<1)^uint32((*m.NextOffsetS>>31))))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf4
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Missed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Missed))
@@ -408,6 +426,15 @@ func (m *ScheduleRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NextOffsetS != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(*m.NextOffsetS)<<1)^uint32((*m.NextOffsetS>>31))))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf4
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Skipped != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Skipped))
 		i--
@@ -534,6 +561,9 @@ func (m *DueSchedule) SizeVT() (n int) {
 	if m.FromMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FromMs))
 	}
+	if m.OffsetS != nil {
+		n += 3 + protohelpers.SizeOfZigzag(uint64(*m.OffsetS))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -579,6 +609,9 @@ func (m *Tick) SizeVT() (n int) {
 	}
 	if m.Missed != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.Missed))
+	}
+	if m.NextOffsetS != nil {
+		n += 3 + protohelpers.SizeOfZigzag(uint64(*m.NextOffsetS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -664,6 +697,9 @@ func (m *ScheduleRow) SizeVT() (n int) {
 	}
 	if m.Skipped != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Skipped))
+	}
+	if m.NextOffsetS != nil {
+		n += 3 + protohelpers.SizeOfZigzag(uint64(*m.NextOffsetS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -997,6 +1033,27 @@ func (m *DueSchedule) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8001:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OffsetS", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.OffsetS = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1265,6 +1322,27 @@ func (m *Tick) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8001:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextOffsetS", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.NextOffsetS = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1789,6 +1867,27 @@ func (m *ScheduleRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8001:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextOffsetS", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.NextOffsetS = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -206,6 +206,7 @@ func (o *Outbox) finishJob(head *wire.Effect, result *wire.Result) {
 
 // finish ends one effect. Its follower inJob is finished next, and needs no release.
 func (o *Outbox) finish(e *wire.Effect, result *wire.Result, inJob uint64) {
+	o.forgetEndedOutOfTurn(e)
 	o.resume(e)
 	o.unlistOverdue(e)
 	if !o.staysOwed(e, result) {

@@ -22,7 +22,7 @@ func (o *Outbox) ListIfOverdue(call uint64) {
 	if e == nil || !e.Links.Overdue || e.Links.Successor == 0 || o.overdue.has(call) {
 		return
 	}
-	if undo := o.get(e.Links.Successor); len(undo.Links.Followers) > 0 || undo.Links.NextUndo != 0 {
+	if undo := o.get(e.Links.Successor).GetLinks(); len(undo.GetFollowers()) > 0 || undo.GetNextUndo() != 0 {
 		o.overdue.add(call)
 	}
 }

@@ -107,7 +107,8 @@ func (o *Outbox) retry(id, configurationVersion uint64, withoutHold bool) {
 		e.VersionAtCommit = new(e.ConfigurationVersion)
 	}
 	e.ConfigurationVersion = configurationVersion
-	holdExpired := e.Parked.HoldExpired // the operator has been told so
+	// The operator has been told so, or has said what to do if so.
+	holdExpired := e.Parked.HoldExpired || withoutHold && o.isPurchase(e) && !o.everyRetryWaivesHold()
 	if e.InheritedSend != 0 && !o.reusesLostKeys() {
 		// The lost history may have had the next generations too. Its service's grants have jumped at the restore, and never repeat.
 		e.Leadership = o.peek(e.Service).Grants

@@ -29,6 +29,7 @@ func (o *Outbox) stall(e *wire.Effect) {
 		return
 	}
 	e.Links.Stalled = true
+	o.forgetEndedOutOfTurn(e)
 	for _, id := range e.Links.Followers {
 		o.stall(o.edit(id))
 	}

@@ -56,7 +56,7 @@ func (s *Table) Due() *wire.DueSchedules {
 		case row.NextMs == 0 || now.TimeOfDayMs < row.SetMs:
 			due.Schedules = append(due.Schedules, &wire.DueSchedule{Name: row.Name, Revision: row.Revision})
 		case now.TimeOfDayMs >= row.NextMs && now.DueClockMs >= row.DueMs:
-			due.Schedules = append(due.Schedules, &wire.DueSchedule{Name: row.Name, Revision: row.Revision, FromMs: row.NextMs})
+			due.Schedules = append(due.Schedules, &wire.DueSchedule{Name: row.Name, Revision: row.Revision, FromMs: row.NextMs, OffsetS: row.NextOffsetS})
 		}
 	}
 	return due
@@ -92,6 +92,9 @@ func (s *Table) Advance(tick *wire.Tick) *Row {
 	row := s.rows.Edit(tick.Schedule)
 	row.Revision, row.SetMs, row.NextMs = s.log.Next(), tick.Now.GetTimeOfDayMs(), tick.NextMs
 	row.DueMs = tick.Now.GetDueClockMs() + row.NextMs - row.SetMs
+	if s.knowsOutages() && tick.NextOffsetS != nil {
+		row.NextOffsetS = new(*tick.NextOffsetS)
+	}
 	if tick.Run != nil && !HasHad(row, tick.AtMs) {
 		remember(row, tick)
 		if s.knowsOutages() {
