@@ -184,10 +184,13 @@ func IndexExpression(field string) string { return "jsonb_hash_extended(" + memb
 
 func member(field string) string { return "(" + documentColumn + "::jsonb -> '" + field + "')" }
 
+// aboveAllKeysSQL repeats the encoding's last character until it is longer than any key. It fails in an encoding whose order is not Unicode's.
+const aboveAllKeysSQL = `repeat(chr(CASE WHEN getdatabaseencoding() IN ('LATIN1', 'SQL_ASCII') THEN 255 ELSE 1114111 END), 513)`
+
 // scanRequest is the statement behind a search. The key's collation is "C", so its order is that of the embedded store.
 // The names in it match namePattern and fieldPattern, and so need no escapes.
 func scanRequest(records *Records, field string) map[string]any {
-	sql := fmt.Sprintf(`SELECT key, %s FROM "%s" WHERE key > $1 AND key >= $2 AND key < $2 || repeat(chr(1114111), 129)`, documentColumn, records.Table.Name[0])
+	sql := fmt.Sprintf(`SELECT key, %s FROM "%s" WHERE key > $1 AND key >= $2 AND key < $2 || %s`, documentColumn, records.Table.Name[0], aboveAllKeysSQL)
 	params := []any{"{after}", "{prefix}", "{limit}"}
 	if field != "" {
 		sql += " AND " + IndexExpression(field) + " = jsonb_hash_extended($4::text::jsonb, 0) AND " + member(field) + " = $4::text::jsonb"
