@@ -24,7 +24,7 @@ Most of the scripts needed no entry there, only a true rehearsal. A fold now mak
 | the database answers busy | It knows its own schema exactly, but busy workflows poll, have no queue, and abort after `retry_timeout` |
 | **the gateway asks the catalog, and the log locks tables** | Chosen. Waiters get the phases that recounts have |
 
-The price of the last is that a gateway's knowledge is up to a second old when it seals. A seal from before a migration that adds a trigger can pass a promise's SQL read. The guard still stops it at a record.
+The price of the last is that a gateway's knowledge is up to a second old when it seals. A seal from before a migration that adds a trigger can pass the log's locks. The guard then answers busy to it, since it learns a read's tables in the pass itself.
 
 ## The guard
 
@@ -35,8 +35,20 @@ An exclusion constraint sees every entry under any snapshot. Such a writer there
 
 A writer is refused, and does not wait. It already holds its row's lock, which the second pass may need, and PostgreSQL could not see that deadlock.
 
-An event trigger is not told what a `REVOKE` touches, nor what depends on a function. So it compares facts about the guarded objects before and after each command. Only a nullable column, a privilege or an enum's label may be added.
+An event trigger is not told what a `REVOKE` touches, nor what depends on a function. So it compares facts about the guarded objects before and after each command. Only a privilege or an enum's label may be added, or a nullable column where no guarded code could notice it.
 The same advisory lock that drains the promises keeps a new one from starting under a migration that has yet to commit.
+
+## Keeping a SQL read
+
+| option | verdict |
+| --- | --- |
+| a trigger repeats the read, and refuses only a change of its result | Not built. It would run stored SQL with Sluice's rights in every writer, and two writers that each leave the result alone can change it together |
+| `LOCK TABLE` in the first pass | Not built. It needs the right to write, and waits for every autovacuum |
+| the writer waits for the promise | Wrong. "Close the account if it has no orders" has found no orders before its trigger fires |
+| **keep each table that the read has locked, and refuse its writers** | Chosen. `pg_locks` sees through views, policies and functions. An advisory lock for each table ends the writers that began earlier |
+
+Under load such a table is always kept. A refused writer leaves the time in a sequence, which its rollback does not undo, and new promises on that table then stand back for 5 s in every 15.
+A rehearsal passes the trigger, so that its workflow reaches the log's queue. A lane passes a search's entry, or searches under two prefixes could not overlap.
 
 ## What it costs
 
@@ -52,8 +64,7 @@ So a lane can take little more than half as many promises as before. We keep the
 
 ## What is left
 
-- Other programs can change what a SQL read or a search has found. To refuse every write to those tables would stop them for as long as any such promise is open.
-- They can also change a record in a database where the promise reserves nothing. To keep it, that database would need a second pass and a prepared transaction.
+- Other programs can change what was read in a database where the promise reserves nothing. To keep it, that database would need a second pass and a prepared transaction.
 - Without a superuser there is no event trigger, and a migration must drain of its own accord.
 - A record that nearly every booking reads is nearly always kept. Another program can drain the promises before it writes there.
-- A sequence can run out between the rehearsal and the second pass.
+- A promise is refused near the end of its table's sequences (`TestASequenceCannotRunOutBetweenThePasses`). No rule can stop a program that takes a million numbers, or calls `setval`, during one call.

@@ -8,16 +8,22 @@ import (
 	"sluice/internal/catalog"
 )
 
-// mendable matches a collection's mistake that ends with the SQL which mends it.
-var mendable = regexp.MustCompile(`^(records\.([^:]+): .*?); run:? ((?:ALTER|CREATE|DO) .*?);?$`)
+// mendable matches a collection's or a tool's mistake that ends with the SQL which mends it.
+var mendable = regexp.MustCompile(`^((records|tools)\.([^:]+): .*?); run:? ((?:ALTER|CREATE|DO|DROP) .*?);?$`)
 
 // describeMistakes lists what the drivers have found, and then the SQL that they ask for, as a script that can be pasted.
 func describeMistakes(file string, c *catalog.Catalog, mistakes []string) string {
 	var lines, script []string
 	for _, mistake := range mistakes {
 		if parts := mendable.FindStringSubmatch(mistake); parts != nil {
-			collection, sql := parts[2], parts[3]
-			script = append(script, fmt.Sprintf("\n-- records.%s, in the database of service %s\n%s;", collection, c.Records[collection].Service.Name, sql))
+			section, name, sql := parts[2], parts[3], parts[4]
+			var service *catalog.Service
+			if section == "tools" {
+				service = c.Tools[name].Service
+			} else {
+				service = c.Records[name].Service
+			}
+			script = append(script, fmt.Sprintf("\n-- %s.%s, in the database of service %s\n%s;", section, name, service.Name, sql))
 			mistake = parts[1] + "; run its SQL below"
 		}
 		lines = append(lines, file+": "+mistake)

@@ -10,6 +10,6 @@
 
 **Test.** `TestWhatAPromiseHasReadIsKept`.
 
-**Cost.** Every write to a collection's table looks into the guard. **Still open:** another program can change what a SQL read or a search has found, or a record in a database where the promise reserves nothing, since that database has no second pass.
+**Cost.** Every write to a collection's table looks into the guard. It left [promise-ignores-its-sql-reads](promise-ignores-its-sql-reads.md).
 
 **The attempt to break it,** by a model that had not written it. Changed a read row under nine types of key, and each was kept. But the guard's SQL brought guard-lends-a-superusers-rights, guard-refuses-every-write-without-execute, guard-breaks-the-owners-dump and guard-stops-a-gateway-that-is-put-back.

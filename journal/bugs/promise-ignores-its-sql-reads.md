@@ -1,11 +1,14 @@
 # promise-ignores-its-sql-reads: another program changes what a booking has read with SQL
 
-**Open.** Found by a model that mended [promise-ignores-its-read-rows](promise-ignores-its-read-rows.md).
+**Fixed.** Found by a model that mended [promise-ignores-its-read-rows](promise-ignores-its-read-rows.md).
 
 **How it showed.** The same story, with a SQL read in place of the `get`, still ends with a closed account that has an order.
 
 **Cause,** by reading. The guard knows rows by their records. A SQL read or a search names none, and a database in which the promise reserves nothing has no second pass.
 
-**What is left to try.** No fix has been tried. The guard could keep whole tables for such a read.
+**Fix.** The guard keeps every table that the read has locked. See [what a promise rests on](../kept-promises.md#keeping-a-sql-read). A first guess was to let writers wait, which would have closed the account all the same.
 
-**Test.** The script `admitted/promise-ignores-its-sql-reads.py`, which CI expects to fail.
+**Test.** `TestWhatAPromiseHasReadBySQLIsKept`, and the script `admitted/promise-ignores-its-sql-reads.py`.
+
+**Cost.** A first pass makes each SQL read twice more. Each such table has a trigger for every row, and other programs are refused all of it during the call. A read of a foreign table or a materialized view can no longer be promised.
+A database where the promise reserves nothing is still not kept.

@@ -21,7 +21,7 @@ func (t table) addHeld() []string {
 
 // keep gives a table the guard's triggers.
 func keep(table, key, held string) string {
-	return pgdriver.KeptTable{Table: "public." + table, Key: []string{pgx.Identifier{key}.Sanitize()}, Held: held}.Statements()
+	return pgdriver.KeptTable{Schema: "public", Table: "public." + table, Key: []string{pgx.Identifier{key}.Sanitize()}, Held: held}.Statements()
 }
 
 // addPins is given the definition of a pin's column for the table's foreign key, or "".

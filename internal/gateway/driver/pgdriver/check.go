@@ -45,6 +45,9 @@ func (d *Driver) Check(ctx context.Context, c *catalog.Catalog) (mistakes []stri
 			return err
 		})
 	}
+	if slices.ContainsFunc(d.service.Postgres.Collections, func(r *catalog.Records) bool { return r.Documents }) {
+		check("runtime.records", checkEncoding)
+	}
 	for _, name := range slices.Sorted(maps.Keys(c.Records)) {
 		if records := c.Records[name]; records.Service == d.service && !records.Documents { // whose table may not be made yet
 			check("records."+name, func(ctx context.Context, conn *pgconn.PgConn) error { return d.checkTable(ctx, conn, c, records) })
@@ -60,7 +63,7 @@ func (d *Driver) Check(ctx context.Context, c *catalog.Catalog) (mistakes []stri
 			return checkParameters(request.Statement, described.ParamOIDs)
 		})
 	}
-	return mistakes
+	return append(mistakes, d.checkKeptReads(ctx, c)...)
 }
 
 func checkUsable(ctx context.Context, conn *pgconn.PgConn) error {

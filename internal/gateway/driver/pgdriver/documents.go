@@ -30,7 +30,7 @@ func (d *Driver) createTables(ctx context.Context, conn *pgconn.PgConn) error {
 		if !records.Documents {
 			continue
 		}
-		if err := createDocuments(ctx, conn, pgx.Identifier(records.Table.Name).Sanitize()); err != nil {
+		if err := d.createDocuments(ctx, conn, pgx.Identifier(records.Table.Name).Sanitize()); err != nil {
 			return err
 		}
 	}
@@ -38,13 +38,30 @@ func (d *Driver) createTables(ctx context.Context, conn *pgconn.PgConn) error {
 	return nil
 }
 
-func createDocuments(ctx context.Context, conn *pgconn.PgConn, table string) error {
+// createDocuments gives a new table the guard's triggers, since Check could not print those for it.
+func (d *Driver) createDocuments(ctx context.Context, conn *pgconn.PgConn, table string) error {
 	var exists string
-	_, err := exchange(ctx, conn, query{sql: "SELECT to_regclass($1) IS NOT NULL", params: texts(table), onRow: scan(&exists)})
+	var made usedTable
+	const ask = "SELECT to_regclass($1) IS NOT NULL, quote_ident(current_schema()), quote_ident((parse_ident($1))[1])"
+	_, err := exchange(ctx, conn, query{sql: ask, params: texts(table), onRow: scan(&exists, &made.Schema, &made.Name)})
 	if err != nil || exists == "t" {
 		return err
 	}
-	return conn.Exec(ctx, lockSchemaSQL+fmt.Sprintf(documentsSQL, table)).Close()
+	statements := lockSchemaSQL + fmt.Sprintf(documentsSQL, table) + ";"
+	if d.service.MakesPromises() {
+		statements += made.statements()
+	}
+	return conn.Exec(ctx, statements).Close()
+}
+
+// checkEncoding allows those in which keys have the same order as in UTF-8. See catalog.scanRequest.
+func checkEncoding(_ context.Context, conn *pgconn.PgConn) error {
+	switch encoding := conn.ParameterStatus("server_encoding"); encoding {
+	case "UTF8", "LATIN1", "SQL_ASCII":
+		return nil
+	default:
+		return misfitf("records cannot be searched in a database whose encoding is %s; keep them in one that was made with ENCODING 'UTF8'", encoding)
+	}
 }
 
 // keepIndexing makes the indexes of documents, without holding up a write. A search is right without its index, only slow.

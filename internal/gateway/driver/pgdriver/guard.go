@@ -16,7 +16,7 @@ import (
 	"sluice/internal/transport/wire"
 )
 
-// A database's **guard** (guard.sql) lists its open promises, and the rows that they have only read. Triggers refuse a change to such a row,
+// A database's **guard** (guard.sql) lists its open promises, and the rows and tables (guardreads.go) that they have read. Triggers refuse a change to those,
 // and an event trigger refuses a migration that could rule out a promised write. Otherwise:
 //
 //	a promise reads that an account is open, and calls     another program closes the account, since it has no orders
@@ -28,14 +28,19 @@ import (
 var guardSQL string
 
 const (
-	guardName = "sluice_guard" // of its schema, and of the constraint that its errors name
+	guardName    = "sluice_guard" // of its schema, and of the constraint that its errors name
+	keeperPrefix = "sluice_keep_" // of the functions that its triggers call
+	runCheck     = "; run the SQL that `sluice tools check` prints"
 
 	// keptSQL is the guard's table, or NULL.
 	keptSQL = `(SELECT oid FROM pg_class WHERE relname = 'kept' AND relnamespace = to_regnamespace('sluice_guard'))`
 	// guardUsableSQL is NULL if there is no guard.
 	guardUsableSQL = `(SELECT has_table_privilege(kept, 'SELECT') AND has_table_privilege(kept, 'INSERT') AND has_table_privilege(kept, 'DELETE') FROM ` + keptSQL + ` one (kept))`
 	// outsideGuardSQL is true for a row of pg_proc that is not the guard's.
-	outsideGuardSQL = `pronamespace IS DISTINCT FROM to_regnamespace('sluice_guard')`
+	outsideGuardSQL = `pronamespace IS DISTINCT FROM to_regnamespace('sluice_guard') AND NOT starts_with(proname, '` + keeperPrefix + `')`
+
+	// changesRowSQL is for a trigger whose second argument names the held column, which no workflow reads.
+	changesRowSQL = `tg_op <> 'UPDATE' OR (to_jsonb(old) - tg_argv[1])::text <> (to_jsonb(new) - tg_argv[1])::text`
 
 	// keepersSQL lists the arguments of those of the guard's triggers that are enabled in all the `parts` of the table c.
 	keepersSQL = `ARRAY(SELECT encode(tgargs, 'hex') FROM pg_trigger g WHERE tgrelid = c.oid AND starts_with(tgname, 'sluice_room_keep_')
@@ -46,6 +51,7 @@ const (
 		OR (SELECT count(*) = 2 FROM pg_event_trigger WHERE starts_with(evtname, 'sluice_guard_') AND evtenabled IN ('O', 'A'))), quote_ident(current_user)`
 
 	openPromisesSQL = `INSERT INTO sluice_guard.kept SELECT unnest($1::text[]), unnest($2::int8[]), 0 WHERE (SELECT sluice_guard.admit_promise())`
+	admitInsertsSQL = `SELECT sluice_guard.admit_inserts($1::text::regclass, $2)`
 	endPromisesSQL  = `DELETE FROM sluice_guard.kept WHERE promise = ANY ($2::int8[]) AND cluster = ($1::text[])[1]`
 	endOrphansSQL   = `DELETE FROM sluice_guard.kept WHERE promise < $1 AND cluster = $2`
 )
@@ -66,11 +72,19 @@ func missingGuard(ctx context.Context, conn *pgconn.PgConn) (string, error) {
 	return "nothing in its database guards promises against migrations and other programs' writes; run: " + GuardStatements(role), nil
 }
 
-// KeptTable describes a table for the guard's triggers. Table and Key are as they would stand in SQL.
+// keeperFunction makes a function for a table's triggers. It stands in the table's schema, and does nothing in a database that has no guard,
+// so a dump of that schema is whole by itself. It is dropped first, since one that was replaced would keep its owner.
+func keeperFunction(signature, result, body string) string {
+	return fmt.Sprintf("DROP FUNCTION IF EXISTS %[1]s CASCADE; CREATE FUNCTION %[1]s RETURNS %[2]s LANGUAGE plpgsql AS "+
+		"$$ BEGIN IF to_regnamespace('sluice_guard') IS NOT NULL THEN %[3]s END IF; RETURN NULL; END $$; GRANT EXECUTE ON FUNCTION %[1]s TO PUBLIC;", signature, result, body)
+}
+
+// KeptTable describes a table for the guard's triggers. Schema, Table and Key are as they would stand in SQL.
 type KeptTable struct {
-	Table string // with its schema
-	Key   []string
-	Held  string // its held column, or ""
+	Schema string
+	Table  string // with its schema
+	Key    []string
+	Held   string // its held column, or ""
 }
 
 // hash returns an expression that identifies a row, given the values of its key. It leaves room for the end of a range.
@@ -86,27 +100,32 @@ var keptEvents = []string{"insert", "update", "delete", "truncate"}
 
 // Statements makes the triggers. Their names start as a room's do, since a gateway of 0.3.0 takes any other for the user's.
 func (k KeptTable) Statements() string {
-	var before, after, statements []string
+	var before, after []string
 	for _, column := range k.Key {
 		before, after = append(before, "old."+column), append(after, "new."+column)
 	}
 	from, to := k.hash(before), k.hash(after)
+	keeper := fmt.Sprintf("%s.%s%.8x", k.Schema, keeperPrefix, sha256.Sum256([]byte(k.Table)))
 	when := map[string]string{
-		"insert":   "ROW WHEN (sluice_guard.is_kept(" + to + "))",
-		"update":   fmt.Sprintf("ROW WHEN (sluice_guard.is_kept(%s) OR %[1]s <> %s AND sluice_guard.is_kept(%[2]s))", from, to),
-		"delete":   "ROW WHEN (sluice_guard.is_kept(" + from + "))",
-		"truncate": "STATEMENT WHEN (sluice_guard.is_kept(0))",
+		"insert":   fmt.Sprintf("ROW WHEN (%s(%s))", keeper, to),
+		"update":   fmt.Sprintf("ROW WHEN (%[1]s(%[2]s) OR %[2]s <> %[3]s AND %[1]s(%[3]s))", keeper, from, to),
+		"delete":   fmt.Sprintf("ROW WHEN (%s(%s))", keeper, from),
+		"truncate": fmt.Sprintf("STATEMENT WHEN (%s(0))", keeper),
+	}
+	statements := []string{
+		keeperFunction(keeper+"(bigint)", "boolean", "RETURN sluice_guard.is_kept($1);"),
+		keeperFunction(keeper+"()", "trigger", "IF "+changesRowSQL+" THEN PERFORM sluice_guard.refuse_writer(tg_table_name); END IF;"),
 	}
 	for _, event := range keptEvents {
-		statements = append(statements, fmt.Sprintf("CREATE OR REPLACE TRIGGER sluice_room_keep_%s AFTER %s ON %s FOR EACH %s EXECUTE FUNCTION sluice_guard.keep_row('%s', '%s');",
-			event, strings.ToUpper(event), k.Table, when[event], k.version(), strings.ReplaceAll(k.Held, "'", "''")))
+		statements = append(statements, fmt.Sprintf("CREATE OR REPLACE TRIGGER sluice_room_keep_%s AFTER %s ON %s FOR EACH %s EXECUTE FUNCTION %s('%s', '%s');",
+			event, strings.ToUpper(event), k.Table, when[event], keeper, k.version(), strings.ReplaceAll(k.Held, "'", "''")))
 	}
 	return strings.Join(statements, " ")
 }
 
 // judgeGuard notes whether the table has the guard's triggers.
 func (p *promising) judgeGuard(t *table) {
-	k := KeptTable{Table: t.Qualified, Held: p.HeldColumn}
+	k := KeptTable{Schema: p.Schema, Table: t.Qualified, Held: p.HeldColumn}
 	inputs := []string{"cluster text", "promise int8"}
 	var values []string
 	for i, c := range t.key {
@@ -133,14 +152,13 @@ func keepsRow(intent *driver.Intent, i int) bool {
 
 // checkGuard says why a promise cannot be entered in the guard, and at which step.
 func checkGuard(intent *driver.Intent, rows []promisedRow) (at int, err error) {
-	const remedy = "; run the SQL that `sluice tools check` prints"
 	for i, r := range rows {
 		switch {
 		case r.promising == nil || !intent.Pass.Guarded:
 		case r.GuardUsable != nil && !*r.GuardUsable:
-			return i, r.refuse("the role needs SELECT, INSERT and DELETE on sluice_guard.kept" + remedy)
-		case r.unkept != "" && keepsRow(intent, i):
-			return i, misfitf("nothing would keep %s as the workflow has read it while the deciding call is out"+remedy, r.resource())
+			return i, r.refuse("the role needs SELECT, INSERT and DELETE on sluice_guard.kept" + runCheck)
+		case (r.unkept != "" || r.GuardUsable == nil) && keepsRow(intent, i):
+			return i, misfitf("nothing would keep %s as the workflow has read it while the deciding call is out"+runCheck, r.resource())
 		}
 	}
 	return 0, nil

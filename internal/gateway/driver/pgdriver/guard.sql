@@ -11,7 +11,7 @@ DO $$ DECLARE other text; BEGIN
         RETURN;
     END IF;
     CREATE SCHEMA sluice_guard;
-    -- An open promise has one entry whose `what` is 0, and one with the hash of each row that it has only read.
+    -- An open promise has one entry whose `what` is 0, one with the hash of each row that it has only read, and one for each table of its SQL reads and searches.
     CREATE TABLE sluice_guard.kept (
         cluster text NOT NULL,
         promise bigint,
@@ -21,17 +21,19 @@ DO $$ DECLARE other text; BEGIN
         -- Entries never conflict with each other. One with the id 0 conflicts with all that have its `what`.
         EXCLUDE USING gist (int8range(what, what, '[]') WITH &&, int8range(id, nullif(id, 0), '[]') WITH &&)
     );
+    -- The last turn that writers were given: see admit_writer. Unlike a row, it outlasts their rollback.
+    CREATE SEQUENCE sluice_guard.turn;
     FOR other IN SELECT 'PUBLIC' UNION SELECT quote_ident(rolname) FROM (SELECT nspacl FROM pg_namespace WHERE nspname = 'sluice_guard'
         UNION ALL SELECT relacl FROM pg_class WHERE relnamespace = to_regnamespace('sluice_guard')::oid) lists (acl), pg_catalog.aclexplode(acl), pg_roles r
         WHERE r.oid = grantee AND rolname <> current_user
     LOOP
         EXECUTE 'REVOKE ALL ON SCHEMA sluice_guard FROM ' || other;
-        EXECUTE 'REVOKE ALL ON sluice_guard.kept, sluice_guard.kept_id_seq FROM ' || other;
+        EXECUTE 'REVOKE ALL ON sluice_guard.kept, sluice_guard.kept_id_seq, sluice_guard.turn FROM ' || other;
     END LOOP;
 END $$;
 GRANT USAGE ON SCHEMA sluice_guard TO PUBLIC;
 -- For pg_dump. The table holds only hashes, about which anybody may ask is_kept.
-GRANT SELECT ON sluice_guard.kept, sluice_guard.kept_id_seq TO PUBLIC;
+GRANT SELECT ON sluice_guard.kept, sluice_guard.kept_id_seq, sluice_guard.turn TO PUBLIC;
 
 -- A transaction above READ COMMITTED cannot see a newer entry, but a constraint can. So it tries an insert, and takes that back.
 CREATE OR REPLACE FUNCTION sluice_guard.is_kept(hash bigint) RETURNS boolean LANGUAGE plpgsql
@@ -51,13 +53,40 @@ SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off 
     END;
 END $$;
 
--- The trigger of a kept row. Its second argument names the held column, which no workflow reads.
-CREATE OR REPLACE FUNCTION sluice_guard.keep_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-    IF tg_op = 'UPDATE' AND (to_jsonb(old) - tg_argv[1])::text = (to_jsonb(new) - tg_argv[1])::text THEN
-        RETURN NULL;
+-- A writer cannot wait instead. Its statement has already been judged without the promised writes.
+CREATE OR REPLACE FUNCTION sluice_guard.refuse_writer(written name) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+    RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', HINT = 'Try again, or start the transaction with SELECT sluice_guard.drain_promises().',
+        MESSAGE = 'a Sluice workflow has read from ' || written || ', and awaits the answer to its deciding call';
+END $$;
+
+-- A table's writers share an advisory lock, and a promise that reads the table takes it alone. A SQL read's entry is the table's id.
+-- A search's is the negative, and lets the lanes pass, since the log knows which keys a search covers.
+-- Under load a table is always kept. So a refused writer gets a turn, at most every 15 seconds: for 5, no new promise may read its table.
+CREATE OR REPLACE FUNCTION sluice_guard.admit_writer(id int, written name) RETURNS void LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    seconds bigint := floor(extract(epoch FROM clock_timestamp()));
+BEGIN
+    IF nullif(current_setting('sluice_guard.rehearsal', true), '') = 'on' THEN
+        RETURN;
     END IF;
-    RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', HINT = 'Try again.',
-        MESSAGE = 'a Sluice workflow has read a row of ' || tg_table_name || ', and awaits the answer to its deciding call';
+    PERFORM pg_advisory_xact_lock_shared(hashtext('sluice_guard'), id);
+    IF NOT sluice_guard.is_kept(id) AND (NOT sluice_guard.is_kept(-id) OR EXISTS (SELECT FROM pg_locks JOIN pg_class ON oid = relation
+        WHERE pid = pg_backend_pid() AND relname = 'sluice_progress' AND mode = 'RowShareLock')) THEN
+        RETURN;
+    END IF;
+    PERFORM setval('sluice_guard.turn', (seconds << 31) + id) FROM sluice_guard.turn WHERE seconds - (last_value >> 31) NOT BETWEEN 0 AND 14;
+    PERFORM sluice_guard.refuse_writer(written);
+END $$;
+
+CREATE OR REPLACE FUNCTION sluice_guard.admit_reader(id int) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    seconds bigint := floor(extract(epoch FROM clock_timestamp()));
+BEGIN
+    IF EXISTS (SELECT FROM sluice_guard.turn WHERE last_value & 2147483647 = id AND seconds - (last_value >> 31) BETWEEN 0 AND 4) THEN
+        RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', MESSAGE = 'the writers of a table have their turn';
+    END IF;
+    PERFORM pg_advisory_xact_lock(hashtext('sluice_guard'), id);
 END $$;
 
 -- A new promise shares one advisory lock, and a migration takes it alone.
@@ -66,6 +95,29 @@ CREATE OR REPLACE FUNCTION sluice_guard.admit_promise() RETURNS boolean LANGUAGE
         RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', MESSAGE = 'a migration is under way';
     END IF;
     RETURN true;
+END $$;
+
+-- Refuses to promise an insert if one of its table's sequences is near its end. The open promises must have enough numbers, and
+-- other programs a sixteenth of the range, or a million. It has its owner's rights, since an identity's sequence is seldom granted.
+CREATE OR REPLACE FUNCTION sluice_guard.admit_inserts(target regclass, inserts int) RETURNS void LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    s pg_sequence;
+    remaining numeric;
+BEGIN
+    FOR s IN SELECT * FROM pg_sequence WHERE NOT seqcycle AND seqrelid = ANY (ARRAY(
+        SELECT objid FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = target AND classid = refclassid AND deptype = 'i'
+        UNION ALL SELECT refobjid FROM pg_attrdef d JOIN pg_depend ON (classid, objid) = (d.tableoid, d.oid) WHERE adrelid = target))
+    LOOP
+        CONTINUE WHEN NOT has_sequence_privilege(s.seqrelid, 'USAGE, SELECT');
+        remaining := (CASE WHEN s.seqincrement > 0 THEN s.seqmax ELSE s.seqmin END::numeric - pg_sequence_last_value(s.seqrelid)) / s.seqincrement
+            - least(1e6, (s.seqmax::numeric - s.seqmin) / abs(s.seqincrement) / 16);
+        CONTINUE WHEN remaining > 1e6 * inserts;
+        IF remaining < inserts * (SELECT count(*) FROM sluice_guard.kept WHERE what = 0) THEN
+            RAISE sequence_generator_limit_exceeded USING MESSAGE = 'the sequence ' || s.seqrelid::regclass
+                || ' could run out before a promised insert is made; raise its MAXVALUE, or make it and its column bigint';
+        END IF;
+    END LOOP;
 END $$;
 
 -- Waits until no promise is open, and keeps new ones waiting until the transaction ends.
@@ -81,14 +133,15 @@ END $$;
 CREATE OR REPLACE FUNCTION sluice_guard.guarded_objects(OUT catalog regclass, OUT object oid) RETURNS SETOF record LANGUAGE plpgsql AS $$ BEGIN
     RETURN QUERY WITH RECURSIVE reached (class, id) AS (
         SELECT tableoid, oid FROM pg_class WHERE oid = 'sluice_guard.kept'::regclass OR starts_with(relname, 'sluice_pins_')
-            OR oid IN (SELECT tgrelid FROM pg_trigger WHERE tgname = 'sluice_room_keep_update')
+            OR oid IN (SELECT tgrelid FROM pg_trigger WHERE tgname IN ('sluice_room_keep_update', 'sluice_room_read'))
         UNION SELECT next.* FROM reached, LATERAL (
             SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid) = (class, id) AND class IN ('pg_class'::regclass, 'pg_type'::regclass)
                 AND (deptype <> 'n' OR classid = 'pg_constraint'::regclass OR classid = class)
             UNION ALL SELECT refclassid, refobjid FROM pg_depend WHERE (classid, objid) = (class, id)
                 AND (class, refclassid) <> ('pg_constraint'::regclass, 'pg_class'::regclass)
             UNION ALL SELECT named.tableoid, named.oid FROM (SELECT lower(prosrc), regexp_split_to_array(lower(prosrc), '[^[:alnum:]_]+')
-                    FROM pg_proc WHERE (tableoid, oid) = (class, id) AND pronamespace <> 'sluice_guard'::regnamespace OFFSET 0) code (source, words),
+                    FROM pg_proc WHERE (tableoid, oid) = (class, id) AND pronamespace <> 'sluice_guard'::regnamespace
+                    AND NOT starts_with(proname, 'sluice_keep_') OFFSET 0) code (source, words),
                 LATERAL (SELECT tableoid, oid, lower(relname) FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't'
                     UNION ALL SELECT tableoid, oid, lower(proname) FROM pg_proc WHERE oid >= 16384) named (tableoid, oid, name)
                 WHERE 'execute' = ANY (words) OR name = ANY (words) OR name ~ '[^[:alnum:]_]' AND strpos(source, name) > 0) next)
@@ -97,13 +150,20 @@ END $$;
 
 -- Facts about those objects. None may go while a promise is open, and only those that start with + may come.
 CREATE OR REPLACE FUNCTION sluice_guard.guarded_facts() RETURNS text[] LANGUAGE plpgsql AS $$ BEGIN
-    RETURN ARRAY(SELECT concat(fact, ' ', catalog, ' ', object) FROM sluice_guard.guarded_objects(), LATERAL (
+    RETURN ARRAY(WITH guarded AS (SELECT * FROM sluice_guard.guarded_objects()),
+        -- Code can depend on the shape of a row, as with NEW.* or with a name that becomes ambiguous. So can an expression on a whole row.
+        code AS (SELECT FROM guarded JOIN pg_proc p ON (p.tableoid, p.oid) = (catalog, object)
+                WHERE p.oid >= 16384 AND pronamespace <> 'sluice_guard'::regnamespace AND proname !~ '^sluice_(keep|room)_'
+            UNION ALL SELECT FROM guarded WHERE catalog IN ('pg_rewrite'::regclass, 'pg_policy'::regclass)
+            UNION ALL SELECT FROM guarded, LATERAL (SELECT conbin::text FROM pg_constraint WHERE oid = object
+                UNION ALL SELECT concat(indexprs, indpred) FROM pg_index WHERE indexrelid = object) trees (tree) WHERE strpos(tree, ':varattno 0 ') > 0)
+    SELECT concat(fact, ' ', catalog, ' ', object) FROM guarded, LATERAL (
         SELECT 'exists'
         UNION ALL SELECT (relname, relnamespace, relowner, relrowsecurity, relforcerowsecurity, relpersistence, relreplident, relpartbound)::text
             FROM pg_class WHERE oid = object
         UNION ALL SELECT '+' || aclexplode(coalesce(relacl, acldefault(CASE relkind WHEN 'S' THEN 's' ELSE 'r' END::"char", relowner)))::text
             FROM pg_class WHERE oid = object
-        UNION ALL SELECT concat(CASE WHEN NOT attnotnull AND atttypid < 16384 THEN '+' END,
+        UNION ALL SELECT concat(CASE WHEN NOT attnotnull AND NOT atthasdef AND atttypid < 16384 AND NOT EXISTS (TABLE code) THEN '+' END,
                 (attnum, attname, atttypid, atttypmod, attcollation, attnotnull, attidentity, attgenerated, attacl))
             FROM pg_attribute WHERE attrelid = object AND attnum > 0
         UNION ALL SELECT concat('+', nspname, aclexplode(coalesce(nspacl, acldefault('n', nspowner)))) FROM pg_namespace WHERE oid = object

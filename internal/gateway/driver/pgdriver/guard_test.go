@@ -90,18 +90,24 @@ func TestAMigrationCannotBreakAPromise(t *testing.T) {
 				"CREATE UNIQUE INDEX ON t (n)", "CREATE UNIQUE INDEX CONCURRENTLY ON t (n)", "REVOKE INSERT ON t FROM PUBLIC", "ALTER SCHEMA public RENAME TO shop",
 				"ALTER DOMAIN small ADD CHECK (value < 5)", "ALTER SEQUENCE t_id_seq MAXVALUE 2", "ALTER TABLE log ADD CHECK (false)", "DROP TABLE log",
 				"CREATE OR REPLACE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no'; END $$", "CREATE TABLE child () INHERITS (t)",
-				"ALTER TYPE size RENAME VALUE 's' TO 'small'",
+				"ALTER TYPE size RENAME VALUE 's' TO 'small'", "ALTER TABLE t ADD note text", "ALTER TABLE log ADD note text",
 			} {
 				l.wantFailure(sql, "55006")
 			}
 			for _, sql := range []string{
 				"ALTER TABLE other ADD CHECK (n > 0)", "CREATE INDEX CONCURRENTLY ON other (n)", "CREATE TEMP TABLE scratch ()", "CREATE VIEW v AS TABLE t",
-				"ALTER TABLE t ADD note text", "GRANT ALL ON log TO PUBLIC", "CREATE FUNCTION one() RETURNS int RETURN 1", "ALTER TYPE size ADD VALUE 'm'",
+				"GRANT ALL ON log TO PUBLIC", "CREATE FUNCTION one() RETURNS int RETURN 1", "ALTER TYPE size ADD VALUE 'm'",
 			} {
 				l.db.Run(l, sql)
 			}
 			l.pass("accepted", wire.Pass_APPLY, 1, puts[0])
 			l.db.Run(l, migration)
+		},
+		"a nullable column may come if no code could notice it": func(l *lab) {
+			l.startPromising(shopSchema, shopConfig)
+			l.pass("accepted", wire.Pass_PROMISE, 1, l.shipment("o1", 4)...)
+			l.db.Run(l, "ALTER TABLE orders ADD note text; ALTER TABLE revenue ADD note text")
+			l.pass("accepted", wire.Pass_APPLY, 1, l.shipment("o1", 4)...)
 		},
 		"no promise starts while one is uncommitted": func(l *lab) {
 			puts := start(l)
@@ -137,4 +143,20 @@ func TestAMigrationCannotBreakAPromise(t *testing.T) {
 			l.wantFailure(pgdriver.GuardStatements("CURRENT_USER"), "belongs to another role") // who may have left code in it
 		},
 	})
+}
+
+func TestASequenceCannotRunOutBetweenThePasses(t *testing.T) {
+	checks := map[string]func(*lab){}
+	for name, column := range map[string]string{"serial": "id smallserial", "identity": "id smallint GENERATED ALWAYS AS IDENTITY"} {
+		checks[name] = func(l *lab) {
+			l.startPromising("CREATE TABLE t (k text PRIMARY KEY, n int, "+column+")", collection("t", "n")+"own_keys = true\n")
+			first, second := exclusive(l.put("t/a", `{"n":1}`)), exclusive(l.put("t/b", `{"n":1}`))
+			l.db.Run(l, "SELECT setval('t_id_seq', 30000)")
+			l.pass("accepted", wire.Pass_PROMISE, 1, first)
+			l.db.Run(l, "SELECT setval('t_id_seq', 32760)")
+			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 2, second).Reason, "t_id_seq could run out")
+			l.pass("accepted", wire.Pass_APPLY, 1, first)
+		}
+	}
+	runAll(t, checks)
 }

@@ -86,6 +86,7 @@ type pinChanges struct {
 	of                                *promising
 	made, madeForParents, kept, ended arrays
 	last                              driver.Pass // that has ended
+	inserts                           int         // the most that one promise makes
 }
 
 func (r *reservations) in(p *promising) *pinChanges {
@@ -98,7 +99,7 @@ func (r *reservations) in(p *promising) *pinChanges {
 
 // make takes a promise and its pins. rows has nothing for the steps of other databases.
 func (r *reservations) make(intent *driver.Intent, rows []promisedRow, pins []pin) {
-	pass := intent.Pass
+	pass, inserts := intent.Pass, map[*promising]int{}
 	for i, row := range rows {
 		if row.promising == nil {
 			continue
@@ -106,6 +107,11 @@ func (r *reservations) make(intent *driver.Intent, rows []promisedRow, pins []pi
 		if pass.Guarded && row.GuardUsable != nil && intent.Steps[i].Reservation != wire.Reservation_UNRESERVED && r.lastOpened != pass {
 			r.lastOpened = pass
 			r.opened.promise(pass)
+		}
+		if r.lastOpened == pass && intent.Steps[i].Reservation == wire.Reservation_EXCLUSIVE && row.before == nil && i == row.firstStep {
+			inserts[row.promising]++
+			c := r.in(row.promising)
+			c.inserts = max(c.inserts, inserts[row.promising])
 		}
 		if keepsRow(intent, i) && i == row.firstStep {
 			kept := &r.in(row.promising).kept
@@ -161,7 +167,13 @@ func (r *reservations) makings() (queries []query) {
 	for _, c := range r.tables {
 		queries = c.kept.appendQuery(queries, query{sql: c.of.sql.keep})
 	}
-	return r.opened.appendQuery(queries, query{sql: openPromisesSQL})
+	queries = r.opened.appendQuery(queries, query{sql: openPromisesSQL})
+	for _, c := range r.tables {
+		if c.inserts > 0 {
+			queries = append(queries, query{sql: admitInsertsSQL, params: texts(c.of.own.Parent, fmt.Sprint(c.inserts))})
+		}
+	}
+	return queries
 }
 
 func (r *reservations) endings() (queries []query) {

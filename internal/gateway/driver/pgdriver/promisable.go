@@ -48,7 +48,7 @@ const foreignKeysSQL = `(SELECT json_agg(json_build_object('Parent', format('%s.
 // promisingSQL describes the table named $1, as a promising struct in JSON. $2 lists its key's columns, and $3 its configured ones.
 const promisingSQL = `SELECT json_build_object('Pins', ` + pinsNameSQL + `, 'PinsExist', pins IS NOT NULL,
 	'PinsUsable', ` + pinsUsableSQL + `,
-	'GuardUsable', ` + guardUsableSQL + `, 'Keepers', ` + keepersSQL + `,
+	'Schema', c.relnamespace::regnamespace, 'GuardUsable', ` + guardUsableSQL + `, 'Keepers', ` + keepersSQL + `,
 	'Roomy', ` + roomySQL + `,
 	'Parents', (SELECT ` + foreignKeysSQL + ` FROM (SELECT c.oid) one (source)),
 	'PinKeys', (SELECT ` + foreignKeysSQL + ` FROM (SELECT pins) one (source)),
@@ -70,6 +70,7 @@ const promisingSQL = `SELECT json_build_object('Pins', ` + pinsNameSQL + `, 'Pin
 type promising struct {
 	catalog.Promising `json:"-"`
 
+	Schema                string // quoted
 	Pins                  string // the name of its table of pins, quoted
 	PinsExist, PinsUsable bool
 	Parents, PinKeys      []*pinnedKey // the foreign keys of the two tables

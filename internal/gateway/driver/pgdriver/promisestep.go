@@ -56,6 +56,10 @@ func (s *stepper) applyPromised(ctx context.Context, endings []query) error {
 // promise rehearses the steps, and leaves only their pins. To hold units changes their row, which a trigger
 // or a constraint can notice. So it then rehearses the whole of the second pass too.
 func (s *stepper) promise(ctx context.Context, rows []promisedRow, endings []query) error {
+	keptTables, err := s.keepTables(ctx, rows)
+	if err != nil {
+		return err
+	}
 	if _, err := s.send(ctx, beginRehearsal); err != nil {
 		return err
 	}
@@ -77,7 +81,7 @@ func (s *stepper) promise(ctx context.Context, rows []promisedRow, endings []que
 		}
 		return reads
 	}
-	_, err = s.send(ctx, slices.Concat(endRehearsal, readHeld(before), changes.makings(), readHeld(held))...)
+	_, err = s.send(ctx, slices.Concat(endRehearsal, readHeld(before), changes.makings(), readHeld(held), keptTables)...)
 	if hasCode(err, foreignKeyViolation) { // which is no other promise's doing
 		return misfitf("a row refers to one that does not exist, and so cannot be pinned: %s", s.driver.reason(err))
 	}
