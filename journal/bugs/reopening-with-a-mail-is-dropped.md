@@ -1,0 +1,21 @@
+# reopening-with-a-mail-is-dropped: "open, close, open" commits closed if its function also mails
+
+**Open.** Found by a model that tested the clients and connectors from outside.
+
+## How it showed
+
+A function sets a ticket's status and sends a mail. A model called it with open, closed and open. In all four adapters the third call was answered as a repeat, with "The ticket is open", and the workflow committed with the ticket closed.
+[The contract](../../docs/contract.md#a-repeated-call) says that such a workflow aborts, since it "has since changed what that call acted on". In Python an `update`, or an `after_commit` in place of the mail, does the same. 0.3.0 has it too.
+
+## Cause
+
+For a function that has called a tool, `AgentRun._runs_again` (`_agents/run.py`) and `#runsAgain` (`agents/conversation.ts`) ask only whether a record that it *read* has been written since.
+Whether its own writes were overwritten is asked only of a function with no call. The gateway's `checkSkipped` sees only the mail's resources.
+
+## Proposed rule
+
+A repeat is answered with the first result only while all that the first call wrote still stands. Otherwise a function that cannot run again aborts the workflow.
+
+## Tests
+
+The script is internal/lab/repro/scripts/clients/reopening_with_a_mail_is_dropped.py.
