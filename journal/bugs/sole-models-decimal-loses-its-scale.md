@@ -1,0 +1,20 @@
+# sole-models-decimal-loses-its-scale: 10.50 is 10.5 if a tool's only parameter is a model
+
+**Open.** Found by a model that tested the clients and connectors from outside.
+
+## How it showed
+
+With Pydantic AI, a model wrote `{"amount": 10.50}` for `def bill(tx, invoice: Invoice)`. The tool got `Decimal("10.5")`, and committed "EUR 10.5".
+[The earlier fix](decimal-argument-loses-its-scale.md) gives each `Decimal` the scale that the model wrote. 0.3.0 has it too.
+
+## Cause
+
+Pydantic AI shows a sole model's fields as the tool's arguments. `restore_scales` in `_agents/arguments.py` looks for `invoice` in the text, and finds none.
+
+## Proposed rule
+
+Where the framework has flattened the only parameter, match the whole text with that parameter.
+
+## Tests
+
+The script is internal/lab/repro/scripts/clients/sole_models_decimal_loses_its_scale.py.
