@@ -1,0 +1,21 @@
+# second-try-erases-the-winners-text: on a second try, a slow branch retracts the winner's stream
+
+**Open.** Found by a model that tested the clients and connectors from outside.
+
+## How it showed
+
+Two branches of a submitted workflow streamed to one `send`. On its second try it committed "Do not ship it.", and the stream ended as "ship it."
+[The guide](../../docs/frameworks.md#streams) says that after a retraction, what other branches have shown is sent again. 0.3.0 has it too.
+
+## Cause
+
+`stream_to` in `_tx/provisional.py` has each branch retract the last worker's text, and calls `send` itself, past the `Audience` of [the earlier fix](loser-erases-the-winners-text.md).
+`openStream` in TypeScript's `run/run.ts` has the same line, but was not run.
+
+## Proposed rule
+
+The last worker's text is retracted once for each `send`, when its `Audience` is made.
+
+## Tests
+
+The script is internal/lab/repro/scripts/clients/second_try_erases_the_winners_text.py.
