@@ -4359,12 +4359,14 @@ func (x *AbortRequest) GetStepless() bool {
 	return false
 }
 
-// SkippedRepeat is in doubt if the run has changed a resource of the first request's calls between the two requests.
+// SkippedRepeat is in doubt if the run has changed a resource that the first request used between the two requests.
 type SkippedRepeat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Calls         []uint32               `protobuf:"varint,1,rep,packed,name=calls,proto3" json:"calls,omitempty"`                      // the indexes of the calls that the first request made
-	AfterCalls    uint32                 `protobuf:"varint,2,opt,name=after_calls,json=afterCalls,proto3" json:"after_calls,omitempty"` // how many calls the run had made at the second request
-	Written       []string               `protobuf:"bytes,3,rep,name=written,proto3" json:"written,omitempty"`                          // the records written between the two, whose calls the client may have delayed
+	Calls         []uint32               `protobuf:"varint,1,rep,packed,name=calls,proto3" json:"calls,omitempty"`                         // the indexes of the calls that the first request made
+	AfterCalls    uint32                 `protobuf:"varint,2,opt,name=after_calls,json=afterCalls,proto3" json:"after_calls,omitempty"`    // how many calls the run had made at the second request
+	Written       []string               `protobuf:"bytes,3,rep,name=written,proto3" json:"written,omitempty"`                             // the records written between the two, whose calls the client may have delayed
+	Read          []string               `protobuf:"bytes,8700,rep,name=read,proto3" json:"read,omitempty"`                                // the records that the first request read. The client has compared its own writes with these
+	FirstEnded    uint32                 `protobuf:"varint,8701,opt,name=first_ended,json=firstEnded,proto3" json:"first_ended,omitempty"` // how many calls the run had made when the first request ended
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4418,6 +4420,20 @@ func (x *SkippedRepeat) GetWritten() []string {
 		return x.Written
 	}
 	return nil
+}
+
+func (x *SkippedRepeat) GetRead() []string {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+func (x *SkippedRepeat) GetFirstEnded() uint32 {
+	if x != nil {
+		return x.FirstEnded
+	}
+	return 0
 }
 
 type GetOutcomeRequest struct {
@@ -11177,12 +11193,15 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x15\n" +
 	"\x05grant\x18\x90\x03 \x01(\x04R\x05grant\x12\x1b\n" +
-	"\bstepless\x18\xbc\x05 \x01(\bR\bstepless\"`\n" +
+	"\bstepless\x18\xbc\x05 \x01(\bR\bstepless\"\x97\x01\n" +
 	"\rSkippedRepeat\x12\x14\n" +
 	"\x05calls\x18\x01 \x03(\rR\x05calls\x12\x1f\n" +
 	"\vafter_calls\x18\x02 \x01(\rR\n" +
 	"afterCalls\x12\x18\n" +
-	"\awritten\x18\x03 \x03(\tR\awritten\"/\n" +
+	"\awritten\x18\x03 \x03(\tR\awritten\x12\x13\n" +
+	"\x04read\x18\xfcC \x03(\tR\x04read\x12 \n" +
+	"\vfirst_ended\x18\xfdC \x01(\rR\n" +
+	"firstEnded\"/\n" +
 	"\x11GetOutcomeRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\xe8\x03\n" +
 	"\aOutcome\x12.\n" +

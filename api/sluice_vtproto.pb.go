@@ -3195,6 +3195,28 @@ func (m *SkippedRepeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstEnded != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstEnded))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x9f
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.Read) > 0 {
+		for iNdEx := len(m.Read) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Read[iNdEx])
+			copy(dAtA[i:], m.Read[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Read[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0x9f
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if len(m.Written) > 0 {
 		for iNdEx := len(m.Written) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Written[iNdEx])
@@ -10581,6 +10603,15 @@ func (m *SkippedRepeat) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.Read) > 0 {
+		for _, s := range m.Read {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.FirstEnded != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.FirstEnded))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20657,6 +20688,57 @@ func (m *SkippedRepeat) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Written = append(m.Written, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 8700:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Read", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Read = append(m.Read, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 8701:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstEnded", wireType)
+			}
+			m.FirstEnded = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstEnded |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

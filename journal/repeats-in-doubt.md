@@ -13,7 +13,17 @@ A service's call was always a repeat, so [a second cart went unpaid](bugs/second
 | something has, and it only wrote records that it did not read | made again, which cannot add to the first |
 | anything else has | in doubt, and the workflow aborts |
 
-An adapter judges records. The gateway judges resources, from the list of skipped repeats in the commit.
+An adapter judges records, in `_agents/repeats.py` and `agents/repeats.ts`. The gateway judges resources, from the list of skipped repeats in the commit.
+
+## Proving that nothing has changed
+
+The first version looked for changes that it knew of: later calls of an agent's functions, and only to what the first call had read. It missed [a configured tool](bugs/checkout-after-a-tools-change-is-dropped.md),
+[an overwritten write](bugs/reopening-with-a-mail-is-dropped.md), [a default that was spelled out](bugs/patch-to-a-default-is-taken-for-a-repeat.md), and the workflow's own code.
+Now there is one test, whether a record is as the first call left it. It is put to each write that the run has made since, whoever made it, and to each record and search of the first call, read again.
+Values alone would pass a cart that was emptied and filled alike. Writes alone would pass a statement or a trigger.
+
+If a trigger has changed the first call's own write, and the run has changed anything since, the record does not read as it was written, so a true repeat aborts.
+Two calls that each spell out a null which the other lacks still count as different: to a PATCH they are.
 
 ## Options
 

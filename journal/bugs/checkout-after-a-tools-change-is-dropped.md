@@ -1,6 +1,6 @@
 # checkout-after-a-tools-change-is-dropped: a cart commits unpaid after a configured tool has added to it
 
-**Open.** Found by a model that tested the clients and connectors from outside.
+**Fixed.** Found by a model that tested the clients and connectors from outside.
 
 ## How it showed
 
@@ -12,10 +12,18 @@ A model checked out a cart of 1, added 2 with a configured `add` tool, and check
 The rule has two halves, and this falls between them. The SDK's `builds_on` (`_agents/effects.py`, and `#runsAgain` in `agents/conversation.ts`) sees only later writes through a collection's methods.
 The gateway's `checkSkipped` sees later tools, but `skipped_before` and `toolCalls` leave the first call's reads of records out of `calls`.
 
-## Proposed rule
+## Fix
 
-A `SkippedRepeat` names every record and search that the first call read, and the gateway compares those with the later calls too.
+[A repeat must be proved](../repeats-in-doubt.md). The adapter reads again each record and search that the first call used, so it no longer matters what changed them.
+The commit also names those records, and the gateway refuses it if a tool has changed one, even back to its old value.
+The same mistake hid a write by the workflow's own code between two runs of one conversation.
+
+## Cost
+
+A repeat that follows any change may read the first call's records again.
 
 ## Tests
 
+The rows from "a checkout is repeated" on, in sdk/scenarios/testdata/repeats.json, which all four adapters play.
+`test_the_workflows_own_write_between_two_runs_of_a_conversation_is_a_change`.
 The script is internal/lab/repro/scripts/clients/checkout_after_a_tools_change_is_dropped.py.

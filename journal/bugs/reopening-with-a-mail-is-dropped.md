@@ -1,6 +1,6 @@
 # reopening-with-a-mail-is-dropped: "open, close, open" commits closed if its function also mails
 
-**Open.** Found by a model that tested the clients and connectors from outside.
+**Fixed.** Found by a model that tested the clients and connectors from outside.
 
 ## How it showed
 
@@ -12,10 +12,16 @@ A function sets a ticket's status and sends a mail. A model called it with open,
 For a function that has called a tool, `AgentRun._runs_again` (`_agents/run.py`) and `#runsAgain` (`agents/conversation.ts`) ask only whether a record that it *read* has been written since.
 Whether its own writes were overwritten is asked only of a function with no call. The gateway's `checkSkipped` sees only the mail's resources.
 
-## Proposed rule
+## Fix
 
-A repeat is answered with the first result only while all that the first call wrote still stands. Otherwise a function that cannot run again aborts the workflow.
+[A repeat must be proved](../repeats-in-doubt.md), and the proof covers what the first call wrote, whether or not it called a tool.
+In Python an `update` that read nothing stands while its own members do, so "pay, ship, pay" is still a repeat.
+
+## Cost
+
+"Open, close, open" with a mail aborts, unless its function declares `repeat`.
 
 ## Tests
 
+The rows that call `buy` in sdk/scenarios/testdata/repeats.json, which all four adapters play. `test_an_update_stands_while_its_own_members_do`.
 The script is internal/lab/repro/scripts/clients/reopening_with_a_mail_is_dropped.py.

@@ -94,7 +94,7 @@ func TestPythonBench(t *testing.T) { testBench(t, "python") }
 func TestPythonSuite(t *testing.T) {
 	t.Parallel()
 	binary := Build(t, "sluice/cmd/sluice")
-	rig, shop := StartShop(t, binary, time.Minute, WireTool)
+	rig, shop := StartShop(t, binary, time.Minute, WireTool, CartTools)
 	secure := secureProxy(t, rig.Gateways[0].Addr, "sesame")
 	free, err := rig.Group.FreeAddr()
 	must(t, err)

@@ -92,17 +92,19 @@ func TestTypeScriptClient(t *testing.T) {
 // TestTypeScriptRules runs the SDK's own tests of each rule of the contract.
 func TestTypeScriptRules(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"handles", "records", "sloppy", "steps", "ai", "agent_ends", "agent_errors", "bundle", "repeats", "values", "same_value", "fidelity", "held", "durable", "tries", "woke"} {
+	for _, name := range []string{"handles", "records", "sloppy", "steps", "ai", "agent_ends", "agent_errors", "bundle", "values", "same_value", "fidelity", "held", "durable", "tries", "woke"} {
 		t.Run(name, func(t *testing.T) { testInShop(t, name+".test.js", time.Minute) })
 	}
 }
 
 func TestTypeScriptOutdatedWorker(t *testing.T) { testInShop(t, "outdated.test.js", 3*time.Second) }
 
+func TestTypeScriptRepeats(t *testing.T) { testInShop(t, "repeats.test.js", time.Minute, CartTools) }
+
 // testInShop gives one file of the SDK's own tests a cluster and a shop.
-func testInShop(t *testing.T, file string, lease time.Duration) {
+func testInShop(t *testing.T, file string, lease time.Duration, moreTools ...string) {
 	t.Parallel()
-	rig, shop := StartShop(t, Build(t, "sluice/cmd/sluice"), lease)
+	rig, shop := StartShop(t, Build(t, "sluice/cmd/sluice"), lease, moreTools...)
 	cmd := exec.CommandContext(t.Context(), "node", compiled(t, file))
 	cmd.Env = append(os.Environ(), "GATEWAYS="+rig.GatewayList(), "SHOP="+shop.URL)
 	if output, err := cmd.CombinedOutput(); err != nil {

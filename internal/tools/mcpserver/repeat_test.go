@@ -1,6 +1,18 @@
 package mcpserver
 
-import "encoding/json"
+import (
+	"cmp"
+	"encoding/json"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"sluice/client"
+	"sluice/sdk/scenarios"
+)
 
 const repeatableTools = `
 [tools.reserve_more]
@@ -69,4 +81,50 @@ func aRepeatThatMayBeMeantDoesNotCommit(s *stage) {
 	s.call("reserve", object{"key": s.name, "qty": 1}, statusRepeat)
 	s.call("commit", nil, statusAborted, "a repeat or a new call")
 	s.expect(10)
+}
+
+// TestTheTableOfRepeats leaves out the rows that call a transactional function, since MCP offers none.
+func TestTheTableOfRepeats(t *testing.T) {
+	t.Parallel()
+	var rows []struct {
+		Name           string
+		Calls, Effects []string
+		Aborts         bool
+		Stock, Cart    int
+	}
+	table, err := os.ReadFile("../../../sdk/scenarios/testdata/repeats.json")
+	must(t, err)
+	must(t, json.Unmarshal(table, &rows))
+	rig, shop := scenarios.StartShop(t, scenarios.Build(t, "sluice/cmd/sluice"), time.Minute, scenarios.CartTools)
+	url := serveHTTP(t, client.Config{Gateways: rig.GatewayAddrs()})
+	isFunction := func(call string) bool {
+		return slices.Contains([]string{"checkout", "checkout_all", "fill", "buy", "deposit"}, strings.Fields(call)[0])
+	}
+	for i, row := range rows {
+		if slices.ContainsFunc(row.Calls, isFunction) {
+			continue
+		}
+		t.Run(row.Name, func(t *testing.T) {
+			s := &stage{connect(t, url, ""), rig, shop, url, "row" + strconv.Itoa(i)}
+			alone := func(tool string) string {
+				m := connect(t, url, "")
+				m.call("begin", nil, statusOpen)
+				defer m.call("commit", nil, statusCommitted)
+				return string(m.call(tool, object{"key": s.name, "value": 1}, statusOK).Value)
+			}
+			alone("set_items")
+			s.call("begin", nil, statusOpen)
+			for _, call := range row.Calls {
+				tool, number, _ := strings.Cut(call, " ")
+				s.attempt(tool, object{"key": s.name, "qty": json.Number(number), "value": json.Number(number)})
+			}
+			if row.Aborts {
+				s.call("commit", nil, statusAborted, "a repeat or a new call")
+			} else {
+				s.call("commit", nil, statusCommitted)
+			}
+			s.expect(cmp.Or(row.Stock, 10), row.Effects...)
+			equal(t, "the cart", alone("count_items"), strconv.Itoa(cmp.Or(row.Cart, 1)))
+		})
+	}
 }

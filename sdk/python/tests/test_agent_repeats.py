@@ -1,10 +1,13 @@
 """Which of a model's calls are repeats. See test_agent_contract.py for the plain cases."""
 
+import json
 import threading
 from contextlib import nullcontext
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Annotated
 
+import pydantic
 import pytest
 from agents import RunContextWrapper
 from conftest import MAX_WAIT_SECONDS
@@ -356,3 +359,93 @@ def test_a_third_put_is_not_dropped_where_the_list_of_tools_may_be_from_0_2_0(ad
     monkeypatch.setattr(sluice._wire.level3, "lists_repeat", lambda level: False, raising=False)
     with pytest.raises(sluice.AbortedError, match="upgrade finish"):
         play(adapter.workflow(), [("put", order.key(value=value)) for value in (5, 6, 5)], "Done.")
+
+
+TABLE = json.loads((Path(__file__).parents[2] / "scenarios/testdata/repeats.json").read_text())
+
+
+def in_doubt(aborts):
+    return pytest.raises(sluice.AbortedError, match="a repeat or a new call") if aborts else nullcontext()
+
+
+@pytest.mark.parametrize("row", TABLE, ids=lambda row: row["name"])
+def test_the_table_of_repeats(adapter, play, app, order, monkeypatch, row):
+    monkeypatch.setattr("test_agent_contract.CATALOG", ["put", "reserve", "set_items", "add_items", "set_gifts"])
+    carts = app.records("trolleys", int)
+
+    def checkout(tx, key: str, qty: int, value: int) -> None:
+        pay(tx, key, str(carts.get(tx, key)))
+
+    def checkout_all(tx, key: str, qty: int, value: int) -> None:
+        pay(tx, key, str(sum(carts.find(tx, prefix=key, limit=qty).values())))
+
+    def fill(tx, key: str, qty: int, value: int) -> None:
+        carts.set(tx, key, qty)
+
+    def buy(tx, key: str, qty: int, value: int) -> None:
+        carts.set(tx, key, qty)
+        pay(tx, key, str(qty))
+
+    def deposit(tx, key: str, qty: int, value: int) -> None:
+        carts.set(tx, key, carts.get(tx, key) + qty)
+
+    app.run(lambda tx: carts.set(tx, order.id, 1))
+    turns = [[(tool, order.key(qty=int(n), value=int(n)))] for tool, n in map(str.split, row["calls"])]
+    with in_doubt(row.get("aborts")):
+        play(adapter.workflow(checkout, checkout_all, fill, buy, deposit), *turns, "Done.")
+    assert order.settled() == (row.get("stock", 10), row.get("effects", []))
+    assert app.run(lambda tx: carts.get(tx, order.id)).value == row.get("cart", 1)
+
+
+@pytest.mark.parametrize("charges", [False, True])
+def test_a_patch_that_spells_out_another_default_is_no_repeat(adapter, play, app, order, charges):
+    customers = app.records("subscribers", dict)
+
+    class Settings(pydantic.BaseModel):
+        mail: bool = True
+        texts: bool = True
+
+    def change(tx, customer: str, patch: Settings) -> None:
+        customers.update(tx, customer, **patch.model_dump(exclude_unset=True))
+        if charges:
+            pay(tx, order.id, "fee")
+
+    app.run(lambda tx: customers.set(tx, order.id, {"mail": False, "texts": False}))
+    turns = [[("change", {"customer": order.id, "patch": {name: True}})] for name in ("mail", "texts")]
+    with in_doubt(charges):
+        play(adapter.workflow(change), *turns, "Done.")
+    assert app.run(lambda tx: customers.get(tx, order.id)).value == {"mail": not charges, "texts": not charges}
+
+
+@pytest.mark.parametrize("member", ["paid", "note"])
+def test_an_update_stands_while_its_own_members_do(adapter, play, app, order, member):
+    bills = app.records("subscribers", dict)
+
+    def settle(tx) -> None:
+        bills.update(tx, order.id, paid=True)
+        pay(tx, order.id, "fee")
+
+    def edit(tx) -> None:
+        bills.update(tx, order.id, **{member: False})
+
+    app.run(lambda tx: bills.set(tx, order.id, {}))
+    with in_doubt(member == "paid"):
+        play(adapter.workflow(settle, edit), [("settle", {}), ("edit", {}), ("settle", {})], "Done.")
+    assert order.settled() == (10, ["charge(fee)", "refund(fee)"][: 1 + (member == "paid")])
+
+
+def test_the_workflows_own_write_between_two_runs_of_a_conversation_is_a_change(app, order):
+    carts = app.records("trolleys", int)
+
+    def checkout(tx) -> None:
+        pay(tx, order.id, str(carts.get(tx, order.id, 1)))
+
+    agent = Agent(pydantic_model([[("checkout", {})], "Paid."] * 2), tools=pydantic_ai.tools(checkout))
+
+    def work(tx):
+        messages = pydantic_ai.run_sync(tx, agent, "Pay.").all_messages()
+        carts.set(tx, order.id, 2)
+        pydantic_ai.run_sync(tx, agent, "Pay for the new cart.", message_history=messages)
+
+    with in_doubt(True):
+        app.run(work)

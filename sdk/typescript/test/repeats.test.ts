@@ -1,5 +1,6 @@
 // A model repeats a call that has changed something: see "A repeated call" in docs/contract.md.
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import type { MockLanguageModelV3 } from "ai/test";
 import { z } from "zod";
@@ -176,3 +177,26 @@ test("a function that is run again makes no second record", async () => {
   const model = scripted([["invoice", {}]], [["set", { order, n: 1 }]], [["invoice", {}]], "Done.");
   await assert.rejects(play(model, undefined, { invoice }), /the set of records that it writes/);
 });
+
+const carts = app.records("trolleys", z.number());
+const Line = z.object({ key: z.string(), qty: z.number(), value: z.number() });
+const pay = (tx: Tx, order: string, amount?: number) => tx.call("charge", { order, text: `${amount}` });
+const cartFunctions = tools(
+  app.transactional("checkout", Line, async (tx, { key }) => pay(tx, key, await carts.get(tx, key))),
+  app.transactional("checkout_all", Line, async (tx, { key, qty }) => pay(tx, key, [...(await carts.find(tx, {}, { prefix: key, limit: qty })).values()].reduce((a, b) => a + b))),
+  app.transactional("fill", Line, (tx, { key, qty }) => carts.set(tx, key, qty)),
+  app.transactional("buy", Line, async (tx, { key, qty }) => (await carts.set(tx, key, qty), pay(tx, key, qty))),
+  app.transactional("deposit", Line, async (tx, { key, qty }) => carts.set(tx, key, (await carts.get(tx, key))! + qty)),
+);
+for (const row of JSON.parse(readFileSync(new URL("../../../scenarios/testdata/repeats.json", import.meta.url), "utf8"))) {
+  test(`the table of repeats: ${row.name}`, async () => {
+    const order = new Order();
+    const key = order.id;
+    await app.run((tx) => carts.set(tx, key, 1));
+    const turns = row.calls.map((call: string) => call.split(" ")).map(([tool, n]: string[]): Turn => [[tool, { key, qty: Number(n), value: Number(n) }]]);
+    const played = play(scripted(...turns, "Done."), {}, cartFunctions);
+    await (row.aborts ? assert.rejects(played, /a repeat or a new call/) : played);
+    await order.settlesAs(...(row.effects ?? []));
+    assert.deepEqual((await app.run(async (tx) => [await tx.call("get", { key }), await carts.get(tx, key)])).value, [row.stock ?? 10, row.cart ?? 1]);
+  });
+}

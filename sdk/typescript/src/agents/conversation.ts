@@ -1,8 +1,8 @@
 // What the models of one run have asked for, and what came of it. It knows no framework.
-import type { Write } from "../handle/documents.js";
 import type { Layer } from "../handle/layer.js";
 import type { Run } from "../run/run.js";
-import { sameJson, sameValue } from "../values/json.js";
+import { sameValue } from "../values/json.js";
+import { isIdempotent, leftToProve, whatHasChanged } from "./repeats.js";
 
 /** A model's request for one call of a tool. */
 export interface ToolUse {
@@ -103,37 +103,23 @@ export class Conversations {
 
   /** Finds the same call earlier in its conversation, if that has made a change which stands. */
   async standingTwin(use: ToolUse, now: Layer): Promise<ToolUse | undefined> {
-    const twin = [...this.#entered.values()].findLast((made) => hasChanged(made) && use.turn.knows(made.turn) && isSameCall(made, use));
+    const twin = [...this.#entered.values()].findLast((made) => hasChanged(made) && !this.isDropped(made) && use.turn.knows(made.turn) && isSameCall(made, use));
     const layer = twin?.done?.layer;
     if (!layer) return undefined;
-    const entered = [...this.#entered.keys()];
-    const later = entered.slice(entered.indexOf(layer)).filter(({ chain }) => !chain.some((each) => each === layer || each.dropped));
-    if (await this.#runsAgain(twin, layer, later, now)) {
+    const changed = await whatHasChanged(layer, now);
+    if (changed) {
+      if (!isIdempotent(layer)) refuseDoubt(now.run, twin, changed);
       use.firstRun = layer;
       return undefined;
     }
-    const [calls, afterCalls, written] = [layer.toolCalls(), now.run.calls.length, later.flatMap((each) => [...each.written.keys()])];
-    if (calls.length === 0 || (calls.at(-1)! + 1 === afterCalls && written.length === 0)) return twin;
-    now.run.skipped.push({ calls, afterCalls, written });
+    const skipped = leftToProve(layer);
+    if (!skipped) return twin;
+    now.run.skipped.push(skipped);
     // A gateway of 0.2.0 does not list a put as repeat, so "put 5, put 6, put 5" would end at 6.
     if (now.run.owner.job.link.level < 4 && now.run.listed(use.tool)?.tier === "bufferable") {
       now.run.refuse(`a second call of ${use.tool} cannot be told from a repeat until \`sluice upgrade finish\``);
     }
     return twin;
-  }
-
-  /** "Open, close, open" must end open, and "add, total, add, total" with the second total. A call that has charged never runs again. */
-  async #runsAgain(first: ToolUse, layer: Layer, later: Layer[], now: Layer): Promise<boolean> {
-    const { written, seen } = layer;
-    const isFound = (record: Write) => seen.searches.some((finds) => finds(record));
-    const buildsOn = (other: Layer) => [...other.written].some(([resource, write]) => seen.records.has(resource) || isFound(write));
-    if (layer.effects().some(({ call }) => !call?.forRecords)) {
-      if (!later.some(buildsOn)) return false;
-    } else {
-      const isOutdated = later.some((each) => [...each.written.values()].some(isFound)) || (await anyDiffers(new Map([...seen.records, ...written]), now));
-      if (!isOutdated || !buildsOn(layer)) return isOutdated; // a second run that read what the first wrote might add to it, as a deposit would
-    }
-    return refuseDoubt(now.run, first, "a record that it read");
   }
 
   /** Refuses a second run that has written a record which the first did not, such as one with a new id. */
@@ -167,11 +153,6 @@ export function hasChanged({ done }: ToolUse): boolean {
 function refuseDoubt(run: Run, { tool }: ToolUse, changed: string): never {
   const advice = "Give the tool an argument that says what it acts on, or declare repeat: true";
   return run.refuse(`the model called ${tool} again with the same arguments, but ${changed} has changed, so that may be a repeat or a new call. ${advice}`);
-}
-
-async function anyDiffers(records: ReadonlyMap<string, Write>, now: Layer): Promise<boolean> {
-  for (const { collection, key, document } of records.values()) if (!sameJson(document, await now.current(collection, key))) return true;
-  return false;
 }
 
 /** The given arguments are the same although a default is a new id each time. The validated ones are although one call spells a default. */

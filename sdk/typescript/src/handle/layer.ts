@@ -13,11 +13,18 @@ export interface Effect {
   call?: Call;
 }
 
+/** last is the key at which it has reached its limit. */
+type MadeSearch = Search & { last?: string };
+
 export class Layer {
   /** By resource, its last write of each record, whether or not that has been sent. */
   readonly written = new Map<string, Write>();
-  /** What its code has been given, even in a function that then threw: each record's last JSON by resource, and the test of each search. */
-  readonly seen = { records: new Map<string, Write>(), searches: [] as ((record: Write) => boolean)[] };
+  /** What its code has been given, even in a function that then threw: each record's last JSON by resource, and each search. */
+  readonly seen = { records: new Map<string, Write>(), searches: [] as { collection: string; search: MadeSearch }[] };
+  /** Each write of a record in the whole run, in order. All its layers share the list. */
+  readonly runsWrites: { by: Layer; write: Write }[];
+  /** How many calls and writes the run had made when its function returned. */
+  ended = { calls: 0, writes: 0 };
   /** The workflow's layer, those between, and this one. */
   readonly chain: readonly Layer[];
   /** Its function has thrown. */
@@ -36,6 +43,7 @@ export class Layer {
     repeat = false,
   ) {
     this.chain = parent ? [...parent.chain, this] : [this];
+    this.runsWrites = parent?.runsWrites ?? [];
     this.#documents = parent ? parent.#documents : new Documents(run);
     this.#mayRepeat = repeat ? run.calls.length : parent ? parent.#mayRepeat : 0;
   }
@@ -73,6 +81,7 @@ export class Layer {
         for (const [resource, write] of layer.#unsent) this.#unsent.set(resource, write);
         for (const [resource, write] of layer.written) this.written.set(resource, write);
         callers.learn(readings);
+        layer.ended = { calls: this.run.calls.length, writes: this.runsWrites.length };
         return value;
       } catch (error) {
         layer.dropped = true;
@@ -131,6 +140,12 @@ export class Layer {
 
   write(write: Write): void {
     for (const writes of [this.#unsent, this.written]) writes.set(`${write.collection}/${write.key}`, write);
+    this.runsWrites.push({ by: this, write });
+  }
+
+  /** Reports whether a tool may have changed any record, from the call with some index on. */
+  toolMayHaveChangedRecords(start: number): boolean {
+    return this.run.calls.slice(start).some((call) => !call.forRecords && this.run.mayHaveChanged(call));
   }
 
   /** Returns what a record was before a tool that may have changed it, or undefined if that is not how it stands. */
@@ -144,6 +159,7 @@ export class Layer {
     if (!call) return false;
     this.addEffect({ call });
     this.written.set(`${write.collection}/${write.key}`, write);
+    this.runsWrites.push({ by: this, write });
     return true;
   }
 
@@ -175,15 +191,22 @@ export class Layer {
     return this.chain.map((layer) => layer.#unsent.get(`${collection}/${key}`)).findLast((write) => write);
   }
 
-  /** Lays the writes that are kept back over what the gateway finds. */
   async find(collection: string, search: Search): Promise<[key: string, document: unknown][]> {
+    const found = await this.wouldFind(collection, search);
+    const last = found.length === search.limit ? found.at(-1)?.[0] : undefined;
+    for (const { seen } of this.chain.slice(1)) seen.searches.push({ collection, search: { ...search, last } });
+    return found;
+  }
+
+  /** Lays the writes that are kept back over what the gateway finds. */
+  async wouldFind(collection: string, { field, equals, prefix, after, limit }: Search): Promise<[key: string, document: unknown][]> {
+    const search = { field, equals, prefix, after, limit };
     const own = this.chain.flatMap((layer) => [...layer.#unsent.values()]).filter((write) => write.collection === collection);
     const found = await this.#documents.find(collection, { ...search, limit: (search.limit ?? Infinity) + own.length }); // each write may hide a record
     for (const { key, document } of own) {
       if (matches(search, key, document)) found.set(key, document);
       else found.delete(key);
     }
-    for (const { seen } of this.chain.slice(1)) seen.searches.push((record) => record.collection === collection && matches(search, record.key, record.document));
     return [...found].sort(([a], [b]) => compareKeys(a, b)).slice(0, search.limit);
   }
 }
@@ -193,7 +216,8 @@ function compareKeys(a: string, b: string): number {
   return Buffer.compare(Buffer.from(a), Buffer.from(b));
 }
 
-function matches({ field, equals, prefix, after }: Search, key: string, document: unknown): boolean {
+export function matches({ field, equals, prefix, after, last }: MadeSearch, key: string, document: unknown): boolean {
+  if (last !== undefined && compareKeys(key, last) > 0) return false;
   if (document === null || !key.startsWith(prefix) || compareKeys(key, after) <= 0) return false;
   return field === undefined || (isObject(document) && sameJson(document[field], equals));
 }

@@ -46,13 +46,14 @@ class Arguments:
     validated: str | None
     code: object = None  # of the function, since the agents of one conversation may each have a tool of one name
     context: object = None  # the contents of what the framework supplied
-    blanks: frozenset[object] = frozenset()  # the places of the empty values that a tool can tell from omitted ones
+    spelled: frozenset[object] = frozenset()  # the places of the values that its tool can tell from omitted ones
+    nulls: frozenset[object] = frozenset()  # those of them that are null
 
     def same(self, other: "Arguments") -> bool:
         if self.code is not other.code:
             return False
         if self.validated and other.validated and same_value(self.validated, other.validated):
-            return self.blanks <= other.blanks or other.blanks <= self.blanks  # or each may erase something else
+            return self.nulls <= other.nulls or other.nulls <= self.nulls  # or each erases something else
         return same_value(self.given, other.given)
 
 
@@ -64,6 +65,8 @@ class Change:
     effects: Effects
     result: Any  # as its framework was given it
     result_json: str
+    calls_by_then: int  # how many calls the run had made when it ended
+    writes_by_then: int  # likewise, of `Run.writes`
 
     @property
     def call(self) -> Call:
@@ -92,10 +95,6 @@ class Changes:
         """Returns all that an agent's run has changed."""
         made = (change for change in self._changes if any(run is own for own, _ in change.path))
         return Effects(frame for change in made for frame in change.effects.frames)
-
-    def after(self, first: Change) -> Effects:
-        later = self._changes[self._changes.index(first) + 1 :]
-        return Effects(frame for change in later for frame in change.effects.frames)
 
     def repeated_by(self, call: Call, arguments: Arguments) -> Change | None:
         """Finds the latest call like this one in its conversation."""

@@ -29,6 +29,7 @@ from .effects import Effects
 from .functions import ABORT_TOOL, Work
 from .loan import Loan, kind_of
 from .outages import wait_asked_by
+from .repeats import left_to_prove, what_has_changed
 from .responses import Responses
 
 RETRY_SECONDS = 60  # for which a model request is made again while its provider is failing
@@ -334,7 +335,7 @@ class AgentRun:
     async def make(self, style: Style, use: Use, work: Work) -> Any:
         """Does a tool's work with a `tx` of its own, unless that would make a change twice."""
         given, validated = describe(use.given), _exact_json(work.arguments)
-        arguments = Arguments(given, validated, work.code, _contents(work.context), work.blanks)
+        arguments = Arguments(given, validated, work.code, _contents(work.context), work.spelled, work.nulls)
         listed = self.loan.frame.listed(work.name) if work.configured else None
         repeat = work.repeat or bool(listed and listed.repeat)
         async with self._alone(style):
@@ -402,7 +403,7 @@ class AgentRun:
         first = None if repeat else changes.repeated_by(call, arguments)
         if first and not await self._runs_again(style, first, arguments):
             call.tools_used |= first.call.tools_used
-            if skipped := first.effects.skipped_before(changes.after(first), len(self.loan.run.calls)):
+            if skipped := left_to_prove(first, self.loan.run):
                 self._note_skipped(call, skipped)
             return (first.as_repeat(),)
         if first:
@@ -417,20 +418,11 @@ class AgentRun:
             self.abort(f"a second call of {call.tool} cannot be told from a repeat until `sluice upgrade finish`")
 
     async def _runs_again(self, style: Style, first: Change, arguments: Arguments) -> bool:
-        """Judges a call that has an earlier one's arguments. A tool's other inputs are its context and its records."""
-        effects, frame, later = first.effects, self.loan.frame, self.all.changes.after(first)
-        if effects.only_writes():
-            if await effects.overwritten(frame, style) or await effects.outdated(frame, style, later):
-                if effects.builds_on(effects):  # as a deposit does, which would be made twice
-                    self._refuse_doubt(first.call, "a record that it read")
-                return True
-        elif effects.builds_on(later):
-            self._refuse_doubt(first.call, "a record that it read")
-        if arguments.context != first.arguments.context:
-            self._refuse_doubt(first.call, "the context or state that it is given")
-        if arguments.blanks > first.arguments.blanks:
-            self._refuse_doubt(first.call, "which of the empty ones it spells out")
-        return False
+        """Applies the rule of repeats.py."""
+        changed = await what_has_changed(first, arguments, self.loan.frame, style)
+        if changed and not first.effects.is_idempotent():
+            self._refuse_doubt(first.call, changed)
+        return changed is not None
 
     def _refuse_doubt(self, call: Call, changed: str) -> NoReturn:
         self.abort(
@@ -446,8 +438,9 @@ class AgentRun:
             if (first := self._first_runs.get((use.call, use.part))) and effects.adds_to(first.effects):
                 self._refuse_doubt(use.call, "the set of records that it writes")
             value = getattr(value, "return_value", value)
+            text, run = _exact_json(value) or describe(value), self.loan.run
             self.all.changes.add(
-                Change(use.path, use.part, arguments, effects, result, _exact_json(value) or describe(value))
+                Change(use.path, use.part, arguments, effects, result, text, len(run.calls), len(run.writes))
             )
             use.call.changed = True
 

@@ -6,9 +6,9 @@ Nobody can see which reading a value was worked out from. So a write is compared
 function, and the last of the workflow.
 """
 
+import dataclasses
 import itertools
 from collections.abc import Callable, Collection
-from dataclasses import dataclass
 from typing import Any
 
 from .. import sluice_pb2 as pb
@@ -18,7 +18,7 @@ from .._values.json import decode_stored, encode, same_value
 from .._wire import level3
 from .._wire.style import Style
 from .calls import answer_to, call_for_records, confirm_writes, in_order, send_writes, value_of
-from .frame import Frame, Reading
+from .frame import Frame, Reading, Write
 from .held import as_history
 
 PAGE = 1000  # the most records that one call finds
@@ -27,16 +27,20 @@ UNKNOWN: Any = object()
 _moments = itertools.count()
 
 
-@dataclass
+@dataclasses.dataclass
 class Search:
     field: str
     equals: Any
     prefix: str
     after: str
     limit: int | None
+    # The key at which it has reached its limit. The keys of stored steps depend on the `repr`, so that lacks it.
+    last: str | None = dataclasses.field(default=None, repr=False)
 
     def matches(self, key: str, document: Any) -> bool:
         if document is None or not key.startswith(self.prefix) or key <= self.after:
+            return False
+        if self.last is not None and key > self.last:
             return False
         return not self.field or _same(_member(document, self.field), self.equals)
 
@@ -52,20 +56,34 @@ def known(frame: Frame, record: RecordId) -> Any:
 
 
 async def read(frame: Frame, style: Style, record: RecordId) -> Any:
-    if _may_miss_a_trigger(frame, record):
-        await _load(frame, style, record)
-    document = await as_it_is(frame, style, record)
+    document = await as_code_would_read(frame, style, record)
     _give(frame, record, document)
     return document
 
 
+async def as_code_would_read(frame: Frame, style: Style, record: RecordId) -> Any:
+    if _may_miss_a_trigger(frame, record):
+        await _load(frame, style, record)
+    return await as_it_is(frame, style, record)
+
+
 async def find(frame: Frame, style: Style, collection: str, search: Search) -> dict[str, Any]:
+    found = await as_code_would_find(frame, style, collection, search)
+    made = dataclasses.replace(search, last=max(found, default="")) if len(found) == search.limit else search
+    with frame.lock:
+        for layer in frame.layer.chain():
+            layer.searches.append((collection, made))
+    frame.hear(f"{collection} {search}", *found)
+    for key, document in found.items():
+        _give(frame, (collection, key), document)
+    return found
+
+
+async def as_code_would_find(frame: Frame, style: Style, collection: str, search: Search) -> dict[str, Any]:
     """Lays the writes that are kept back over what the gateway finds, which has those that were sent."""
     with frame.lock:
         layers = reversed(list(frame.layer.chain()))
         kept = {key: document for layer in layers for (name, key), document in layer.kept.items() if name == collection}
-        for layer in frame.layer.chain():
-            layer.searches.append(lambda id, document: id[0] == collection and search.matches(id[1], document))
     found = {key: document for key, document in kept.items() if search.matches(key, document)}
     where = {"field": search.field, "equals": search.equals} if search.field else {}
     after, wanted = search.after, search.limit + len(kept) if search.limit else None  # each write may hide a record
@@ -82,11 +100,7 @@ async def find(frame: Frame, style: Style, collection: str, search: Search) -> d
         if len(rows.document) < page:
             break
         after, wanted = rows.document[-1]["key"], None if wanted is None else wanted - page
-    found = {key: found[key] for key in sorted(found)[: search.limit]}
-    frame.hear(f"{collection} {search}", *found)
-    for key, document in found.items():
-        _give(frame, (collection, key), document)
-    return found
+    return {key: found[key] for key in sorted(found)[: search.limit]}
 
 
 async def replace(
@@ -237,6 +251,8 @@ def _note_write(frame: Frame, record: RecordId, document: Any, applied_to: Calla
     """Code knows what it has written itself."""
     with frame.lock:
         frame.layer.written[record] = document
+        if frame.run.agents:
+            frame.run.writes.append(Write(frame, record, document, applied_to))
         if record in frame.first_read:
             frame.first_read[record] = applied_to(frame.first_read[record])
         if last := _last_reading(frame, record):

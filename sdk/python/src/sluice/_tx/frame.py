@@ -1,7 +1,7 @@
 """What one call of a function has been told, and what it has done that its error would have to take back."""
 
 from collections.abc import Callable, Iterator
-from typing import Any, Literal, NamedTuple, NoReturn
+from typing import TYPE_CHECKING, Any, Literal, NamedTuple, NoReturn
 
 from .. import sluice_pb2 as pb
 from .._errors import AbortedError, Code, SluiceError
@@ -10,6 +10,9 @@ from .._runs.attempt import AttemptState
 from .._runs.run import Entry, RecordId, Run
 from .._wire.event import Event
 from .._wire.style import Style
+
+if TYPE_CHECKING:
+    from .documents import Search
 
 # A frame keeps this many answers before it digests them, since many functions never need that.
 MAX_UNCOUNTED = 64
@@ -20,6 +23,15 @@ class Reading(NamedTuple):
 
     document: Any
     moment: int  # later ones are higher
+
+
+class Write(NamedTuple):
+    """One write of a record through its collection's methods."""
+
+    frame: "Frame"
+    record: RecordId
+    document: Any
+    applied_to: Callable[[Any], Any]  # returns what it would make of some JSON, as an update changes only its members
 
 
 class Layer:
@@ -33,7 +45,7 @@ class Layer:
         self.kept: dict[RecordId, Any] = {}  # the JSON of each write that is not sent yet, or None to delete
         self.written: dict[RecordId, Any] = {}  # the same, sent or not
         self.read: dict[RecordId, Any] = {}  # the JSON that it, or anything within it, was last given
-        self.searches: list[Callable[[RecordId, Any], bool]] = []  # likewise, whether each would find a record
+        self.searches: list[tuple[str, Search]] = []  # likewise, each with its collection
         self.touched: set[str] = set()  # the collections that its tools may have changed, or "*"
         self.calls: list[tuple[Entry, pb.Tool | None]] = []  # of tools, each with its entry in the client's list
         self.has_sent = False  # a write of its own has gone to the gateway
@@ -77,6 +89,10 @@ class Frame:
 
     def child(self, name: str, layer: Layer) -> "Frame":
         return Frame(name, self.state, self.run, self.tools, layer, self)
+
+    def stands(self) -> bool:
+        """A function's writes are dropped if any function around it raises, even later."""
+        return self.ended != "raised" and (self.caller is None or self.caller.stands())
 
     def listed(self, tool: str) -> pb.Tool | None:
         """Returns a tool's entry in the client's list. The list may change, but a run goes by one entry throughout."""
