@@ -1,6 +1,6 @@
 # backfill-of-a-list-is-not-stored: a committed member of a list's item is not stored
 
-**Open.** Found by a model that tested the clients and connectors from outside.
+**Fixed.** Found by a model that tested the clients and connectors from outside.
 
 ## How it showed
 
@@ -12,10 +12,15 @@ A Go worker, a SQL report or a release with another default then reads something
 `_items` in `_values/kept.py`, and `withStoredItems` in `values/kept.ts`, put back the whole stored JSON of an item that reads as it is written.
 For an object outside a list the same code returns `written | stored`, which keeps a new member, though only at its first level.
 
-## Proposed rule
+## Fix
 
-Stored text replaces only the members that it has. A written member that the stored JSON lacks is kept, at every depth.
+Stored text replaces only the members that it has. A written member that the stored JSON lacks is written, at every depth.
+
+## Cost
+
+An append writes the defaults of the list's old items too, as in 0.3.0.
 
 ## Tests
 
+sdk/python/tests/test_kept.py, and "an item keeps its stored text" in sdk/typescript/test/fidelity.test.ts.
 The script is internal/lab/repro/scripts/clients/backfill_of_a_list_is_not_stored.py.

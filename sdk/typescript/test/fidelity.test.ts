@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { z } from "zod";
 import { Latch } from "../src/context.js";
 import { ExactNumber, Retraction, type Tx } from "../src/index.js";
+import { withStoredParts } from "../src/values/kept.js";
 import { erasable, makeApp, unique, until } from "./shop.js";
 
 const app = makeApp();
@@ -74,5 +75,13 @@ test("no item is given the stored value of another that reads alike", async () =
       return tx.call("timed_loads.get", { key });
     });
     assert.deepEqual(value, { events: [asRead] });
+  }
+});
+
+test("an item keeps its stored text and gains the members that are written", () => {
+  const lines = (names: string, more = {}) => names.split("").map((name) => ({ name, taxes: [{ rate: 7, ...more }], ...more }));
+  const euros = { currency: "EUR" };
+  for (const [order, kept] of [["ab", "AB"], ["abc", "ABc"], ["cab", "cAB"], ["ba", "BA"]]) {
+    assert.deepEqual(withStoredParts(lines(order, euros), lines("AB"), lines("ab", euros)), lines(kept, euros));
   }
 });

@@ -20,11 +20,20 @@ def with_stored_parts(written: Any, stored: Any, known: Any) -> Any:
     if not (isinstance(written, dict) and isinstance(stored, dict) and isinstance(known, dict)):
         return written
     if encode(written) == encode(known):
-        return written | stored
+        return _as_stored(written, stored)
     if not (_holds(written, known) or _holds(known, written)):
         return written
     shared = written.keys() & stored.keys() & known.keys()
     return written | {name: with_stored_parts(written[name], stored[name], known[name]) for name in shared}
+
+
+def _as_stored(written: Any, stored: Any) -> Any:
+    """Takes two values that read alike. A member that only the written one has, such as a default, is written."""
+    if isinstance(written, dict) and isinstance(stored, dict):
+        return written | {name: _as_stored(written.get(name), member) for name, member in stored.items()}
+    if isinstance(written, list) and isinstance(stored, list) and len(written) == len(stored):
+        return list(map(_as_stored, written, stored))
+    return stored
 
 
 def _holds(whole: Any, part: Any) -> bool:
@@ -40,15 +49,18 @@ def _items(written: list[Any], stored: list[Any], known: list[Any]) -> list[Any]
     """An unchanged item is found wherever it has moved, unless it could be any of several that only read alike."""
     texts, read = list(map(encode, written)), list(map(encode, known))
     if texts[: len(read)] == read:
-        return stored + written[len(read) :]
+        return list(map(_as_stored, written, stored)) + written[len(read) :]
     if texts[-len(read) :] == read:
-        return written[: -len(read)] + stored
+        return written[: -len(read)] + list(map(_as_stored, written[-len(read) :], stored))
     alike: dict[str, deque[Any]] = defaultdict(deque)
     for text, item in zip(read, stored, strict=True):
         alike[text].append(item)
     counts = Counter(texts)
     origins = {text: items for text, items in alike.items() if _is_certain(items, counts[text])}
-    return [origins[text].popleft() if text in origins else item for text, item in zip(texts, written, strict=True)]
+    return [
+        _as_stored(item, origins[text].popleft()) if text in origins else item
+        for text, item in zip(texts, written, strict=True)
+    ]
 
 
 def _is_certain(origins: deque[Any], written: int) -> bool:
