@@ -1,6 +1,6 @@
 # second-try-erases-the-winners-text: on a second try, a slow branch retracts the winner's stream
 
-**Open.** Found by a model that tested the clients and connectors from outside.
+**Fixed.** Found by a model that tested the clients and connectors from outside.
 
 ## How it showed
 
@@ -12,10 +12,11 @@ Two branches of a submitted workflow streamed to one `send`. On its second try i
 `stream_to` in `_tx/provisional.py` has each branch retract the last worker's text, and calls `send` itself, past the `Audience` of [the earlier fix](loser-erases-the-winners-text.md).
 `openStream` in TypeScript's `run/run.ts` has the same line, but was not run.
 
-## Proposed rule
+## Fix
 
-The last worker's text is retracted once for each `send`, when its `Audience` is made.
+The last worker's text is retracted once for each `send`, when the first branch opens it. That holds too if only a repair opens it, where nothing was retracted before.
 
 ## Tests
 
+"a second try retracts once" in sdk/python/tests/test_branches.py and sdk/typescript/test/tries.test.ts.
 The script is internal/lab/repro/scripts/clients/second_try_erases_the_winners_text.py.

@@ -1,6 +1,11 @@
 import asyncio
 
+from conftest import MAX_WAIT_SECONDS
+from support import app, unique  # noqa: F401
+
 import sluice
+
+# ruff: noqa: F811
 
 
 def test_a_branch_that_waits_for_its_turn_uses_up_no_attempt(async_client):
@@ -38,3 +43,24 @@ def test_a_losers_retraction_leaves_the_winners_text(async_client, order):
 
     asyncio.run(async_client.run(function, id=order.id, branches=2))
     assert shown == ["branch 1"]
+
+
+def test_a_second_try_retracts_once_for_all_its_branches(app):
+    shown, tried, spoken, opened = [], [], asyncio.Event(), asyncio.Event()
+
+    @app.workflow(name=unique(), branches=2)
+    async def advise(tx) -> None:
+        if tx.branch not in tried:
+            tried.append(tx.branch)
+            raise ConnectionError("the first try fails")
+        if tx.branch == 1:
+            await spoken.wait()
+            tx.provisional(shown.append)
+            opened.set()
+            await asyncio.Event().wait()
+        tx.provisional(shown.append)("Do not ship it.")
+        spoken.set()
+        await opened.wait()
+
+    advise.start().result(MAX_WAIT_SECONDS)
+    assert shown == [sluice.Retraction(), "Do not ship it."]

@@ -4,7 +4,7 @@ import { once } from "node:events";
 import { test } from "node:test";
 import { z } from "zod";
 import { Latch } from "../src/context.js";
-import { Fail, FailedError, ParkedError, SluiceError, type Tx } from "../src/index.js";
+import { Fail, FailedError, ParkedError, Retraction, SluiceError, type Tx } from "../src/index.js";
 import { expectEffects, makeApp, paused, unique, until } from "./shop.js";
 
 const untilStopped = (tx: Tx) => (tx.signal.aborted ? Promise.resolve() : once(tx.signal, "abort"));
@@ -91,4 +91,27 @@ test("a charge beside a pause in tx.all is paid once", async (t) => {
   await app.answer(await paused(handle), true);
   await handle.result();
   await expectEffects(order, ["charge()"]);
+});
+
+test("a second try retracts once for all its branches", async (t) => {
+  const [shown, tried, spoken, opened] = [[] as unknown[], new Set<number>(), new Latch(), new Latch()];
+  const send = (event: unknown) => void shown.push(event);
+  const advise = async (tx: Tx) => {
+    if (!tried.has(tx.branch)) {
+      tried.add(tx.branch);
+      throw new RangeError("the first try fails");
+    }
+    if (tx.branch === 1) {
+      await spoken.promise;
+      tx.provisional(send);
+      opened.open();
+      await untilStopped(tx);
+      return;
+    }
+    tx.provisional(send)("Do not ship it.");
+    spoken.open();
+    await opened.promise;
+  };
+  await (await makeApp(t).workflow(unique(), z.void(), advise, { branches: 2 }).start()).result();
+  assert.deepEqual(shown, [new Retraction(), "Do not ship it."]);
 });

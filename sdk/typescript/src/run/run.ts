@@ -225,10 +225,10 @@ export class Run {
   /** Is Tx.provisional. */
   openStream<T>(send: (event: T | Retraction) => void): (event: T) => void {
     const shown = (this.owner.job.shown ??= new Map());
-    if (!shown.has(send)) shown.set(send, []);
-    if (!this.streams.has(send)) {
-      this.streams.add(send);
-      if (this.submitted && this.owner.info.number > 1 && this.run === 1) send(new Retraction()); // for the last worker, which has paused or died
+    this.streams.add(send);
+    if (!shown.has(send)) {
+      shown.set(send, []);
+      if (this.submitted && this.owner.info.number > 1) send(new Retraction()); // for the last worker, which has paused or died
     }
     return (event) => {
       if (this.#phase === "withdrawn") return;

@@ -23,12 +23,15 @@ def stream_to(state: AttemptState, run: Run, send: Callable[[Any], object]) -> "
     """Is `Tx.provisional`. A run has one stream for each `send`, so that gets one retraction."""
     if inspect.iscoroutinefunction(send):
         raise TypeError("a stream's events are not awaited: pass a plain function, such as a queue's put_nowait")
-    new = Provisional(state.audiences.setdefault(send, Audience(send)))
+    first = Audience(send)
+    with first.lock:
+        audience = state.audiences.setdefault(send, first)
+        if audience is first and state.assignment and state.info.number > 1:
+            send(Retraction())  # for the last worker, which has paused or died
+    new = Provisional(audience)
     stream: Provisional = run.streams.setdefault(send, new)
     if stream is new:
         run.on_withdrawal.append(stream.withdraw)
-        if state.assignment and state.info.number > 1 and run.number == 1:
-            send(Retraction())  # for the last worker, which has paused or died
     return stream
 
 
