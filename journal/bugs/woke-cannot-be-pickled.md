@@ -1,6 +1,6 @@
 # woke-cannot-be-pickled: a Python stage that pickles `tx.woke` is parked
 
-**Open.** Found by a model that tested the operator's tools from outside.
+**Fixed.** Found by a model that tested the operator's tools from outside.
 
 `pickle.dumps(tx.woke)`, which a process pool or a cache would call, raises "Can't pickle local object", even in a stage that waited for a signal. The same stage commits with the SDK of 0.3.0.
 This is what remains of [woke-is-no-longer-json](woke-is-no-longer-json.md).
@@ -9,6 +9,6 @@ This is what remains of [woke-is-no-longer-json](woke-is-no-longer-json.md).
 
 **Cause.** `_Effects` in `sluice/_runs/woke.py` carries a closure.
 
-**Proposed rule.** `_Effects` is pickled as a plain list, and that counts as reading.
+**Fix.** `_Effects` is pickled as a plain list, and that counts as reading.
 
-**Test.** The script `stages/woke_cannot_be_pickled.py` is expected to fail.
+**Tests.** `test_to_pickle_woke_counts_as_reading` in sdk/python/tests/test_stages.py, and the script `stages/woke_cannot_be_pickled.py`.

@@ -1,7 +1,9 @@
 """docs/stages.md shows what works. These are the mistakes."""
 
+import copy
 import dataclasses
 import json
+import pickle
 
 import pytest
 
@@ -72,3 +74,11 @@ def test_woke_is_plain_data_and_to_copy_it_counts_as_reading():
     woke = woke_from_wire(pb.Woke(effects=[pb.Ending(state="FAILED", name="book")]), lambda: seen.append(True))
     news = json.loads(json.dumps(dataclasses.asdict(woke)))
     assert list(news) == ["timed_out", "signal", "effects", "children", "failure"] and seen
+
+
+def test_to_pickle_woke_counts_as_reading():
+    seen = []
+    woke = woke_from_wire(pb.Woke(effects=[pb.Ending(state="FAILED", name="book")]), lambda: seen.append(True))
+    twin = copy.deepcopy(woke)
+    assert not seen
+    assert pickle.loads(pickle.dumps(twin)).refused("book") and seen == [True]

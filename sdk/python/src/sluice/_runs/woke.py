@@ -1,5 +1,6 @@
 """What a stage is told of the things that it waited for. docs/stages.md is the guide."""
 
+import copy
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, Literal, cast
@@ -34,6 +35,20 @@ class _Effects(list[Ending]):
     """Carries whom to tell of a look at a refusal, so that the fields of `Woke` stay plain data."""
 
     saw_refusal: Callable[[], None]
+
+    def show(self, calls: list[Ending]) -> list[Ending]:
+        if any(call.state in ("FAILED", "DROPPED") for call in calls):
+            self.saw_refusal()
+        return calls
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """No look at the pickled list could be noticed, so to pickle it counts as one."""
+        return list, (self.show(list(self)),)
+
+    def __deepcopy__(self, memo: dict[int, Any]) -> "_Effects":
+        twin = _Effects(copy.deepcopy(list(self), memo))
+        twin.saw_refusal = self.saw_refusal
+        return twin
 
 
 @dataclass(frozen=True)
@@ -76,9 +91,7 @@ class Woke:
 
     def _show(self, calls: list[Ending]) -> list[Ending]:
         effects = vars(self)["effects"]
-        if isinstance(effects, _Effects) and any(call.state in ("FAILED", "DROPPED") for call in calls):
-            effects.saw_refusal()
-        return calls
+        return effects.show(calls) if isinstance(effects, _Effects) else calls
 
     def _calls(self, tool: Any) -> list[Ending]:
         name = tool if isinstance(tool, str) else tool._sluice_declared.name
