@@ -1,6 +1,6 @@
 # sole-models-decimal-loses-its-scale: 10.50 is 10.5 if a tool's only parameter is a model
 
-**Open.** Found by a model that tested the clients and connectors from outside.
+**Fixed.** Found by a model that tested the clients and connectors from outside.
 
 ## How it showed
 
@@ -11,10 +11,11 @@ With Pydantic AI, a model wrote `{"amount": 10.50}` for `def bill(tx, invoice: I
 
 Pydantic AI shows a sole model's fields as the tool's arguments. `restore_scales` in `_agents/arguments.py` looks for `invoice` in the text, and finds none.
 
-## Proposed rule
+## Fix
 
-Where the framework has flattened the only parameter, match the whole text with that parameter.
+In Pydantic AI, a tool's only parameter is also matched with the whole text.
 
 ## Tests
 
+`test_an_amount_keeps_its_scale_in_a_tools_only_model` in sdk/python/tests/test_agent_values.py.
 The script is internal/lab/repro/scripts/clients/sole_models_decimal_loses_its_scale.py.

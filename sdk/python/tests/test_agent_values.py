@@ -2,17 +2,19 @@
 
 import contextlib
 import datetime
+import re
 import uuid
 from decimal import Decimal
 from typing import Any
 
 import pydantic
 import pytest
+from conftest import MAX_WAIT_SECONDS
 from test_agent_contract import OpenAIAgents, adapter, play, provider  # noqa: F401
-from test_agent_functions import app  # noqa: F401
+from test_agent_functions import app, paused, submit  # noqa: F401
 
 import sluice
-from sluice._tx.held import as_history, explain
+from sluice._tx.held import as_history, explain, with_explanations
 
 # ruff: noqa: F811
 
@@ -146,3 +148,49 @@ def test_a_placeholder_beside_a_conversation_is_left_for_the_gateway_to_refuse()
     (run,) = as_history([{"messages": messages, "tracking": ref}], [held])
     assert run["tracking"] == ref and "{{" not in str(run["messages"])
     assert as_history([messages, ref], [held]) == [run["messages"], ref]
+
+
+def test_an_amount_keeps_its_scale_in_a_tools_only_model(adapter, play):
+    paid = []
+
+    class Invoice(pydantic.BaseModel):
+        amount: Decimal
+
+    def bill(tx, invoice: Invoice) -> None:
+        paid.append(str(invoice.amount))
+
+    text = '{"amount": 10.50}' if type(adapter).__name__ == "PydanticAI" else '{"invoice": {"amount": 10.50}}'
+    play(adapter.workflow(bill), [("bill", text)], "Done.")
+    assert paid == ["10.50"]
+
+
+@pytest.mark.parametrize("beside", [None, Decimal("10.50")])
+def test_a_placeholder_in_an_object_is_explained_whatever_is_beside_it(adapter, provider, play, order, beside):
+    def ship(tx):
+        return {"booking": tx.call("book", order.text()), "price": beside}
+
+    play(adapter.workflow(ship), [("ship", {})], "Done.")
+    assert ":0}} stands for its result" in provider.results()[0]
+
+
+def test_a_tools_object_is_history_only_within_a_message():
+    held = sluice.Placeholder("{{sluice:5f0c2a91be07:0}}")
+    result = with_explanations({"tracking": held.ref("tracking")}, [held])
+    assert "{{" not in str(as_history([{"parts": [{"content": result}]}], [held]))
+    assert as_history([result], [held])[0]["tracking"] == held.ref("tracking")
+
+
+def test_a_person_approves_the_amounts_that_the_tool_gets(adapter, provider, app, submit):
+    paid, asked = [], []
+
+    def pay(tx, amount: Decimal) -> None:
+        paid.append(str(amount))
+
+    provider.script += [[("pay", f'{{"amount": {amount}}}') for amount in AMOUNTS], "Done."]
+    handle = submit(adapter.workflow(approved=[pay]))
+    for _ in range(1 if type(adapter).__name__ == "LangChain" else 2):  # which asks once for a whole turn
+        asked.append(paused(handle))
+        app.answer(asked[-1], True)
+    handle.result(MAX_WAIT_SECONDS)
+    shown = re.findall(r"1\.\d+", str([status.question for status in asked]))
+    assert list(dict.fromkeys(shown)) == paid == AMOUNTS

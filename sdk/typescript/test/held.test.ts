@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { generateText } from "ai";
+import { z } from "zod";
 import { recorded } from "../src/ai.js";
 import { asHistory, explain } from "../src/handle/held.js";
 import { Placeholder } from "../src/run/answer.js";
@@ -27,4 +28,14 @@ test("a workflow can return a conversation in which its own tool has told a refe
   const { value } = await app.run(async (tx) => JSON.stringify((await generateText(recorded(tx, settings(model, { tools: { ship } })))).response.messages));
   assert.match(value, /Booked as .*stands for its result/);
   await order.settlesAs("book()");
+});
+
+test("a record can keep a conversation in which a tool's object has a reference", async () => {
+  const [order, chats] = [new Order(), app.records("chats", z.array(z.any()))];
+  const ship = withTx(async (tx) => ({ booking: await tx.call("book", { order: order.id }) }));
+  await app.run(async (tx) => {
+    const { response } = await generateText(recorded(tx, settings(scripted([["ship", {}]], "Done."), { tools: { ship } })));
+    await chats.set(tx, order.id, JSON.parse(JSON.stringify(response.messages)));
+  });
+  assert.match(JSON.stringify((await app.run((tx) => chats.get(tx, order.id))).value), /"booking":"\[result of held call 0\]"/);
 });

@@ -20,7 +20,15 @@ from pydantic_ai.tools import ToolDefinition
 from pydantic_ai.toolsets import AbstractToolset, FunctionToolset
 
 from . import _types
-from ._agents.arguments import ExactPlaces, as_written, has_long_number, leave_out_nones, restore_scales, unrounded
+from ._agents.arguments import (
+    ExactPlaces,
+    as_written,
+    has_long_number,
+    leave_out_nones,
+    restore_scales,
+    restore_scales_of_fields,
+    unrounded,
+)
 from ._agents.functions import ABORT_TOOL, Function, Work, catalog_work, choose_tools, names_of
 from ._agents.loan import lend
 from ._agents.pydantic.run import HookedArguments, PydanticRun, RecordedModel, WatchedTools
@@ -122,6 +130,9 @@ def _recording(tx: BaseTx, style: Style, require: Iterable[Any]) -> AbstractAsyn
 
 
 def _mend(bound: inspect.BoundArguments) -> None:
+    names = [name for name, value in bound.arguments.items() if not isinstance(value, RunContext)]
+    if len(names) == 1:  # Pydantic AI unwraps a sole model, dataclass or TypedDict
+        restore_scales_of_fields(bound, names[0], written_text())
     restore_scales(bound, written_text())
     leave_out_nones(bound, written_arguments())
 

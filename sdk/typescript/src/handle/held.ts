@@ -23,7 +23,7 @@ export function withExplanations(result: unknown, held: readonly Placeholder[]):
 }
 
 function textIn(value: unknown): string {
-  if (typeof value === "string") return value;
+  if (typeof value === "string" || value instanceof Placeholder) return value.toString();
   return isObject(value) || Array.isArray(value) ? Object.values(value).map(textIn).join(" ") : "";
 }
 
@@ -40,7 +40,11 @@ export function asHistory<T>(document: T, explained: readonly Placeholder[], tol
     const inWords = (found: string, start: string, call: string, path: string) => (known.has(`${start}${call}}}`) ? `[result of held call ${call}${path}]` : found);
     return document.replace(/(\{\{sluice:\w+:)(\d+)((?:\.[\w-]+)*)\}\}/g, inWords) as T;
   }
-  if (isObject(document)) return Object.fromEntries(Object.entries(document).map(([name, member]) => [name, asHistory(member, explained, told)])) as T;
+  if (isObject(document)) {
+    const result = document.type === "json" && document.value; // where the AI SDK keeps a tool's result as an object
+    const own = isObject(result) ? explainedIn(textIn(result.sluice_notice)) : [];
+    return Object.fromEntries(Object.entries(document).map(([name, member]) => [name, asHistory(member, explained, name === "value" ? [...told, ...own] : told)])) as T;
+  }
   if (!Array.isArray(document)) return document;
   const items = document.map((item) => ({ item, own: explainedIn(encode(item, "a record")) }));
   const messages = items.filter(({ item, own }) => own.length > 0 && !Array.isArray(item));

@@ -69,6 +69,12 @@ def restore_scales(bound: inspect.BoundArguments, text: Any) -> None:
         bound.arguments.update(_scaled(dict(bound.arguments), _with_decimals(text)))
 
 
+def restore_scales_of_fields(bound: inspect.BoundArguments, name: str, text: Any) -> None:
+    """Is `restore_scales` for a parameter whose fields a model is shown as the tool's own arguments."""
+    if isinstance(text, str) and as_written(text):
+        bound.arguments[name] = _scaled(bound.arguments[name], _with_decimals(text))
+
+
 def float_loses_digits(text: str) -> bool:
     numbers = (part for _, part in parts(_with_decimals(text)) if isinstance(part, Decimal))
     return any(str(number) != str(_by_float(number)) for number in numbers)

@@ -8,7 +8,10 @@ from typing import Any
 from .. import sluice_pb2 as pb
 from .._runs.run import Entry
 from .._types import Placeholder
-from .._values.json import decode, encode, is_plain
+from .._values.json import decode, encode
+from .._values.parts import parts
+
+NOTICE = "sluice_notice"  # the member that explains an object's references
 
 
 def explain(placeholder: Placeholder) -> str:
@@ -19,18 +22,19 @@ def explain(placeholder: Placeholder) -> str:
 
 
 def held_in(result: Any, calls: Sequence[Entry]) -> list[Placeholder]:
-    """Lists the held calls to which a tool's result refers, if that is a text or a plain object."""
-    if not (isinstance(result, str | dict) and is_plain(result)):
+    """Lists the held calls to which a tool's result refers, if that is a text or a dict."""
+    if not isinstance(result, str | dict):
         return []
     answers = [entry.answer for entry in calls if entry.answer and entry.answer.kind == pb.Answer.HELD]
-    held, text = [Placeholder(decode(answer.value_json)) for answer in answers], str(result)
+    held = [Placeholder(decode(answer.value_json)) for answer in answers]
+    text = " ".join(part for _, part in parts(result) if isinstance(part, str)) if held else ""
     return [each for each in held if each in text or f"{each.removesuffix('}}')}." in text]
 
 
 def with_explanations(result: Any, held: Sequence[Placeholder]) -> Any:
     if not (notice := " ".join(explain(each) for each in held if explain(each) not in str(result))):
         return result
-    return f"{result}\n\n{notice}" if isinstance(result, str) else {**result, "sluice_notice": notice}
+    return f"{result}\n\n{notice}" if isinstance(result, str) else {**result, NOTICE: notice}
 
 
 def as_history(document: Any, explained: Sequence[Placeholder], told: Set[Placeholder] = frozenset()) -> Any:
@@ -47,7 +51,12 @@ def as_history(document: Any, explained: Sequence[Placeholder], told: Set[Placeh
             words = rf"[result of held call {start.rpartition(':')[2]}\1]"
             document = re.sub(re.escape(start) + r"((?:\.[\w-]+)*)}}", words, document)
     if isinstance(document, dict):
-        return {name: as_history(member, explained, told) for name, member in document.items()}
+        result = document.get("content")  # where Pydantic AI keeps a tool's result as an object
+        own = _explained_in(str(result.get(NOTICE)), explained) if isinstance(result, dict) else []
+        return {
+            name: as_history(member, explained, {*told, *own} if name == "content" else told)
+            for name, member in document.items()
+        }
     if not isinstance(document, list):
         return document
     items = [(item, _explained_in(encode(item), explained)) for item in document]

@@ -166,9 +166,13 @@ def _conversations(snapshot: StateSnapshot) -> Iterator[list[BaseMessage]]:
 
 def _ask(run: GraphRun, question: Any) -> Any:
     """Lets a person answer `HumanInTheLoopMiddleware` as in the other frameworks: with true, or else with a no."""
-    answer = run.pause(question)
+    exact = run.unrounded_question(question)
     if not (isinstance(question, dict) and {"action_requests", "review_configs"} <= question.keys()):
-        return answer
+        return run.pause(exact)
+    for rounded, request in zip(question["action_requests"], exact["action_requests"], strict=True):
+        if isinstance(words := request.get("description"), str):
+            request["description"] = words.replace(str(rounded.get("args")), str(request.get("args")))
+    answer = run.pause(exact)
     if isinstance(answer, dict) and "decisions" in answer:
         return answer
     decision = {"type": "approve"} if answer is True else {"type": "reject", "message": describe_denial(answer)}

@@ -19,6 +19,7 @@ from langgraph.errors import GraphBubbleUp, ParentCommand
 
 from ..._errors import MissingTx
 from ..._values.json import encode
+from ..arguments import as_written, unrounded
 from ..calls import BY_CODE, Call, Prompt, State, Turn, Where, nearest
 from ..endings import EMPTY_ANSWER
 from ..loan import Loan
@@ -282,4 +283,24 @@ class GraphRun(AgentRun, BaseCallbackHandler):
             calls += last.tool_calls
         elsewhere = [call for call in elsewhere if call not in calls]
         calls += sorted(elsewhere, key=lambda call: encode([call["name"], call["args"]]))  # branches end in any order
-        return [{"tool": call["name"], "arguments": call["args"]} for call in calls]
+        return [{"tool": call["name"], "arguments": self._as_given(call)} for call in calls]
+
+    def _as_given(self, asked: ToolCall) -> Any:
+        """Returns a call's arguments with the digits that its tool will get."""
+        call = self.find(asked["id"] or "", asked["name"], asked["args"])
+        return unrounded(asked["args"], as_written(self.written.get(call) if call else None))
+
+    def unrounded_question(self, question: Any) -> Any:
+        """Puts back the digits wherever a question quotes a waiting call's arguments, since its tool will get them."""
+        waiting = [call for call in self.written if call.state is not State.SUCCEEDED and call.refusal is None]
+        waiting = [call for call in waiting if not any(call.turn in turn.earlier for turn in self.turns if turn.calls)]
+
+        def mend(part: Any) -> Any:
+            if call := next((call for call in waiting if call.arguments == part), None):
+                waiting.append(waiting.pop(waiting.index(call)))  # two calls may round alike
+                return unrounded(part, as_written(self.written[call]))
+            if isinstance(part, dict):
+                return {name: mend(member) for name, member in part.items()}
+            return list(map(mend, part)) if isinstance(part, list) else part
+
+        return mend(question) if waiting else question
