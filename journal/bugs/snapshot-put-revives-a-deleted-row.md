@@ -1,0 +1,13 @@
+# snapshot-put-revives-a-deleted-row: a stale balance is put back after its account was paid out and deleted
+
+**Open.** Found by a model that tested the databases from outside.
+
+A snapshot's SQL read found 100. Another workflow paid that out and deleted the row. The caller put 110 and committed, so 100 and a deposit of 10 became 210. Had the row only been changed, the put would have failed.
+
+**Promise.** [Reports](../../docs/reports.md#writes-after-a-snapshot): no write can rest on a stale value, and "the write fails if its result has changed". It is a lost update too. The protocol's I52 states the exemption that causes it.
+
+**Cause.** `stateOf` in `gateway/run/unchanged.go` returns `beforeInserts` if the written record does not exist now. It does not ask whether it existed in the snapshot. 0.3.0 has it too.
+
+**Proposed rule.** Make the read again for an insert too, and let the put pass a changed result only if no row of the old result has gone. Or have the log's commits since the snapshot, or the snapshot's moment, show that the record was absent then.
+
+**Test.** `record/snapshot_put_revives_a_deleted_row.py` is expected to fail.
