@@ -1,0 +1,15 @@
+# snapshot-of-a-collection-misses-a-statement: a statement overwrites the record that a snapshot's SQL has read
+
+**Open.** Found by a model that tested the databases from outside.
+
+A SQL read named `accounts/ann`, the record that it reads. In a snapshot it found 100, and a rival added 50. The caller's `UPDATE` set 110, and committed.
+A statement may not name a collection's resources, so it had one of its own, and `tools check` warned of neither tool's resources. The same happens if either tool has `resources = []`, of which it does warn.
+
+**Promise.** [Reports](../../docs/reports.md#writes-after-a-snapshot): for "any other write in a database, where that write or the snapshot's read is SQL", the commit makes the read again.
+Only the protocol's I52 adds that two SQL tools must share a resource.
+
+**Cause.** For a SQL read, `mayRestOn` in `gateway/run/unchanged.go` ends in `sharesAnUnreadResource`, which is false if no names overlap, although PostgreSQL has said that both use one table. 0.3.0 has it too.
+
+**Proposed rule.** Names prove two SQL tools independent only if they are of one family and differ in a later segment. Otherwise a shared table has the read validated.
+
+**Test.** `record/snapshot_of_a_collection_misses_a_statement.py` is expected to fail.
