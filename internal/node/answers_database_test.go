@@ -16,6 +16,7 @@ import (
 
 const walletSchema = `
 CREATE TABLE wallets (id text PRIMARY KEY, cents bigint NOT NULL, currency text NOT NULL, tier text DEFAULT 'basic', rate numeric);
+CREATE TABLE owners (id text PRIMARY KEY, name text);
 CREATE TABLE lines (id int PRIMARY KEY, wallet text REFERENCES wallets ON DELETE CASCADE, cents bigint);
 INSERT INTO wallets VALUES ('bob', 100, 'EUR', 'gold', 10.50), ('eve', 0, 'EUR', 'basic', NULL);
 INSERT INTO lines VALUES (1, 'bob', 70)`
@@ -163,7 +164,23 @@ set_later = { service = "db", tier = "irreversible", may_refuse = true, resource
 set_both = { service = "db", resources = ["wallet/{id}", "wallet/{other}"], request = { sql = "UPDATE wallets SET cents = 110 WHERE id IN ($1, $2)", params = ["{id}", "{other}"] } }
 set_joined = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE wallets SET cents = v.cents + 10 FROM (VALUES (100)) v (cents) WHERE id = $1", params = ["{id}"] } }
 store = { service = "db", resources = ["wallet/{id}"], request = { sql = "SELECT store($1)", params = ["{id}"] } }
+close = { service = "db", resources = ["wallet/{id}"], request = { sql = "DELETE FROM wallets WHERE id = $1", params = ["{id}"] } }
+worth = { service = "db", tier = "read", resources = ["wallets/{id}"], request = { sql = "SELECT cents FROM wallets WHERE id = $1", params = ["{id}"] } }
+funds = { service = "db", tier = "read", resources = ["funds/{id}"], request = { sql = "SELECT cents FROM wallets WHERE id = $1", params = ["{id}"] } }
+nameless = { service = "db", tier = "read", resources = [], request = { sql = "SELECT cents FROM wallets WHERE id = $1", params = ["{id}"] } }
+everyone = { service = "db", tier = "read", resources = ["wallet"], isolation = "claim", request.sql = "SELECT id, cents FROM wallets" }
+get_owner = { records = "owners", op = "get", key = "{id}" }
+drop_owner = { records = "owners", op = "delete", key = "{id}" }
+expel = { service = "db", resources = ["wallet/{id}"], request = { sql = "DELETE FROM owners WHERE id = $1", params = ["{id}"] } }
+rename = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE owners SET name = 'x' WHERE id = $1", params = ["{id}"] } }
+pull_lever = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE levers SET id = $1", params = ["{id}"] } }
+file_report = { service = "db", resources = ["report"], request.sql = "SELECT file_report()" }
 add_cents = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE wallets SET cents = cents + 10 WHERE id = $1", params = ["{id}"] } }
+[records.owners]
+service = "db"
+table = "owners"
+key_columns = ["id"]
+columns = ["name"]
 `
 
 const walletRow = ",'row':{'cents':110,'currency':'EUR','tier':null,'rate':null}}"
@@ -172,7 +189,14 @@ const walletRow = ",'row':{'cents':110,'currency':'EUR','tier':null,'rate':null}
 func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 	db, c := startWithWallets(t, walletStatements)
 	db.Run(t, `CREATE VIEW purses AS SELECT id, cents FROM wallets;
-		CREATE FUNCTION store(text) RETURNS void LANGUAGE sql AS 'UPDATE wallets SET cents = 110 WHERE id = $1'`)
+		CREATE FUNCTION store(text) RETURNS void LANGUAGE sql AS 'UPDATE wallets SET cents = 110 WHERE id = $1';
+		CREATE FUNCTION file_report() RETURNS void LANGUAGE sql AS 'UPDATE lines SET cents = 1';
+		ALTER TABLE wallets ADD owner text REFERENCES owners ON DELETE CASCADE;
+		CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.name := now(); RETURN NEW; END';
+		CREATE TRIGGER stamp BEFORE UPDATE ON owners FOR EACH ROW EXECUTE FUNCTION stamp();
+		CREATE TABLE levers AS SELECT '' AS id;
+		CREATE FUNCTION pulled() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM store(NEW.id); RETURN NEW; END';
+		CREATE TRIGGER pulled AFTER UPDATE ON levers FOR EACH ROW EXECUTE FUNCTION pulled()`)
 	for i, story := range []struct {
 		snapshot, ownRead, write string // each is about Bob, unless it names another
 		commits                  bool
@@ -193,6 +217,25 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 		{"cents", "", "set_joined", false},
 		{"glance", "", "set_cents", false},
 		{"glance", "", "put_wallet", false},
+		{"cents", "get_owner", "store", false},
+		{"total", "get_owner", "store", false},
+		{"glance", "", "expel", false},
+		{"glance", "", "pull_lever", false},
+		{"cents", "", "drop_owner", false},
+		{"cents", "get_owner", "drop_owner", false},
+		{"get_wallet", "", "drop_owner", false},
+		{"worth", "", "set_cents", false},
+		{"worth", "", "store", false},
+		{"funds", "", "set_cents", false},
+		{"funds", "currency", "set_cents", false},
+		{"nameless", "", "set_cents", false},
+		{"glance", "", "rename", true},
+		{"glance", "", "file_report", true},
+		{"cents", "get_wallet", "store", true},
+		{"purse", "get_wallet", "set_purse", true},
+		{"worth", "get_wallet", "set_cents", true},
+		{"cents", "cents", "drop_owner", true},
+		{"everyone", "", "put_wallet new", true},
 		{"cents", "", "put_wallet new", true},
 		{"cents", "", "set_cents eve", true},
 		{"cents", "", "add_cents", true},
@@ -212,6 +255,7 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 			t.Log(story, rival)
 			name := fmt.Sprint("w", i, "-", rival)
 			db.Run(t, "INSERT INTO wallets VALUES ('"+name+"bob', 100, 'EUR'), ('"+name+"eve', 0, 'EUR')")
+			db.Run(t, "INSERT INTO owners VALUES ('"+name+"bob'); UPDATE wallets SET owner = id WHERE id = '"+name+"bob'")
 			about := func(call string) (tool, arguments string) {
 				tool, id, _ := strings.Cut(call, " ")
 				return tool, "{'other':'" + name + "eve','id':'" + name + cmp.Or(id, "bob") + "'" + walletRow
@@ -242,6 +286,21 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 				w.send("Abort", "")
 			}
 		}
+	}
+}
+
+func TestAPutDoesNotReviveARowThatItsSnapshotHasSeen(t *testing.T) {
+	db, c := startWithWallets(t, walletStatements)
+	for _, read := range []string{"cents", "everyone"} {
+		db.Run(t, "INSERT INTO wallets VALUES ('ann', 100, 'EUR')")
+		w := c.begin(read)
+		s := c.snapshot("of-"+read, "'caller':'"+read+"','caller_attempt':1,")
+		s.call(read, map[string]string{"cents": "{'id':'ann'}", "everyone": "{}"}[read]).has("answer.kind", "OK")
+		s.commit().has("outcome.state", "COMMITTED")
+		c.once("close-"+read, "close", "{'id':'ann'}")
+		w.call("put_wallet", "{'id':'ann'"+walletRow)
+		w.commit().has("repair.answers.0.kind", "FAILED")
+		w.send("Abort", "")
 	}
 }
 

@@ -50,3 +50,14 @@ func TestARetryOfAllDoesNotSayThatAGivenUpCallIsUndone(t *testing.T) {
 		t.Errorf("after a retry of that one workflow:\n%s", got)
 	}
 }
+
+func TestASubmissionThatIsParkedAgainMayStillHaveCommitted(t *testing.T) {
+	w := newWorld(t)
+	w.playSeam("submit child", "back-up-orderer", "restore-orderer", "tick 200ms")
+	for _, m := range []*Machine{w.machine, w.twin} {
+		m.parkIfSubmitted("child", "cards")
+	}
+	if err := w.logSteer(&api.SteerRequest{Workflow: "child", Action: api.SteerRequest_DONE, ResultJson: "7"}); err != nil {
+		t.Error(err)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/schedules"
+	"sluice/internal/txn/submissions"
 )
 
 // tick submits a schedule's run and sets its next tick, in one step (W24).
@@ -25,7 +26,7 @@ func (m *Machine) tick(tick *wire.Tick) {
 		schedule.LastWorkflow = run.Workflow
 		schedule.Runs++
 		if tick.AtMs <= schedule.RestoredMs {
-			m.submissions.Park(run, "its schedule was restored from a backup, and the history that was lost may have run it")
+			m.submissions.Park(run, submissions.RestoredTickReason)
 		}
 	}
 }

@@ -42,4 +42,6 @@ type Reach struct {
 type Surveyor interface {
 	// Reach takes a tool that writes a record, or a SQL read.
 	Reach(ctx context.Context, deadline time.Time, tool *catalog.Tool) Reach
+	// Overwrites returns the tables whose present rows a write may change. Even if that is not Known, it lists those that are.
+	Overwrites(ctx context.Context, deadline time.Time, tool *catalog.Tool) Reach
 }

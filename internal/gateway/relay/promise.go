@@ -99,3 +99,12 @@ func (c *Relay) Reach(ctx context.Context, tool *catalog.Tool) driver.Reach {
 	}
 	return driver.Reach{Known: true}
 }
+
+// Overwrites is driver.Surveyor's too.
+func (c *Relay) Overwrites(ctx context.Context, tool *catalog.Tool) driver.Reach {
+	e := c.newRead(tool.Service)
+	if surveyor, ok := e.driver.(driver.Surveyor); ok {
+		return surveyor.Overwrites(ctx, e.deadline(), tool)
+	}
+	return driver.Reach{Known: true}
+}

@@ -58,7 +58,7 @@ func (t *Attempt) checkOverwrite(c *Call) *api.Error {
 		}
 	}
 	for _, read := range t.restedOn {
-		if c.isSQL() && read.state == outdated && t.mayRestOn(c, read) {
+		if read.state == outdated && t.mayOverwriteRows(c) && !read.hasNotSeen(c) && t.mayRestOn(c, read) {
 			return seenOnlyInASnapshot(c, "what "+read.seen.tool+" returns")
 		}
 	}

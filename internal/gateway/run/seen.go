@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tidwall/gjson"
+
 	"sluice/internal/catalog"
 	"sluice/internal/transport/wire"
 )
@@ -26,6 +28,7 @@ const (
 type seenRead struct {
 	call, found     signature
 	tool, arguments string
+	values          seenValues // of a SQL read
 }
 
 func (rn *Runner) signRead(read *catalog.Call) signature {
@@ -36,6 +39,9 @@ func (rn *Runner) signRead(read *catalog.Call) signature {
 func (t *Attempt) seenBy(c *Call, read *catalog.Call) seenRead {
 	seen := seenRead{call: t.runner.signRead(read), tool: c.asked.tool}
 	seen.found, _ = t.foundBy(c)
+	if l := t.opaqueReads[t.name(c)]; l != nil && l.result != nil {
+		seen.values = valuesIn(read.Arguments, []byte(gjson.GetBytes(l.result.Value, "rows").Raw))
+	}
 	if len(read.Arguments) <= maxSeenArguments {
 		seen.arguments = string(read.Arguments)
 	}
@@ -74,7 +80,7 @@ func (rn *Runner) tokenCipher() cipher.AEAD {
 
 // tokenOf gives equal reads the same token.
 func (rn *Runner) tokenOf(seen seenRead) string {
-	text := slices.Concat(seen.call[:], seen.found[:], []byte(seen.tool+"\x00"+seen.arguments))
+	text := slices.Concat(seen.call[:], seen.found[:], seen.values.encode(), []byte(seen.tool+"\x00"+seen.arguments))
 	aead, unique := rn.tokenCipher(), rn.sign(forSeenRead, "nonce", 0, text)
 	nonce := unique[:aead.NonceSize()]
 	return seenPrefix + base64.RawURLEncoding.EncodeToString(aead.Seal(slices.Clone(nonce), nonce, text, nil))
@@ -92,7 +98,8 @@ func (rn *Runner) openToken(token string) (seen seenRead) {
 		return seen
 	}
 	seen.call, seen.found = signature(text), signature(text[signatureBytes:])
-	seen.tool, seen.arguments, _ = strings.Cut(string(text[2*signatureBytes:]), "\x00")
+	seen.values, text = cutSeenValues(text[2*signatureBytes:])
+	seen.tool, seen.arguments, _ = strings.Cut(string(text), "\x00")
 	return seen
 }
 

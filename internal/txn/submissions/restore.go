@@ -7,7 +7,25 @@ import (
 	"sluice/internal/transport/wire"
 )
 
-const restoredReason = "the cluster was restored from a backup, and the history that was lost may have run it"
+// The reason of a submission that is parked in doubt starts with one of these.
+const (
+	restoredReason     = "the cluster was restored from a backup, and the history that was lost may have run it"
+	RestoredTickReason = "its schedule was restored from a backup, and the history that was lost may have run it"
+)
+
+func parkedInDoubt(row *Row) bool {
+	return row.State == parked && (strings.HasPrefix(row.Reason, restoredReason) || strings.HasPrefix(row.Reason, RestoredTickReason))
+}
+
+// keepingDoubt returns the reason with which a submission is parked again. Only an operator's retry ends a doubt. Otherwise:
+//
+//	a restore parks a child that has committed     its refund is given up, which parks it again     `done` is refused
+func (s *Table) keepingDoubt(row *Row, reason string) string {
+	if s.parkingEndsDoubt() || !s.MayHaveCommitted(row) || strings.HasPrefix(reason, restoredReason) {
+		return reason
+	}
+	return restoredReason + ". If it has not: " + reason
+}
 
 // ParkDue parks every submission that may have come due in a history which went on from this state at takenMs (W7).
 // skippedMs is how far the restore puts the log's clock forward, which brings the others no nearer.
@@ -60,7 +78,7 @@ func (s *Table) ParkUnconfirmed(row *Row, parent string) {
 
 // MayHaveCommitted reports whether a lost history may have run a submission, and no operator has retried it since.
 func (s *Table) MayHaveCommitted(row *Row) bool {
-	return mayHaveRun(s.log.Restored, row) || outlivedRestore(s.log.Restored, row) || row.State == parked && strings.HasPrefix(row.Reason, restoredReason)
+	return mayHaveRun(s.log.Restored, row) || outlivedRestore(s.log.Restored, row) || parkedInDoubt(row)
 }
 
 // reason warns whoever would retry a submission that was parked before a restore.

@@ -230,7 +230,7 @@ func TestNothingBelowAWatermarkRunsByItself(t *testing.T) {
 		if reason := r.Describe(r.Get(id)).Reason; reason != restoredReason {
 			t.Errorf("%s is parked because %s", id, reason)
 		}
-		r.RunNow(r.Get(id))
+		r.RunNow(r.Get(id), true)
 		r.Park(r.Get(id), "it is stuck again")
 		if r.pass(0); r.Describe(r.Get(id)).Reason == restoredReason {
 			t.Errorf("after a retry: %v", r.Describe(r.Get(id)))

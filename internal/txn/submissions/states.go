@@ -169,18 +169,20 @@ func (s *Table) CountPause(row *Row, progress uint32) string {
 
 // Park has a submission wait for an operator, whatever its state.
 func (s *Table) Park(row *Row, reason string) {
+	reason = s.keepingDoubt(row, reason)
 	s.transition(row, gaveUp, func() { row.Reason = reason })
 }
 
 // RunNow takes an operator's word that a submission may run, if it is parked, pauses between attempts or has slept through a restore. Its counts start again.
-func (s *Table) RunNow(row *Row) {
+// Only a word that names it shows that the operator has read why it is parked.
+func (s *Table) RunNow(row *Row, named bool) {
 	if row.Obstacle != nil {
 		s.setObstacle(row, nil)
 	}
 	switch {
 	case row.State == parked:
 		s.transition(row, unparked, func() {
-			if row.Stage != nil && strings.HasPrefix(row.Reason, row.Stage.UnreadRefusal) { // the operator has read it
+			if named && row.Stage != nil && strings.HasPrefix(row.Reason, row.Stage.UnreadRefusal) {
 				row.Stage.UnreadRefusal = ""
 			}
 			row.Lost, row.Retries, row.Outrun, row.Compensated, row.WastedAnswers, row.Raised = 0, 0, 0, 0, 0, 0

@@ -1,0 +1,82 @@
+package run
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"slices"
+
+	"github.com/tidwall/gjson"
+)
+
+// A put of a row that does not exist is an insert, unless the snapshot has seen that row. Otherwise:
+//
+//	A's snapshot finds 100 in Ann's account     B pays that out, and deletes the account     A puts 110
+//
+// Sluice does not know which column of a result is the key. So it keeps a checksum of each value.
+
+// maxSeenValues bounds a token. A read with more may have shown any key.
+const maxSeenValues = 4096
+
+// seenValues are the checksums, in order, of the strings and numbers in a read's arguments and result.
+type seenValues struct {
+	listed bool
+	sums   []uint32
+}
+
+func valuesIn(documents ...[]byte) seenValues {
+	var sums []uint32
+	var add func(_, value gjson.Result) bool
+	add = func(name, value gjson.Result) bool {
+		if name.Type == gjson.String {
+			sums = append(sums, checksum(name.Str))
+		}
+		if value.Type == gjson.JSON {
+			value.ForEach(add)
+		} else {
+			sums = append(sums, checksum(value.String()))
+		}
+		return true
+	}
+	for _, document := range documents {
+		add(gjson.Result{}, gjson.ParseBytes(document))
+	}
+	slices.Sort(sums)
+	if sums = slices.Compact(sums); len(sums) > maxSeenValues {
+		return seenValues{}
+	}
+	return seenValues{listed: true, sums: sums}
+}
+
+func checksum(value string) uint32 { return crc32.ChecksumIEEE([]byte(value)) }
+
+func (v seenValues) lacks(value string) bool {
+	_, found := slices.BinarySearch(v.sums, checksum(value))
+	return v.listed && !found
+}
+
+// encode starts with one more than the number of checksums, or with 0 if they are not listed.
+func (v seenValues) encode() []byte {
+	if !v.listed {
+		return []byte{0, 0}
+	}
+	text := binary.BigEndian.AppendUint16(nil, uint16(len(v.sums)+1))
+	for _, sum := range v.sums {
+		text = binary.BigEndian.AppendUint32(text, sum)
+	}
+	return text
+}
+
+// cutSeenValues takes a text that starts with what encode has returned.
+func cutSeenValues(text []byte) (v seenValues, rest []byte) {
+	count, rest := int(binary.BigEndian.Uint16(text))-1, text[2:]
+	for range count {
+		v.sums, rest = append(v.sums, binary.BigEndian.Uint32(rest)), rest[4:]
+	}
+	v.listed = count >= 0
+	return v, rest
+}
+
+// hasNotSeen reports whether c writes a record whose key the read has neither been given nor shown.
+func (read *snapshotRead) hasNotSeen(c *Call) bool {
+	return c.Op != nil && slices.ContainsFunc(c.keySegments(), read.seen.values.lacks)
+}
