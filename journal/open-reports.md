@@ -15,7 +15,6 @@
 | [commit-during-a-restore-is-lost-silently](bugs/commit-during-a-restore-is-lost-silently.md) | A restore is not noticed if Sluice's tables already exist, as when a gateway has made them in the empty database |
 | [standby-behind-a-moved-name-is-not-awaited](bugs/standby-behind-a-moved-name-is-not-awaited.md) | A name that moves while its old connections stay open is not noticed |
 | [what a promise rests on](kept-promises.md) | A sequence can run out between the passes, and a gateway's knowledge of triggers may be a second old |
-| [snapshot-guard-has-gaps](bugs/snapshot-guard-has-gaps.md) | After a snapshot of a list, any read on a row's resource clears that row, even one of another column |
 | [undos-body-hides-a-cancelled-order](bugs/undos-body-hides-a-cancelled-order.md) | With a constant path, a version in the undo's body passes for an id |
 | [rerun-times-out-and-then-it-commits](bugs/rerun-times-out-and-then-it-commits.md) | A rerun that begins before the first attempt has its intent can still report an abort |
 | [old-worker-refunds-twice](bugs/old-worker-refunds-twice.md) | A stage on a worker of 0.3.0 may still end without reading its refusal |

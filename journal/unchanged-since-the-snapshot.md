@@ -15,10 +15,19 @@ A snapshot adds a token for each read of a database to what it has covered. That
 The SDKs and the log carry it as they carry any covered name, so neither changed. PostgreSQL says which tables a statement uses, through its views, and a function of the user's may use any.
 The caller's gateway makes the read again, and then has the lane validate it with the caller's own reads. So another program's write is seen too.
 
+## The second attempt to break it
+
+A model that tested the databases from outside got five more lost updates past that rule: through [a cascade](bugs/snapshot-guard-misses-a-cascade.md), [another table's row](bugs/another-tables-row-clears-a-snapshot.md),
+[another family of names](bugs/snapshot-of-a-collection-misses-a-statement.md), [a deleted row](bugs/snapshot-put-revives-a-deleted-row.md) and [a function in an insert](bugs/insert-hides-a-functions-overwrite.md).
+Validation was sound each time. What failed was a reason for skipping it that was only likely. `independent.go` now lists those reasons, and each rests on what PostgreSQL or the snapshot's own result says.
+
+A Bloom filter of a fixed size was considered for the keys that a read has shown. Its false hits would have failed a sound insert at random, so the token lists 32-bit checksums instead.
+
 ## What is still inferred
 
-- An insert and an add are known by their text.
-- A run that has read one row of a list itself may write that row, though the list has changed. Otherwise no worker could take a job. Sluice does not know which columns that read has shown.
+- An insert and an add are known by their text. Their triggers are taken to overwrite nothing with a value of the caller's.
+- Where a function hides which tables are used, two SQL tools with unrelated resources are independent, as they declare.
+- A run that has read one row of a list itself may write that row, though the list has changed. Otherwise no worker could take a job. Sluice does not know [which columns that read has shown](bugs/another-column-clears-a-list.md).
   It knows the row by a resource's name, or by a record's key among the statement's parameters.
 
 ## Cost

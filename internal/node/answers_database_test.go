@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/replica"
 )
 
@@ -174,6 +175,7 @@ drop_owner = { records = "owners", op = "delete", key = "{id}" }
 expel = { service = "db", resources = ["wallet/{id}"], request = { sql = "DELETE FROM owners WHERE id = $1", params = ["{id}"] } }
 rename = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE owners SET name = 'x' WHERE id = $1", params = ["{id}"] } }
 pull_lever = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE levers SET id = $1", params = ["{id}"] } }
+note_and_store = { service = "db", resources = ["wallet/{id}"], request = { sql = "INSERT INTO levers SELECT store($1)::text", params = ["{id}"] } }
 file_report = { service = "db", resources = ["report"], request.sql = "SELECT file_report()" }
 add_cents = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE wallets SET cents = cents + 10 WHERE id = $1", params = ["{id}"] } }
 [records.owners]
@@ -229,6 +231,8 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 		{"funds", "", "set_cents", false},
 		{"funds", "currency", "set_cents", false},
 		{"nameless", "", "set_cents", false},
+		{"cents", "", "note_and_store", false},
+		{"everyone", "", "note_and_store new", true},
 		{"glance", "", "rename", true},
 		{"glance", "", "file_report", true},
 		{"cents", "get_wallet", "store", true},
@@ -302,6 +306,32 @@ func TestAPutDoesNotReviveARowThatItsSnapshotHasSeen(t *testing.T) {
 		w.commit().has("repair.answers.0.kind", "FAILED")
 		w.send("Abort", "")
 	}
+}
+
+func TestASecondPutLeavesAColumnThatATriggerHasFilled(t *testing.T) {
+	db, c := startWithWallets(t, "")
+	db.Run(t, `CREATE FUNCTION fill() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.rate := 7; RETURN NEW; END';
+		CREATE TRIGGER fill BEFORE INSERT ON wallets FOR EACH ROW EXECUTE FUNCTION fill()`)
+	w := c.begin("w")
+	w.call("put_wallet", "{'id':'ann','row':{'cents':1,'currency':'EUR'}}").has("answer.kind", "OK")
+	w.call("put_wallet", "{'id':'ann','row':{'cents':2,'currency':'EUR'}}").has("answer.kind", "OK")
+	w.commit().has("outcome.state", "COMMITTED")
+	wantRow(t, db, "SELECT concat(cents, ' ', rate) FROM wallets WHERE id = 'ann'", "2 7")
+}
+
+func TestAReadOfAnotherColumnDoesNotStandInForAList(t *testing.T) {
+	if knownbug.Open(t, "another-column-clears-a-list", "is not FAILED") {
+		return
+	}
+	_, c := startWithWallets(t, walletStatements)
+	w := c.begin("w")
+	s := c.snapshot("of-w", "'caller':'w','caller_attempt':1,")
+	s.call("everyone", "{}").has("answer.kind", "OK")
+	s.commit().has("outcome.state", "COMMITTED")
+	c.once("rival", "pay_in", "{'id':'bob','n':50}")
+	w.call("currency", "{'id':'bob'}").has("answer.kind", "OK")
+	w.call("set_cents", "{'id':'bob'}")
+	w.commit().has("repair.answers.1.kind", "FAILED")
 }
 
 // The rival's update is not committed when the gateway makes the read again, so only the lane can find it.
@@ -403,8 +433,11 @@ func TestNoSnapshotReadsAColumnAChildOrAViewThatWasReplacedAfterItsMoment(t *tes
 	db, c := startWithWallets(t, `
 parts = { service = "db", tier = "read", resources = ["part"], isolation = "claim", request.sql = "SELECT sum(n) AS n FROM parts" }
 shown = { service = "db", tier = "read", resources = ["part"], isolation = "claim", request.sql = "SELECT sum(n) AS n FROM shown" }
-wide = { service = "db", tier = "read", resources = ["part"], isolation = "claim", request.sql = "SELECT sum(wide) AS n FROM parts" }`)
+wide = { service = "db", tier = "read", resources = ["part"], isolation = "claim", request.sql = "SELECT sum(wide) AS n FROM parts" }
+kilos = { service = "db", tier = "read", resources = ["part"], isolation = "claim", request.sql = "SELECT sum(kilos(n)) AS n FROM parts" }`)
+	db.Run(t, "CREATE FUNCTION kilos(int) RETURNS int LANGUAGE sql AS 'SELECT $1'")
 	for i, story := range []struct{ tool, change string }{
+		{"kilos", "UPDATE parts SET n = n * 1000; CREATE OR REPLACE FUNCTION kilos(int) RETURNS int LANGUAGE sql AS 'SELECT $1 / 1000'"},
 		{"parts", "ALTER TABLE parts ADD wide bigint; UPDATE parts SET wide = n; ALTER TABLE parts DROP n CASCADE; ALTER TABLE parts RENAME wide TO n"},
 		{"parts", "UPDATE parts SET m = n; ALTER TABLE parts RENAME n TO old; ALTER TABLE parts RENAME m TO n"},
 		{"parts", "INSERT INTO parts TABLE child; DROP TABLE child"},

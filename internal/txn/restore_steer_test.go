@@ -6,6 +6,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/submissions"
 )
 
 func (w *world) logSteer(r *api.SteerRequest) (refusal *api.Error) {
@@ -53,11 +54,14 @@ func TestARetryOfAllDoesNotSayThatAGivenUpCallIsUndone(t *testing.T) {
 
 func TestASubmissionThatIsParkedAgainMayStillHaveCommitted(t *testing.T) {
 	w := newWorld(t)
-	w.playSeam("submit child", "back-up-orderer", "restore-orderer", "tick 200ms")
+	w.playSeam("submit child", "back-up-orderer", "restore-orderer", "tick 200ms", "submit nightly")
 	for _, m := range []*Machine{w.machine, w.twin} {
 		m.parkIfSubmitted("child", "cards")
+		m.submissions.Park(m.submissions.Get("nightly"), submissions.RestoredTickReason)
 	}
-	if err := w.logSteer(&api.SteerRequest{Workflow: "child", Action: api.SteerRequest_DONE, ResultJson: "7"}); err != nil {
-		t.Error(err)
+	for _, workflow := range []string{"child", "nightly"} {
+		if err := w.logSteer(&api.SteerRequest{Workflow: workflow, Action: api.SteerRequest_DONE, ResultJson: "7"}); err != nil {
+			t.Error(err)
+		}
 	}
 }

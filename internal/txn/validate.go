@@ -96,9 +96,12 @@ func (m *Machine) claimReads(t *attempts.Attempt, seal *wire.Seal) {
 		return // it is validated all the same, and has its claims at the latest when it is the oldest
 	}
 	m.claims.StartBudget(t, seal.BudgetMs)
+	ranges := m.rangesToClaim(t, seal)
 	for _, a := range seal.Records {
 		if record.Exact(a.Ops) {
-			m.claims.Claim(t, a.Base.Resource, frontier.Read)
+			if !ranges.cover(a) {
+				m.claims.Claim(t, a.Base.Resource, frontier.Read)
+			}
 			continue
 		}
 		m.claims.Drop(t, a.Base.Resource) // with which it may have waited for an intent
@@ -113,4 +116,33 @@ func (m *Machine) claimReads(t *attempts.Attempt, seal *wire.Seal) {
 	for _, s := range seal.Searches {
 		m.claims.Claim(t, search.Resource(s), frontier.Read)
 	}
+}
+
+// ranges are the resources of a seal's searches without a term. A claim of one makes those of the records below it needless.
+type ranges map[string]bool
+
+func (m *Machine) rangesToClaim(t *attempts.Attempt, seal *wire.Seal) ranges {
+	if len(seal.Searches) == 0 || m.claimsEachFoundRecord() {
+		return nil
+	}
+	claimed := ranges{}
+	for _, s := range seal.Searches {
+		if s.Term == "" && !m.claims.Rests(t, search.Range(s), seal.BudgetMs) {
+			claimed[search.Range(s)] = true
+		}
+	}
+	return claimed
+}
+
+// cover leaves out a record that the run also writes, whose own claim gives the run its place in that record's queue.
+func (r ranges) cover(a *wire.Access) bool {
+	if len(r) == 0 || slices.ContainsFunc(a.Ops, record.Writes) {
+		return false
+	}
+	for above := range frontier.Above(a.Base.Resource) {
+		if r[above] {
+			return true
+		}
+	}
+	return false
 }

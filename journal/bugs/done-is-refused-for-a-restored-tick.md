@@ -1,6 +1,6 @@
 # done-is-refused-for-a-restored-tick: Sluice says that a scheduled run has not committed, though it has
 
-**Open.** Found by a model that tested the operator's tools from outside.
+**Fixed.** Found by a model that tested the operator's tools from outside.
 
 A schedule ticks after the backup, and its run sends the invoices. The restored cluster parks that run. The runbook's `sluice submissions done` answers "no restore or recovery has left workflow ... in doubt, so it has not committed". An operator who believes that retries it, and invoices twice.
 
@@ -8,6 +8,8 @@ A schedule ticks after the backup, and its run sends the invoices. The restored 
 
 **Cause.** `Machine.tick` in `txn/schedule.go` parks the run with a reason of its own, and `MayHaveCommitted` knows only the text `restoredReason`.
 
-**Proposed rule.** That of [kept-call-hides-a-restores-doubt](kept-call-hides-a-restores-doubt.md): the doubt is a field of the row.
+**Fix.** Both reasons stand in one place, with the one test for doubt.
 
-**Test.** The script `operator/done_is_refused_for_a_restored_tick.py` is expected to fail.
+**Test.** `TestASubmissionThatIsParkedAgainMayStillHaveCommitted`, and the script of this name.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # insert-hides-a-functions-overwrite: a statement that starts with `INSERT` gets a stale balance past the snapshot's guard
 
-**Open.** Found by a model that tested the databases from outside.
+**Fixed.** Found by a model that tested the databases from outside.
 
 A snapshot read 100, and a rival added 50. The caller ran `INSERT INTO journal SELECT $1, set_balance($1, $2)` with 110, and committed. Without the `INSERT`, the write fails.
 
@@ -8,6 +8,8 @@ A snapshot read 100, and a rival added 50. The caller ran `INSERT INTO journal S
 
 **Cause.** `writing` in `gateway/run/overwrite.go` takes the statement for harmless, because `OnlyAdds` in `sqltext` ignores its functions. 0.3.0 has it too.
 
-**Proposed rule.** An insert or an add is harmless only if it calls no volatile function of the user's.
+**Fix.** An insert or an add that calls a function of the user's is judged as an overwrite, unless its resources name only keys that the snapshot has not seen. Without that exception, an order that takes its number from a function could not follow a list of orders. See [the rule](../unchanged-since-the-snapshot.md).
 
-**Test.** `record/insert_hides_a_functions_overwrite.py` is expected to fail.
+**Test.** `TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, and the script of this name.
+
+**Cost.** None measured.

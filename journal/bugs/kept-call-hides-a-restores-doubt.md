@@ -1,6 +1,6 @@
 # kept-call-hides-a-restores-doubt: after a restore, a child that has committed "has not committed", and its join sees `FAILED`
 
-**Open.** Found by a model that tested the operator's tools from outside.
+**Fixed.** Found by a model that tested the operator's tools from outside.
 
 A submitted child has charged, and is open at the backup. It commits in the lost time. The operator goes down the runbook's table, and gives up the parked refund, which keeps the charge. `sluice submissions done` then answers "no restore or recovery has left workflow ... in doubt, so it has not committed". A `retry` would charge again, and after `cancel` the join sees `FAILED` for a customer who was charged and mailed.
 In the other order all is well. This brings back [cancel-after-a-restore-lies-to-a-join](cancel-after-a-restore-lies-to-a-join.md).
@@ -9,6 +9,8 @@ In the other order all is well. This brings back [cancel-after-a-restore-lies-to
 
 **Cause.** `MayHaveCommitted` in `txn/submissions/restore.go` goes by the text of the row's reason. `noteCallMayStand` in `txn/givenup.go` parks the row again with another reason.
 
-**Proposed rule.** The doubt is a field of the row, which only an operator's retry clears.
+**Fix.** A submission in doubt that is parked again keeps the doubt at the start of its reason, where the operator also reads it. A field was not used, since a restore runs at level 4, whose rows must stay as they are.
 
-**Test.** The script `operator/kept_call_hides_a_restores_doubt.py` is expected to fail.
+**Test.** `TestASubmissionThatIsParkedAgainMayStillHaveCommitted`, and the script of this name.
+
+**Cost.** None.

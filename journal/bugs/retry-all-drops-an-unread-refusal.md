@@ -1,6 +1,6 @@
 # retry-all-drops-an-unread-refusal: `retry-all` ends the only alarm of a refused booking
 
-**Open.** Found by a model that tested the operator's tools from outside.
+**Fixed.** Found by a model that tested the operator's tools from outside.
 
 A workflow charges and books, and its stage only archives. The booking is refused and given up, so the stage is parked. The operator mends a bug in another workflow, and runs `sluice submissions retry-all`. The stage commits. The charge stands with no booking, and nothing is parked. The command prints each row's last reason, but only once it has retried it.
 After a restore the guide to stages even prescribes repeating `retry-all` as stages are parked.
@@ -9,6 +9,8 @@ After a restore the guide to stages even prescribes repeating `retry-all` as sta
 
 **Cause.** `Table.RunNow` in `txn/submissions/states.go` clears `UnreadRefusal` since "the operator has read it", and is not told of `InBulk`.
 
-**Proposed rule.** A retry in bulk leaves `UnreadRefusal`. A stage whose code now reads of the refusal commits, and any other is parked again.
+**Fix.** A retry in bulk leaves `UnreadRefusal`. A stage whose code now reads of the refusal commits, and any other is parked again.
 
-**Test.** The script `operator/retry_all_drops_an_unread_refusal.py` is expected to fail.
+**Test.** The script of this name, which CI plays.
+
+**Cost.** None.

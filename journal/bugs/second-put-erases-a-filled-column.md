@@ -1,6 +1,6 @@
 # second-put-erases-a-filled-column: a workflow's second put erases the price that a trigger has filled in
 
-**Open.** Found by a model that tested the databases from outside.
+**Fixed.** Found by a model that tested the databases from outside.
 
 A workflow put a new order with no price, which an insert trigger filled in. It put the order again with another quantity. That committed, and the price was null. In a workflow of its own, the second put fails.
 
@@ -8,6 +8,8 @@ A workflow put a new order with no price, which an insert trigger filled in. It 
 
 **Cause.** [`checkOmitted`](put-resets-omitted-columns.md) is shown the row as the first put has written it, and not as it is stored. `step` in `gateway/run/decider.go` does not have the lane verify that guess if the call `followsAPut`. 0.3.0 resets every omitted column.
 
-**Proposed rule.** Verify the row before every put that omits a column, or have the stepper leave alone a column that both puts omit.
+**Fix.** An update assigns no column that its put omits, in a fold or step by step. The first idea was to verify the row before each such put. That would refuse two puts of a row with a default of `now()`.
 
-**Test.** `record/second_put_erases_a_filled_column.py` is expected to fail.
+**Test.** `TestASecondPutLeavesAColumnThatATriggerHasFilled`, and the script of this name.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # snapshot-guard-misses-a-cascade: a delete that rests on a snapshot takes a committed line with it
 
-**Open.** Found by a model that tested the databases from outside.
+**Fixed.** Found by a model that tested the databases from outside.
 
 A tool with `isolation = "snapshot"` counted no lines in an order. Another workflow added a line, and mailed a receipt. The first deleted the "empty" order, and `ON DELETE CASCADE` removed the line.
 All three tools name the same resource. A record's `delete` does the same, even after `tx.snapshot`. By reading, so would a trigger.
@@ -10,6 +10,8 @@ All three tools name the same resource. A record's `delete` does the same, even 
 **Cause.** `askReach` in `gateway/run/unchanged.go` takes a write's tables to be those that parsing locks, or a record's own table. So `mayShareTables` is false, and the read is not made again.
 And `unread` in `overwrite.go` skips the log's check for such a tool, because it "is judged by its value". So neither check is made. 0.3.0 has it too.
 
-**Proposed rule.** A write to a table with a cascade, a trigger or a rule may reach any table, as for a promise. Two SQL tools that share a resource are validated whatever their tables.
+**Fix.** PostgreSQL says which tables a write may overwrite, through its cascades. A rule, or a trigger that does more than stamp or log, may overwrite any. See [the rule](../unchanged-since-the-snapshot.md).
 
-**Test.** `record/snapshot_guard_misses_a_cascade.py` is expected to fail.
+**Test.** `TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, and the script of this name.
+
+**Cost.** A question to the catalog for each such tool, each second.

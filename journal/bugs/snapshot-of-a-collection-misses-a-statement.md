@@ -1,6 +1,6 @@
 # snapshot-of-a-collection-misses-a-statement: a statement overwrites the record that a snapshot's SQL has read
 
-**Open.** Found by a model that tested the databases from outside.
+**Fixed.** Found by a model that tested the databases from outside.
 
 A SQL read named `accounts/ann`, the record that it reads. In a snapshot it found 100, and a rival added 50. The caller's `UPDATE` set 110, and committed.
 A statement may not name a collection's resources, so it had one of its own, and `tools check` warned of neither tool's resources. The same happens if either tool has `resources = []`, of which it does warn.
@@ -10,6 +10,8 @@ Only the protocol's I52 adds that two SQL tools must share a resource.
 
 **Cause.** For a SQL read, `mayRestOn` in `gateway/run/unchanged.go` ends in `sharesAnUnreadResource`, which is false if no names overlap, although PostgreSQL has said that both use one table. 0.3.0 has it too.
 
-**Proposed rule.** Names prove two SQL tools independent only if they are of one family and differ in a later segment. Otherwise a shared table has the read validated.
+**Fix.** Names of different families no longer tell two tools apart, if they are known to share a table or the read names records. See [the rule](../unchanged-since-the-snapshot.md).
 
-**Test.** `record/snapshot_of_a_collection_misses_a_statement.py` is expected to fail.
+**Test.** `TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, and the script of this name.
+
+**Cost.** Such a write fails if the read has changed, though it may be about another row. Reading its own row first avoids that.

@@ -1,6 +1,6 @@
 # snapshot-of-a-replaced-function: a snapshot sums 0 kg where every state has 600
 
-**Open.** Found by a model that tested the databases from outside.
+**Fixed.** Found by a model that tested the databases from outside.
 
 Between two reads of a snapshot, one transaction turned a column into grams and replaced the function that converts it. The second read applied the new function to the old rows.
 
@@ -8,6 +8,8 @@ Between two reads of a snapshot, one transaction turned a column into grams and 
 
 **Cause.** `sameRelationsSQL` in pgdriver's `rewritten.go` [checks columns, children, rules and policies](snapshot-of-a-replaced-column.md), but no function. By reading, a renamed label of an enum is missed too. 0.3.0 has it too.
 
-**Proposed rule.** A snapshot is validated if any of the user's rows in `pg_proc` or `pg_enum` has since been updated or deleted by a committed transaction.
+**Fix.** A snapshot is validated if a committed transaction has since changed any function, operator or cast of the user's, or any enum's label. A read locks none of those, so Sluice cannot tell which it has used.
 
-**Test.** `record/snapshot_of_a_replaced_function.py` is expected to fail.
+**Test.** `TestNoSnapshotReadsAColumnAChildOrAViewThatWasReplacedAfterItsMoment`, and the script of this name.
+
+**Cost.** Each of a snapshot's reads looks at those rows of the catalog. That was not timed.

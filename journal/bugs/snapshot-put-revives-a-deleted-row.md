@@ -1,6 +1,6 @@
 # snapshot-put-revives-a-deleted-row: a stale balance is put back after its account was paid out and deleted
 
-**Open.** Found by a model that tested the databases from outside.
+**Fixed.** Found by a model that tested the databases from outside.
 
 A snapshot's SQL read found 100. Another workflow paid that out and deleted the row. The caller put 110 and committed, so 100 and a deposit of 10 became 210. Had the row only been changed, the put would have failed.
 
@@ -8,6 +8,8 @@ A snapshot's SQL read found 100. Another workflow paid that out and deleted the 
 
 **Cause.** `stateOf` in `gateway/run/unchanged.go` returns `beforeInserts` if the written record does not exist now. It does not ask whether it existed in the snapshot. 0.3.0 has it too.
 
-**Proposed rule.** Make the read again for an insert too, and let the put pass a changed result only if no row of the old result has gone. Or have the log's commits since the snapshot, or the snapshot's moment, show that the record was absent then.
+**Fix.** A put counts as an insert only if its key was neither among the read's arguments nor in its result. See [the rule](../unchanged-since-the-snapshot.md).
 
-**Test.** `record/snapshot_put_revives_a_deleted_row.py` is expected to fail.
+**Test.** `TestAPutDoesNotReviveARowThatItsSnapshotHasSeen`, and the script of this name.
+
+**Cost.** Four bytes for each distinct value in a snapshot's SQL read, up to 4,096. After a larger read that has changed, a plain put of a new key needs a `get` first.

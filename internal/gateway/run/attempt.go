@@ -33,6 +33,7 @@ type Attempt struct {
 	snapshot            *snapshot               // nil unless it is one
 	restedOn            []*snapshotRead         // see unchanged.go
 	reaches             map[string]driver.Reach // by tool, for the same
+	callsCode           map[string]bool         // likewise
 	changedSinceCovered []string                // the covered resources on which another workflow may have committed
 
 	// mu is held except while waiting for the leader, a service or another call.

@@ -18,6 +18,7 @@ import (
 //
 //   - It can change no table that the read uses, through any cascade or trigger.
 //   - Both are SQL, and their resources tell them apart.
+//   - It inserts or adds, and is about no key that the read has seen.
 //   - The run has made that read itself, or has read the row that it writes.
 
 // askReach has the database say which tables a read uses, or a write may overwrite.
@@ -40,6 +41,17 @@ func (t *Attempt) askReach(ctx context.Context, tool *catalog.Tool) {
 		reach.Tables = append(slices.Clip(reach.Tables), tableOf(records))
 	}
 	t.reaches[tool.Name] = reach
+}
+
+func (t *Attempt) askWhichAddsCallCode(ctx context.Context) {
+	t.callsCode = map[string]bool{}
+	for _, c := range t.calls {
+		if _, asked := t.callsCode[c.asked.tool]; !asked && c.counts() && c.addsByItsText() {
+			var reach driver.Reach
+			t.unlocked(func() { reach = t.runner.Relay.Reach(ctx, c.Tool) })
+			t.callsCode[c.Tool.Name] = !reach.Known
+		}
+	}
 }
 
 func tableOf(records *catalog.Records) string { return records.Table.Name[len(records.Table.Name)-1] }
@@ -98,7 +110,7 @@ func (t *Attempt) mayRestOn(c *Call, read *snapshotRead) bool {
 		return true
 	case !needsTables(c, read.Call), !t.mayShareTables(c, read.Call), earlier(repeats), read.Op != nil && hasRead(read.Resources[0]):
 		return false
-	case c.sparesRecords() && !read.isSQL():
+	case c.sparesRecords() && !read.isSQL(), c.addsByItsText() && !read.hasSeenAKeyOf(c):
 		return false
 	case c.Op != nil, read.Op != nil && c.isGivenKeyOf(read.Call):
 		return true

@@ -41,7 +41,12 @@ func (t *Attempt) writing(c *Call) writing {
 
 // mayOverwriteRows reports whether a call is subject to the rule in unchanged.go.
 func (t *Attempt) mayOverwriteRows(c *Call) bool {
-	return (c.Tool.InLane() || c.isSQL()) && t.writing(c) != harmless
+	return (c.Tool.InLane() || c.isSQL()) && (t.writing(c) != harmless || t.callsCode[c.Tool.Name])
+}
+
+// addsByItsText reports whether c is a statement that only inserts or adds, unless a function of its does more.
+func (c *Call) addsByItsText() bool {
+	return c.isSQL() && c.Tool.Tier != catalog.Read && !c.Tool.Commutes(c.Tool) && c.Tool.Request.Statement.Text.OnlyAdds()
 }
 
 func (t *Attempt) followsASnapshot(index int) bool {
@@ -49,7 +54,7 @@ func (t *Attempt) followsASnapshot(index int) bool {
 }
 
 func (t *Attempt) checkOverwrite(c *Call) *api.Error {
-	if !t.followsASnapshot(c.index) || t.writing(c) == harmless {
+	if !t.followsASnapshot(c.index) || t.writing(c) == harmless && !t.mayOverwriteRows(c) {
 		return nil
 	}
 	for _, part := range t.unread(c, c.touches()...) {

@@ -89,6 +89,17 @@ func (t *Attempt) hasShrunk(l *listing) bool {
 
 func replaces(op *wire.Op) bool { return op.Kind == wire.Op_PUT || op.Kind == wire.Op_DELETE }
 
+// replaced returns the keys, in order, whose committed values the result cannot show. They do not count towards a listing's size.
+func (v searchView) replaced() (keys []string) {
+	for key, ops := range v.written {
+		if slices.ContainsFunc(ops, replaces) {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
+
 // candidates returns the keys that may be in the result, in order.
 func (v searchView) candidates() []string {
 	keys := slices.Clone(v.listing.Keys)
@@ -188,7 +199,7 @@ func (t *Attempt) list(ctx context.Context, c *Call) error {
 	case v.listing != nil && !t.hasShrunk(v.listing):
 		return t.loadEmbedded(ctx, t.missingBases(v))
 	case v.Embedded():
-		return t.listEmbedded(ctx, v.query)
+		return t.listEmbedded(ctx, v.query, v.replaced())
 	}
 	return t.listInDatabase(ctx, c, v.query)
 }
@@ -200,8 +211,12 @@ func (t *Attempt) keepListing(l *listing) {
 	t.listings[nameOfListing(l.Search)] = l
 }
 
-func (t *Attempt) listEmbedded(ctx context.Context, query *wire.Search) error {
-	question := func() *wire.Query { return &wire.Query{Body: &wire.Query_Search{Search: wire.Copy(query)}} }
+func (t *Attempt) listEmbedded(ctx context.Context, query *wire.Search, replaced []string) error {
+	question := func() *wire.Query {
+		asked := wire.Copy(query)
+		asked.Replaced = replaced
+		return &wire.Query{Body: &wire.Query_Search{Search: asked}}
+	}
 	reply, err := t.ask(ctx, t.unlessDecided(question()))
 	for err == nil && reply.Position == 0 {
 		t.unlocked(func() { err = t.runner.Relay.Sleep(ctx, indexPollEvery) })
@@ -215,6 +230,9 @@ func (t *Attempt) listEmbedded(ctx context.Context, query *wire.Search) error {
 	}
 	for _, b := range reply.Bases {
 		query.Keys = append(query.Keys, b.Resource[len(query.Collection)+1:])
+		if len(b.Value) == 0 { // it is among those replaced
+			continue
+		}
 		if had := t.bases[b.Resource]; had == nil || !t.pinned() && !bytes.Equal(had.Value, b.Value) && had.Position < b.Position {
 			t.bases[b.Resource] = &base{Base: b}
 		}

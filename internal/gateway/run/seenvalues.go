@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 )
@@ -79,4 +80,14 @@ func cutSeenValues(text []byte) (v seenValues, rest []byte) {
 // hasNotSeen reports whether c writes a record whose key the read has neither been given nor shown.
 func (read *snapshotRead) hasNotSeen(c *Call) bool {
 	return c.Op != nil && slices.ContainsFunc(c.keySegments(), read.seen.values.lacks)
+}
+
+// hasSeenAKeyOf reports whether a statement may be about a row that the read has shown.
+func (read *snapshotRead) hasSeenAKeyOf(c *Call) bool {
+	if read.Op != nil {
+		return c.isGivenKeyOf(read.Call)
+	}
+	return len(c.touches()) == 0 || slices.ContainsFunc(c.touches(), func(resource string) bool {
+		return !slices.ContainsFunc(strings.Split(resource, "/")[1:], read.seen.values.lacks)
+	})
 }

@@ -34,6 +34,7 @@ func (t *Attempt) reviewSnapshots(ctx context.Context) error {
 	if !t.followsASnapshot(len(t.calls)) {
 		return nil
 	}
+	t.askWhichAddsCallCode(ctx)
 	writes := slices.DeleteFunc(slices.Clone(t.calls), func(c *Call) bool { return !c.counts() || !t.mayOverwriteRows(c) })
 	if len(writes) == 0 {
 		return nil

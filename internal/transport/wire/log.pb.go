@@ -5239,8 +5239,9 @@ type Search struct {
 	Term          string                 `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`     // unless empty, a field and its value, as package txn/search spells them
 	After         string                 `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`   // only keys that are greater
 	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
-	Decided       bool                   `protobuf:"varint,6,opt,name=decided,proto3" json:"decided,omitempty"` // the seal's decider has the collection, and makes the search again. Otherwise it found
-	Keys          []string               `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`        // these
+	Decided       bool                   `protobuf:"varint,6,opt,name=decided,proto3" json:"decided,omitempty"`     // the seal's decider has the collection, and makes the search again. Otherwise it found
+	Keys          []string               `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`            // these
+	Replaced      []string               `protobuf:"bytes,8001,rep,name=replaced,proto3" json:"replaced,omitempty"` // only in a query: the keys, in order, whose values its run does not need
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5320,6 +5321,13 @@ func (x *Search) GetDecided() bool {
 func (x *Search) GetKeys() []string {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *Search) GetReplaced() []string {
+	if x != nil {
+		return x.Replaced
 	}
 	return nil
 }
@@ -12476,7 +12484,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vreservation\x18\xa8\n" +
 	" \x01(\x0e2\x18.sluice.wire.ReservationR\vreservation\x12\x1e\n" +
 	"\n" +
-	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\"\xae\x01\n" +
+	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\"\xcb\x01\n" +
 	"\x06Search\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -12486,7 +12494,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05after\x18\x04 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x18\n" +
 	"\adecided\x18\x06 \x01(\bR\adecided\x12\x12\n" +
-	"\x04keys\x18\a \x03(\tR\x04keys\"\x82\x02\n" +
+	"\x04keys\x18\a \x03(\tR\x04keys\x12\x1b\n" +
+	"\breplaced\x18\xc1> \x03(\tR\breplaced\"\x82\x02\n" +
 	"\x02Op\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.sluice.wire.Op.KindR\x04kind\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x14\n" +

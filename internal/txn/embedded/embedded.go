@@ -189,7 +189,10 @@ func (s *Store) Search(q *wire.Search) *wire.Reply {
 	reply, size := &wire.Reply{Position: s.log.Position}, 0
 	ready := s.scan(q, func(key string) bool {
 		resource := q.Collection + "/" + key
-		base := &wire.Base{Resource: resource, Value: s.Get(resource), Position: s.log.Position}
+		base := &wire.Base{Resource: resource, Position: s.log.Position}
+		if _, replaced := slices.BinarySearch(q.Replaced, key); !replaced {
+			base.Value = s.Get(resource)
+		}
 		reply.Bases, size = append(reply.Bases, base), size+len(base.Value)
 		return size <= search.MaxBytes
 	})

@@ -245,7 +245,7 @@ func (f *fold) apply(step *driver.Step, u *usage, r *foldedRow) error {
 	case r.now.value == nil:
 		return f.insert(r, after)
 	}
-	after = u.keepRespelled(r.now.value, after)
+	after = u.keepRespelled(r.now.value, u.keepOmitted(r.now.value, after))
 	return f.update(r, after, u.changes(r.now.value, after))
 }
 

@@ -2,6 +2,7 @@ package pgdriver
 
 import (
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -32,6 +33,22 @@ func (t *table) omitted(step *driver.Step) (before value, columns []int) {
 		}
 	}
 	return before, columns
+}
+
+// keepOmitted returns to, with what from has in each column that to omits. checkOmitted cannot see what a run's own put will leave:
+//
+//	a run puts a new order with no price, and a trigger fills that in     the run puts the order again, with no price
+func (t *table) keepOmitted(from, to value) value {
+	if from == nil || !slices.Contains(to, "") {
+		return to
+	}
+	kept := slices.Clone(to)
+	for i, c := range t.columns {
+		if c.isResetBy(to[i]) {
+			kept[i] = from[i]
+		}
+	}
+	return kept
 }
 
 // checkOmitted refuses a write unless each of those columns holds its default already.

@@ -491,7 +491,7 @@ func (s *stepper) blameInsert(ctx context.Context, duplicate error) error {
 func (s *stepper) write(ctx context.Context, u *usage, after value) error {
 	r := s.records[u]
 	before := r.stored
-	after = u.keepRespelled(before.value, after)
+	after = u.keepRespelled(before.value, u.keepOmitted(before.value, after))
 	var changed []int
 	if before.value != nil && after != nil {
 		changed = u.changes(before.value, after)

@@ -9,7 +9,6 @@ var racy = []string{
 	"one-401-spends-the-token-quota",
 	"purchase-waits-behind-its-own-writes",
 	"refusal-after-a-credit-collapses",
-	"reports-stall-the-whole-cluster",
 	"rush-under-a-rate-churns-holds",
 	"store-backlog-draws-429s-for-ever",
 }
