@@ -34,7 +34,6 @@ var slow = []string{
 	"cron-step-in-a-day-field",
 	"decline-on-an-old-verdicts-value",
 	"digest-covers-unlisted-effects",
-	"done-is-refused-for-a-restored-tick",
 	"down-home-takes-every-slot",
 	"drain-aborts-slow-keyless-call",
 	"epochs-are-not-the-serial-order",
