@@ -87,6 +87,7 @@ var slow = []string{
 	"scopes-escape-max-kept-mib",
 	"sdk-refusal-disowns-a-booking",
 	"searches-escape-a-tokens-memory-bound",
+	"second-snapshot-keeps-a-caught-obstacle",
 	"slow-read-hides-the-obstacle",
 	"slow-start-parks-an-mcp-call",
 	"smtp-throttled-greeting-slows-nothing",

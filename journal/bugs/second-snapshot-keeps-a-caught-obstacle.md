@@ -1,0 +1,14 @@
+# second-snapshot-keeps-a-caught-obstacle: a workflow still waits for a service that it can do without
+
+**Open.** Found by a model that tested the operator's tools from outside.
+
+A submitted workflow charges, catches the failure of an optional snapshot, and reads a rate in a second snapshot. Both services are down, and then the rates come back. New orders commit. This one goes on aborting on the optional service, by the code for up to an hour.
+This is what remains of [caught-snapshot-becomes-the-obstacle](caught-snapshot-becomes-the-obstacle.md).
+
+**Promise.** N111, D40a and R1.
+
+**Cause.** `forgetFailedSnapshots` in `gateway/run/forcaller.go` runs only at the caller's own next call. Another snapshot is no such call.
+
+**Proposed rule.** A snapshot that begins after another has failed also shows that the run has gone on without that one.
+
+**Test.** The script `stages/second_snapshot_keeps_a_caught_obstacle.py` is expected to fail.
