@@ -7,7 +7,7 @@ This is what remains of [caught-snapshot-becomes-the-obstacle](caught-snapshot-b
 
 **Promise.** N111, D40a and R1.
 
-**Cause.** `forgetFailedSnapshots` in `gateway/run/forcaller.go` runs only at the caller's own next call. Another snapshot is no such call.
+**Cause.** `forgetFailedSnapshots` in `gateway/run/forcaller.go` runs only at the caller's own next call. Another snapshot is no such call. The order of their random ids then decides which read is the obstacle, so about half of such workflows are hit.
 
 **Proposed rule.** A snapshot that begins after another has failed also shows that the run has gone on without that one.
 

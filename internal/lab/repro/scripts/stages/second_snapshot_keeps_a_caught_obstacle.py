@@ -38,17 +38,20 @@ def ship(tx, suggest: bool) -> int:
 
 def test(rig, control):
     rig.boot(_outage.start() + OPTIONAL.replace("ADDRESS", rig.address("ads"))).worker(WORKER)
-    rig.ask("Submit", workflow="ship/7", name="ship", input={"suggest": not control})
-    assert until(lambda: int(rig.state("ship/7")["starts"]) >= 3, 80), rig.state("ship/7")
+    ids = [f"ship/{i}" for i in range(10)]  # since the snapshots' random ids decide which read counts
+    for id in ids:
+        rig.ask("Submit", workflow=id, name="ship", input={"suggest": not control})
+    assert until(lambda: all(int(rig.state(id)["starts"]) >= 3 for id in ids), 80)
     _outage.Services.down = False
-    rig.ask("Submit", workflow="ship/8", name="ship", input={"suggest": not control})
-    assert rig.state("ship/8", 40)["state"] == "COMMITTED", "a new order commits without its suggestion"
-    end = rig.state("ship/7", 25)
-    return (
-        end["state"] == "COMMITTED",
-        "COMMITTED once the rates are back",
-        f"{end['state']} after {end['starts']} starts {end.get('reason', '')}",
-    )
+    rig.ask("Submit", workflow="ship/new", name="ship", input={"suggest": not control})
+    assert rig.state("ship/new", 40)["state"] == "COMMITTED", "a new order commits without its suggestion"
+
+    def stuck():
+        return [end.get("reason", "") for end in map(rig.state, ids) if end["state"] != "COMMITTED"]
+
+    until(lambda: not stuck(), 25)
+    left = stuck()
+    return not left, "all to commit once the rates are back", f"{len(left)} of 10 that have not: {set(left)}"
 
 
 main(test)
