@@ -81,3 +81,14 @@ func (w *world) replaySearches(name string, seal *wire.Seal) {
 		}
 	}
 }
+
+func TestARepairClaimsARangeAndNotTheRecordsInIt(t *testing.T) {
+	w := newWorld(t)
+	w.playSeam("embed room", "a: put kept/1 1", "a: seal", "b: find", "c: put kept/2 2", "c: seal", "b: seal")
+	if claimed := w.machine.claims.Of(w.machine.attempts.Branches("b")[0]); len(claimed) != 1 || claimed[0] != "kept" {
+		t.Errorf("it claims %q", claimed)
+	}
+	if got := w.playSeam("d: put kept/1 3", "d: seal"); !strings.Contains(got, "d: waits for b") {
+		t.Errorf("a writer of a record that it has found:\n%s", got)
+	}
+}

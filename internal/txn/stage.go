@@ -159,10 +159,19 @@ func (m *Machine) tellGiveUp(e *wire.Effect) {
 }
 
 // cancel is fail for a person who has stopped a submission, and so needs no handler to hear of that.
-func (m *Machine) cancel(row *submissions.Row, reason string) bool {
-	if m.hasIntent(row.Workflow) {
-		return false
+// It returns why it has not. A stage may be the only record of a refusal, which must be parked before it is lost.
+func (m *Machine) cancel(row *submissions.Row, reason string) *api.Error {
+	switch {
+	case m.hasIntent(row.Workflow):
+		return api.Errorf(api.Error_SEALED, "workflow %q is being committed, which cannot be stopped now", row.Workflow)
+	case row.Stage.GetUnreadRefusal() != "" && !submissions.ParkedForRefusal(row):
+		for _, t := range slices.Clone(m.attempts.Branches(row.Workflow)) {
+			m.abort(t, api.Errorf(api.Error_SUSPENDED, "%s", row.Stage.UnreadRefusal))
+		}
+		m.submissions.Park(row, row.Stage.UnreadRefusal)
+		return api.Errorf(api.Error_INVALID, "workflow %q is parked instead, and a second cancellation will end it: %s", row.Workflow, row.Stage.UnreadRefusal)
 	}
 	m.submissions.SkipHandler(row)
-	return m.fail(row, api.Errorf(api.Error_FAILED, "%s", reason))
+	m.fail(row, api.Errorf(api.Error_FAILED, "%s", reason))
+	return nil
 }

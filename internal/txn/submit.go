@@ -216,8 +216,8 @@ func (m *Machine) steer(r *api.SteerRequest) *wire.Reply {
 			return &wire.Reply{Error: err}
 		}
 	case api.SteerRequest_CANCEL:
-		if !m.cancel(row, r.Reason) {
-			return cluster.Failure(api.Error_SEALED, "workflow %q is being committed, which cannot be stopped now", r.Workflow)
+		if err := m.cancel(row, r.Reason); err != nil {
+			return &wire.Reply{Error: err}
 		}
 		return m.blank()
 	case api.SteerRequest_DONE:

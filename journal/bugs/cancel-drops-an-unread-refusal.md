@@ -1,6 +1,6 @@
 # cancel-drops-an-unread-refusal: a cancelled stage takes the news of a refused booking with it
 
-**Open.** Found by a model that tested the operator's tools from outside.
+**Fixed.** Found by a model that tested the operator's tools from outside.
 
 A workflow charges and books. Its stage waits for a worker that is down. The booking is refused, and is given up since the stage will hear of it. The stage is then cancelled. The charge stands with no booking, and nothing is parked. Neither `submissions show`, `why` nor `cancel` mentions the refusal.
 If the cancellation comes a moment before the refusal, the booking is parked. This is what remains of [failing-stage-drops-the-alarm](failing-stage-drops-the-alarm.md).
@@ -9,6 +9,8 @@ If the cancellation comes a moment before the refusal, the booking is parked. Th
 
 **Cause.** `Machine.cancel` in `txn/stage.go` does not ask `EndsUnread`.
 
-**Proposed rule.** The cancellation of such a stage parks it with the refusal, unless it is parked for that already.
+**Fix.** Such a cancellation parks the stage with the refusal, and fails with that text. A second one ends it. That holds even if an attempt has read of the refusal, since none has committed anything about it.
 
-**Test.** The script `operator/cancel_drops_an_unread_refusal.py` is expected to fail.
+**Test.** The script of this name, which CI plays.
+
+**Cost.** One more command for the operator.

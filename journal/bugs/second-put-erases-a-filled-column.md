@@ -8,7 +8,7 @@ A workflow put a new order with no price, which an insert trigger filled in. It 
 
 **Cause.** [`checkOmitted`](put-resets-omitted-columns.md) is shown the row as the first put has written it, and not as it is stored. `step` in `gateway/run/decider.go` does not have the lane verify that guess if the call `followsAPut`. 0.3.0 resets every omitted column.
 
-**Fix.** An update assigns no column that its put omits, in a fold or step by step. The first idea was to verify the row before each such put. That would refuse two puts of a row with a default of `now()`.
+**Fix.** Where a run puts a row twice, no update assigns a column that its put omits, in a fold or step by step. The first idea was to verify the row before each such put. That would refuse two puts of a row with a default of `now()`.
 
 **Test.** `TestASecondPutLeavesAColumnThatATriggerHasFilled`, and the script of this name.
 

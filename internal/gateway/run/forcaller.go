@@ -49,6 +49,10 @@ func (o snapshotOutages) read() *wire.Payload {
 	return nil
 }
 
+func (o snapshotOutages) forgetFailed() {
+	maps.DeleteFunc(o, func(_ string, outage snapshotOutage) bool { return !outage.stalled })
+}
+
 // tellCaller follows each stall of a snapshot, and each answer. A snapshot's lock is taken before its caller's.
 func (t *Attempt) tellCaller() {
 	caller, read := t.submittedCaller, t.readInOutage()
@@ -60,6 +64,7 @@ func (t *Attempt) tellCaller() {
 		if caller.snapshotOutages == nil {
 			caller.snapshotOutages = snapshotOutages{}
 		}
+		caller.snapshotOutages.forgetFailed() // the run has caught those
 		caller.snapshotOutages[t.id.Workflow] = snapshotOutage{read, t.stalls > 0}
 		caller.reportStall(true)
 	case listed && t.outcome.GetError() == nil:
@@ -71,7 +76,7 @@ func (t *Attempt) tellCaller() {
 // forgetFailedSnapshots precedes each call, which shows that the run has gone on without them.
 func (t *Attempt) forgetFailedSnapshots() {
 	listed := len(t.snapshotOutages)
-	maps.DeleteFunc(t.snapshotOutages, func(_ string, o snapshotOutage) bool { return !o.stalled })
+	t.snapshotOutages.forgetFailed()
 	if len(t.snapshotOutages) < listed {
 		t.reportStall(false)
 	}

@@ -50,9 +50,11 @@ func (a *agent) watched(tool string, key any) pending[*api.Answer] {
 	})
 }
 
-func (a *agent) beginSnapshot() *agent {
+func (a *agent) beginSnapshot() *agent { return a.beginSnapshotAs("snapshot") }
+
+func (a *agent) beginSnapshotAs(id string) *agent {
 	s := &agent{rig: a.rig, run: 1, request: &api.BeginRequest{
-		Workflow: "snapshot", Attempt: a.request.Attempt, Snapshot: true, Caller: a.request.Workflow, CallerAttempt: a.request.Attempt,
+		Workflow: id, Attempt: a.request.Attempt, Snapshot: true, Caller: a.request.Workflow, CallerAttempt: a.request.Attempt,
 	}}
 	s.open()
 	s.attempt.ActFor(a.attempt)
@@ -152,4 +154,27 @@ func TestAReadThatARunHasGotPastIsNotItsObstacle(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestTheLatestSnapshotToFailIsItsCallersObstacle(t *testing.T) {
+	onRigWith(t, strings.Replace(companyConfig, "[runtime]", "[runtime]\ntimeout = \"60s\"", 1), func(r *rig) {
+		r.move("ann", 100)
+		for range 2 {
+			a := r.take()
+			<-a.startCall("charge", "ann", 5).done
+			r.raises = true
+			<-a.beginSnapshotAs("first").watched("profile", "cy").done
+			<-a.beginSnapshotAs("second").watched("profile", "bob").done
+			r.raises = false
+			a.abort()
+			r.must(r.gateway.Release(r.Context(), &api.Release{Workflow: "a", Grant: a.request.Grant}, a.attempt))
+			r.sleep(time.Minute)
+		}
+		caught := make(chan struct{})
+		r.slow["profile cy 0"] = caught
+		charge := r.take().startCall("charge", "ann", 5)
+		r.want("whether the next charge waits for the read that was caught", charge.waits(), false)
+		close(caught)
+		<-charge.done
+	})
 }

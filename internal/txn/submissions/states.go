@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
@@ -181,8 +180,9 @@ func (s *Table) RunNow(row *Row, named bool) {
 	}
 	switch {
 	case row.State == parked:
+		hasRead := named && ParkedForRefusal(row)
 		s.transition(row, unparked, func() {
-			if named && row.Stage != nil && strings.HasPrefix(row.Reason, row.Stage.UnreadRefusal) {
+			if hasRead {
 				row.Stage.UnreadRefusal = ""
 			}
 			row.Lost, row.Retries, row.Outrun, row.Compensated, row.WastedAnswers, row.Raised = 0, 0, 0, 0, 0, 0

@@ -125,6 +125,11 @@ func EndsUnread(row *Row) bool {
 	return row.Stage.GetUnreadRefusal() != "" && !row.Stage.LastReleaseSawRefusal
 }
 
+// ParkedForRefusal reports whether a stage is listed with the refusal that it was to make up for.
+func ParkedForRefusal(row *Row) bool {
+	return row.State == parked && row.Stage.GetUnreadRefusal() != "" && strings.Contains(row.Reason, row.Stage.UnreadRefusal)
+}
+
 // EffectGivenUp tells an effect's stage in the step that decides this, since the stage may time out before a home has ended the effect.
 func (s *Table) EffectGivenUp(effect uint64, reason string) {
 	l := s.listenerOf(effect)

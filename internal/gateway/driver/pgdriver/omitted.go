@@ -38,12 +38,12 @@ func (t *table) omitted(step *driver.Step) (before value, columns []int) {
 // keepOmitted returns to, with what from has in each column that to omits. checkOmitted cannot see what a run's own put will leave:
 //
 //	a run puts a new order with no price, and a trigger fills that in     the run puts the order again, with no price
-func (t *table) keepOmitted(from, to value) value {
-	if from == nil || !slices.Contains(to, "") {
+func (u *usage) keepOmitted(from, to value) value {
+	if u.puts < 2 || from == nil || !slices.Contains(to, "") {
 		return to
 	}
 	kept := slices.Clone(to)
-	for i, c := range t.columns {
+	for i, c := range u.columns {
 		if c.isResetBy(to[i]) {
 			kept[i] = from[i]
 		}

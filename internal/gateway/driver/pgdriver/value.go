@@ -92,6 +92,7 @@ type usage struct {
 	// overwrites says that the intent puts or deletes the record without having read it.
 	overwrites bool
 	wasRead    bool // by the run, before any put or delete
+	puts       int
 	// unknown marks the columns that were added to the configuration after the run had read the record.
 	// The run neither saw them nor meant to reset them. It is nil if there are none.
 	unknown []bool
@@ -227,6 +228,9 @@ func usages(steps []driver.Step, tableOf func(*driver.Step) (*table, error)) (of
 		u.wasRead = u.wasRead || step.Exact && !u.overwrites
 		u.writes = u.writes || record.Writes(step.Op) || step.Reservation == wire.Reservation_SHARED
 		u.overwrites = u.overwrites || (step.Op.Kind == wire.Op_PUT || step.Op.Kind == wire.Op_DELETE) && !steps[u.firstStep].Exact
+		if step.Op.Kind == wire.Op_PUT {
+			u.puts++
+		}
 		ofStep[i] = u
 	}
 	return ofStep, distinct, 0, nil
