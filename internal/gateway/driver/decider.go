@@ -129,6 +129,8 @@ type Intent struct {
 	Pass    Pass
 	// Participants names the other databases that it uses.
 	Participants []string
+	// Rehearsed is set by a driver on one database's share of an intent whose writes are taken back in any case.
+	Rehearsed bool
 	// Replay is set if the intent has committed before, and the database has lost it.
 	Replay *Replay
 }

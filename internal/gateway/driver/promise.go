@@ -36,10 +36,12 @@ type Promiser interface {
 type Reach struct {
 	Tables []string // without their schemas
 	Known  bool     // otherwise it is all those of its database
+	// RowsStandAlone says of a record tool that its write changes no other record, and that no policy decides whether its record shows.
+	RowsStandAlone bool
 }
 
 // Surveyor is a Promiser whose steps may use more than they name, as through a view, a trigger or a cascade.
 type Surveyor interface {
-	// Reach takes a tool that writes a record, or a SQL read.
+	// Reach takes a record tool, or a SQL read.
 	Reach(ctx context.Context, deadline time.Time, tool *catalog.Tool) Reach
 }

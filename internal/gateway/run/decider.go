@@ -184,12 +184,12 @@ func (t *Attempt) sealedOpaqueRead(c *Call) *wire.OpaqueRead {
 }
 
 // addDecider names a reviewed run's decider in its seal, if it has one, and returns the call of each step.
-func (t *Attempt) addDecider(seal *wire.Seal) (calls []*Call) {
+func (t *Attempt) addDecider(ctx context.Context, seal *wire.Seal) (calls []*Call) {
 	if t.sawOneMoment() {
 		return nil
 	}
 	if seal.Decline != nil {
-		return t.addDeclineDecider(seal)
+		return t.addDeclineDecider(ctx, seal)
 	}
 	calls = t.deciderCalls()
 	steps := t.steps(seal, calls)

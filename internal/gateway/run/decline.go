@@ -1,6 +1,8 @@
 package run
 
 import (
+	"bytes"
+	"context"
 	"slices"
 	"strings"
 
@@ -76,8 +78,8 @@ func less(bound *int64, n int64) *int64 {
 
 // addDeclineDecider is addDecider for a run that declines. The log knows none
 // of a decider's values, so the decider gets the run's reads, and applies none of its writes.
-func (t *Attempt) addDeclineDecider(seal *wire.Seal) (calls []*Call) {
-	if calls = t.addRehearsal(seal); calls != nil {
+func (t *Attempt) addDeclineDecider(ctx context.Context, seal *wire.Seal) (calls []*Call) {
+	if calls = t.addRehearsal(ctx, seal); calls != nil {
 		return calls
 	}
 	var steps wire.Steps
@@ -103,10 +105,10 @@ func (t *Attempt) addDeclineDecider(seal *wire.Seal) (calls []*Call) {
 	return calls
 }
 
-// addRehearsal has a database make a declining run's writes too, if an answer was given after one of them. The database
+// addRehearsal has a database make a declining run's writes too, if an answer may depend on one of them. The database
 // may round 1.005 to 1.01, so the run may have read what no serial order gives. The steps end with one that is always
 // stale. The database therefore rolls them all back, and a verdict that names that step says that all the others held.
-func (t *Attempt) addRehearsal(seal *wire.Seal) []*Call {
+func (t *Attempt) addRehearsal(ctx context.Context, seal *wire.Seal) []*Call {
 	calls := t.deciderCalls()
 	answered := func(c *Call) bool {
 		return c.Op != nil && (c.Tool.Tier == catalog.Read || c.Op.Min != nil || c.Op.Max != nil || c.Expects() || !c.stands()) || t.readsAfterAWrite(c)
@@ -118,9 +120,7 @@ func (t *Attempt) addRehearsal(seal *wire.Seal) []*Call {
 		return nil
 	}
 	last := calls[len(calls)-1]
-	followsAWrite := func(c *Call) bool {
-		return answered(c) && slices.ContainsFunc(t.calls[:c.index], func(earlier *Call) bool { return earlier.writesToDeciderOf(c) })
-	}
+	followsAWrite := func(c *Call) bool { return answered(c) && t.maySeeAWrite(ctx, c) }
 	if !last.Tool.Service.HasLane || !slices.ContainsFunc(calls, followsAWrite) {
 		return nil
 	}
@@ -129,6 +129,27 @@ func (t *Attempt) addRehearsal(seal *wire.Seal) []*Call {
 	t.nameDecider(seal, calls, steps)
 	seal.Decider.Stop = uint32(len(steps.Steps))
 	return calls
+}
+
+// maySeeAWrite reports whether c follows a write in its database, unless that is known to leave c's record alone.
+// So an order that is refused a charge takes no lock on the popular account that it has credited first.
+func (t *Attempt) maySeeAWrite(ctx context.Context, c *Call) bool {
+	standsAlone := func(of *Call) (alone bool) {
+		if of.Op != nil {
+			t.unlocked(func() { alone = t.runner.Relay.Reach(ctx, of.Tool).RowsStandAlone })
+		}
+		return alone
+	}
+	return slices.ContainsFunc(t.calls[:c.index], func(earlier *Call) bool {
+		if !earlier.writesToDeciderOf(c) {
+			return false
+		}
+		if !standsAlone(c) || !standsAlone(earlier) || earlier.Resources[0] == c.Resources[0] {
+			return true
+		}
+		b := t.bases[c.Resources[0]]
+		return b == nil || !bytes.Equal(t.valueBefore(c, b), b.Value) // which a rehearsal has found
+	})
 }
 
 // staleStep returns a step like c's that is always stale: a check that no value passes, or a read with a result that none has.

@@ -209,7 +209,7 @@ func (t *Attempt) prepare(ctx context.Context, e *ending) (event, error) {
 
 func (t *Attempt) completeSeal(ctx context.Context, e *ending) error {
 	seal, r := e.seal, e.request
-	e.unsent, e.steps = seal, t.addDecider(seal)
+	e.unsent, e.steps = seal, t.addDecider(ctx, seal)
 	if err := t.checkPreparable(seal, e.steps); err != nil {
 		return err
 	}

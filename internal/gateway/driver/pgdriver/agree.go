@@ -36,13 +36,6 @@ func (j *joint) agree(ctx context.Context) error {
 		return err
 	}
 	defer j.adaptSize(lane, j.size)
-	if err := j.applyUntilAgreed(ctx); err != nil || !isJointRehearsal(j.batch.Intents[0]) || j.foregone[0] != nil {
-		return err
-	}
-	failed := func(p *part) bool { return p.turnsDown(0) && precedence(p.verdicts[0]) != afterEveryStep }
-	if !slices.ContainsFunc(j.parts, failed) {
-		j.foregone[0] = &wire.Verdict{Kind: wire.Verdict_STALE, Step: uint32(len(j.batch.Intents[0].Steps))}
-	}
 	return j.applyUntilAgreed(ctx)
 }
 
@@ -54,16 +47,6 @@ func (j *joint) adaptSize(lane *laneSession, tried int) {
 	} else if tried == lane.agreeable {
 		lane.agreeable += tried / 4
 	}
-}
-
-// isJointRehearsal reports whether a joint intent ends with a check that no value passes, and so asks only if its other steps hold
-// together. That check would free one database's locks before another had its own. So it is left out, and the intent is undone afterwards.
-func isJointRehearsal(intent driver.Intent) bool {
-	if len(intent.Participants) == 0 || len(intent.Steps) == 0 {
-		return false
-	}
-	last := intent.Steps[len(intent.Steps)-1].Op
-	return last.GetKind() == wire.Op_CHECK && last.Min != nil && last.Max != nil && *last.Min > *last.Max && !last.Refused
 }
 
 func (j *joint) applyUntilAgreed(ctx context.Context) error {
@@ -98,9 +81,6 @@ func (j *joint) applyUntilAgreed(ctx context.Context) error {
 
 // fit cuts the batch to what every part's transaction can take.
 func (j *joint) fit(ctx context.Context) error {
-	if first := slices.IndexFunc(j.batch.Intents[:j.size], isJointRehearsal); first >= 0 {
-		j.size = max(1, first)
-	}
 	for _, p := range j.parts {
 		if p.singly {
 			j.size = 1
@@ -136,6 +116,9 @@ func (p *part) disagrees() bool { return !p.applied || p.firstDisagreement() < l
 
 func (p *part) firstDisagreement() int {
 	for i, intent := range p.intents {
+		if intent.Rehearsed && p.accepted(i) { // which has left nothing to undo
+			continue
+		}
 		if len(intent.Steps) > 0 && p.accepted(i) == p.joint.turnedDown(i) {
 			return i
 		}
@@ -278,8 +261,11 @@ func (p *part) confirm(ctx context.Context) error {
 		if !p.accepted(i) || len(a.Participants) == 0 {
 			continue
 		}
+		unlocked := slices.Clone(a.foundAbsent)
 		for _, n := range absences(a.Steps) {
-			u := a.uses[n]
+			unlocked = append(unlocked, a.uses[n])
+		}
+		for _, u := range unlocked {
 			absent = append(absent, u.build().query("SELECT sluice_unexpected() FROM "+u.Qualified+" t WHERE "+u.hasKey))
 		}
 		for n, step := range a.Steps {
@@ -326,8 +312,11 @@ func (j *joint) verdicts() []*wire.Verdict {
 	verdicts := make([]*wire.Verdict, j.size)
 	for i := range verdicts {
 		v := cmp.Or(j.foregone[i], j.firstFailure(i), &wire.Verdict{Kind: wire.Verdict_ACCEPTED})
+		if v.Kind == wire.Verdict_ACCEPTED && isJointRehearsal(j.batch.Intents[i]) {
+			v = &wire.Verdict{Kind: wire.Verdict_STALE, Step: uint32(len(j.batch.Intents[i].Steps))}
+		}
 		for _, p := range j.parts {
-			if p.accepted(i) {
+			if p.accepted(i) && v.Kind == wire.Verdict_ACCEPTED {
 				v.Rows = append(v.Rows, p.verdicts[i].Rows...)
 				v.Overwritten = append(v.Overwritten, p.verdicts[i].Overwritten...)
 			}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -124,6 +125,17 @@ func (l *longAttempts) restAfter(excess time.Duration) {
 	if due := time.Now().Add(restFactor * max(0, excess)); due.After(l.due) && !l.unrationed {
 		l.due = due
 	}
+}
+
+// rehearsalsTime is how much of a transaction that has other work goes to the intents of declining runs. No script can hold one, so each takes several round trips.
+const rehearsalsTime = 50 * time.Millisecond
+
+func (a *attempt) cannotCommit() bool { return a.Rehearsed || endsStale(a.Steps) }
+
+// hasRehearsedEnough reports whether the first of some attempts cannot commit, and must make way for one that can.
+func (t *transaction) hasRehearsedEnough(attempts []*attempt) bool {
+	mayCommit := func(a *attempt) bool { return !a.cannotCommit() }
+	return t.rehearsed >= rehearsalsTime && !t.driver.long.unrationed && attempts[0].cannotCommit() && slices.ContainsFunc(attempts, mayCommit)
 }
 
 func busyWithSlowIntents() *wire.Verdict {

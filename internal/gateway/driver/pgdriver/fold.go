@@ -181,7 +181,7 @@ func (f *fold) judgeIntent(in *foldedIntent, apply func(*driver.Step, *usage, *f
 
 func (in *foldedIntent) applyAll(apply func(*driver.Step, *usage, *foldedRow) error) (step int, err error) {
 	// A rehearsal's rows are all locked at once, in every database. But it writes nothing, so nothing would confirm an absent one.
-	if isJointRehearsal(*in.Intent) && slices.ContainsFunc(in.rows, func(r *foldedRow) bool { return r.start == nil }) {
+	if isJointRehearsal(*in.Intent) && in.restsOnAnAbsentRow() {
 		return 0, errUnfoldable
 	}
 	if step, err := in.checkLocked(); err != nil {

@@ -143,14 +143,24 @@ func (a *attempt) onlyLogs(ctx context.Context, conn *pgconn.PgConn) bool {
 		if u == nil || u.Rules || u.Cascades || a.Steps[i].Op.Kind == wire.Op_DELETE {
 			return false
 		}
-		f, err := foldingOf(ctx, conn, u.table)
-		if err != nil || f.loggers == nil {
+		if f, err := foldingOf(ctx, conn, u.table); err == nil && f.loggers != nil {
+			checks[u.table] = f.loggers.unaltered()
+		} else if !onlyTouchesItsRow(ctx, conn, u.table) {
 			return false
 		}
-		checks[u.table] = f.loggers.unaltered()
 	}
 	_, err := exchange(ctx, conn, slices.Collect(maps.Values(checks))...)
 	return err == nil
+}
+
+// onlyTouchesItsRow reports whether a table's triggers do no more than one that keeps an updated_at column.
+func onlyTouchesItsRow(ctx context.Context, conn *pgconn.PgConn, t *table) bool {
+	if l, _ := confinedTriggersOf(ctx, conn, t); l == nil {
+		return false
+	}
+	var inPartition string
+	_, err := exchange(ctx, conn, query{sql: partitionTriggersSQL, params: texts(t.Qualified), onRow: scan(&inPartition)})
+	return err == nil && inPartition == "f"
 }
 
 // loggersUnaltered returns the queries that fail if the table's loggers have changed, or if the session has compiled

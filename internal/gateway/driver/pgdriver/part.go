@@ -51,7 +51,7 @@ func (p *part) take(intents []driver.Intent) {
 		p.intents, p.places, p.verdicts = append(p.intents, whole), append(p.places, make([]int, 0, len(whole.Steps))), append(p.verdicts, nil)
 		p.intents[i].Steps = make([]driver.Step, 0, len(whole.Steps))
 		if isJointRehearsal(whole) {
-			whole.Steps = whole.Steps[:len(whole.Steps)-1]
+			whole.Steps, p.intents[i].Rehearsed = whole.Steps[:len(whole.Steps)-1], true
 		}
 		for place, step := range whole.Steps {
 			if step.Service().Name == p.driver.service.Name {
@@ -66,7 +66,7 @@ func (p *part) decisionName() string { return decisionName(p.driver.service.Name
 
 func (p *part) accepted(i int) bool { return p.verdicts[i].GetKind() == wire.Verdict_ACCEPTED }
 func (p *part) wrote(i int) bool {
-	return p.accepted(i) && slices.ContainsFunc(p.intents[i].Steps, writes)
+	return p.accepted(i) && !p.intents[i].Rehearsed && slices.ContainsFunc(p.intents[i].Steps, writes)
 }
 
 // within limits the lane's wait for a participant to so many quarters of its time-out. It leaves

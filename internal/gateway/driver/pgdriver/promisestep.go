@@ -13,6 +13,9 @@ import (
 
 // applyPass is applyAll for any kind of intent. No script can hold a pass, or a step on a table that has a held column.
 func (s *stepper) applyPass(ctx context.Context) error {
+	if s.Rehearsed {
+		return s.rehearseInPlace(ctx)
+	}
 	if s.Pass.Kind == wire.Pass_ORDINARY {
 		return s.applyAll(ctx)
 	}

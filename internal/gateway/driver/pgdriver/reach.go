@@ -76,6 +76,7 @@ func (d *Driver) reachOfWrite(ctx context.Context, conn *pgconn.PgConn, tool *ca
 		return driver.Reach{}, err
 	}
 	reach, err := askReach(ctx, conn, query{sql: writeReachSQL, params: texts(t.Qualified, strconv.FormatBool(tool.Deletes()))})
+	reach.RowsStandAlone = reach.Known && !t.RowSecurity
 	if err != nil || !t.Triggers {
 		return reach, err
 	}

@@ -146,6 +146,9 @@ func (d *Driver) prepareRehearsal(ctx context.Context, conn *pgconn.PgConn, a *a
 func (t *transaction) rehearse(ctx context.Context, a *attempt) ([]byte, error) {
 	s := t.newStepper(a, t)
 	s.rehearsing = true
+	if _, err := t.send(ctx, a.awaitOtherRehearsals()...); err != nil {
+		return nil, err
+	}
 	if err := s.read(ctx, a.distinct...); err != nil {
 		return nil, err
 	}
@@ -162,6 +165,28 @@ func (t *transaction) rehearse(ctx context.Context, a *attempt) ([]byte, error) 
 		return nil, err
 	}
 	return s.records[a.uses[len(a.uses)-1]].json, nil
+}
+
+// awaitOtherRehearsals has those of all gateways queue outside a row, so that the lane finds at most one ahead of it there. Otherwise:
+//
+//	twenty rehearsals wait for a popular row     the lane's wait behind them runs out, and it sends all that row's workflows back
+//
+// The user's code may reach any row, so its steps have one queue.
+func (a *attempt) awaitOtherRehearsals() (locks []query) {
+	var queues []string
+	for i, u := range a.uses {
+		if runsUserCode(&a.Steps[i], u) {
+			queues = append(queues, "")
+		}
+		if u != nil {
+			queues = append(queues, u.resource())
+		}
+	}
+	slices.Sort(queues)
+	for _, queue := range slices.Compact(queues) {
+		locks = append(locks, query{sql: "SELECT pg_catalog.pg_advisory_xact_lock(pg_catalog.hashtextextended($1, 0))", params: texts("sluice rehearsal " + queue)})
+	}
+	return locks
 }
 
 // applyGranted applies the steps, apart from those that their records refuse.

@@ -102,7 +102,7 @@ func (t *transaction) newScript(intentsLeft int) *script {
 
 // mayScript reports whether an attempt is worth a forecast.
 func (t *transaction) mayScript(a *attempt) bool {
-	return !t.driver.unscripted && a.Replay == nil && a.foregone == nil && !a.long && a.turn == nil && a.surprises < maxSurprises &&
+	return !t.driver.unscripted && a.Replay == nil && !a.Rehearsed && a.foregone == nil && !a.long && a.turn == nil && a.surprises < maxSurprises &&
 		a.userSteps <= maxScriptedCalls && !t.mayCatchCancels(a) &&
 		!t.mayDefineASetting(a) && // its successor would run before its settings are looked at
 		a.Pass.Kind == wire.Pass_ORDINARY && !slices.ContainsFunc(a.distinct, (*usage).mayBeHeld) &&

@@ -108,7 +108,7 @@ func (s *stepper) readFirst(ctx context.Context) error {
 	return nil
 }
 
-func (s *stepper) applyAll(ctx context.Context) error {
+func (s *stepper) applyEach(ctx context.Context) error {
 	for i := range s.Steps {
 		s.step = i
 		apply := func() error { return s.apply(ctx, &s.Steps[i], s.uses[i]) }
@@ -117,6 +117,13 @@ func (s *stepper) applyAll(ctx context.Context) error {
 		}
 	}
 	s.step = -1
+	return nil
+}
+
+func (s *stepper) applyAll(ctx context.Context) error {
+	if err := s.applyEach(ctx); err != nil {
+		return err
+	}
 	s.outdate()
 	err := s.timed(false, func() error { return s.executor.checkConstraints(ctx) })
 	if err == nil && s.readsTwice {
@@ -305,7 +312,7 @@ func (s *stepper) verdict(accepted bool) *wire.Verdict {
 		noteOverwritten(v, u, s.records[u].initial)
 		if !accepted {
 			s.report(v, u, s.records[u].initial)
-		} else if u.writes && s.Pass.Kind.Writes() {
+		} else if u.writes && s.Pass.Kind.Writes() && !s.Rehearsed {
 			s.report(v, u, s.records[u].json)
 		}
 	}

@@ -57,7 +57,8 @@ type transaction struct {
 
 	verdicts        []*wire.Verdict
 	reported        int
-	subtransactions int // that its accepted intents may have made
+	subtransactions int           // that its accepted intents may have made
+	rehearsed       time.Duration // see rehearsalsTime
 }
 
 // attempt is an intent on its way through one transaction.
@@ -71,6 +72,7 @@ type attempt struct {
 	userSteps      int           // how many of its steps run the user's code
 	userWrites     bool          // some of those are not reads
 	readsTwice     bool          // see stepper.readCommitted
+	foundAbsent    []*usage      // by a joint rehearsal, which keeps no lock on them
 }
 
 // tries is what an intent's earlier tries mean for its next one.
@@ -272,7 +274,7 @@ func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
 	defer func() { t.lockLimit = nil }() // a cancellation would end the COMMIT's wait for a standby
 	t.plain = !slices.ContainsFunc(attempts, func(a *attempt) bool { return !a.isPlain() })
 	defer t.confirmTraits()
-	t.scriptLength, t.subtransactions = longScript, 0
+	t.scriptLength, t.subtransactions, t.rehearsed = longScript, 0, 0
 	t.pending = slices.Concat(t.pending, t.typeChecks, []query{{sql: "SAVEPOINT intent"}}, t.limits())
 	if err := t.readAhead(ctx, attempts); err != nil {
 		return err
@@ -305,12 +307,12 @@ func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
 // advance decides the first of the attempts or prepares its next try, and decides as many of the others as fit in one script.
 func (t *transaction) advance(ctx context.Context, attempts []*attempt) error {
 	s := t.newScript(len(attempts))
-	for _, a := range attempts[:min(len(attempts), t.scriptLength)] {
+	for i, a := range attempts[:min(len(attempts), t.scriptLength)] {
 		if a.foregone == nil {
 			a.foregone = t.turnAwayIfBlocked(a)
 		}
 		slow, due := t.driver.long.isSlow(a.Steps)
-		if a.foregone == nil && !a.keepsTurn && slow && !due && !a.long {
+		if a.foregone == nil && !a.keepsTurn && !a.long && (slow && !due || t.hasRehearsedEnough(attempts[i:])) {
 			a.foregone = busyWithSlowIntents()
 		}
 		if !s.add(ctx, a) || a.foregone == nil && slow { // its time decides whether the next slow intent is due
@@ -357,10 +359,14 @@ func (t *transaction) applyStepwise(ctx context.Context, a *attempt) (*wire.Verd
 	a.tried, t.waiting = true, a.turn
 	verdict, step, err := t.newStepper(a, t).decide(ctx)
 	t.waiting = nil
-	if a.turn == nil {
-		t.driver.long.charge(a.Steps, time.Since(began))
-	} else {
-		t.driver.starved.spent(a.turn, min(time.Since(began), longestTurn), err == nil)
+	switch took := time.Since(began); {
+	case a.turn != nil:
+		t.driver.starved.spent(a.turn, min(took, longestTurn), err == nil)
+	case !a.cannotCommit() || took > rehearsalsTime: // or its round trips would make those that commit look slow
+		t.driver.long.charge(a.Steps, took)
+	}
+	if a.cannotCommit() {
+		t.rehearsed += time.Since(began)
 	}
 	if a.long {
 		t.driver.long.spent(a.Steps, time.Since(began)-a.turn.allowance())
