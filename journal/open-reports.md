@@ -36,7 +36,7 @@ Two things were seen and not traced. A `get` was twice repaired to an outdated v
 | [long-401-or-quota-parks-effects](bugs/long-401-or-quota-parks-effects.md) | An effect that gets only 401 or 429 for all of `key_lifetime` is parked |
 | upgrade-switch-window | A worker of 0.2.0 that connects at the switch can pass a held call unchecked |
 | overfull-database-collapses, real-day-collapses, peak-day-collapses | Past a lane's capacity, commits fall and workflows fail |
-| crowded-drains-only-by-deadlines, dry-account-cliff, a convoy behind another program's writes | Waits grow without bound |
+| crowded-drains-only-by-deadlines, dry-account-cliff | Waits grow without bound |
 | job-queue-gets-a-tenth, wide-claims-exceed-their-tenth | Rests give a queue too little time, or writers |
 | cut-off-gateway-fills-a-services-slots, one-key-delays-the-others | Unrelated work waits |
 | starved-gateway-aborts-a-waiter-as-idle, result-collector-thrashes, sick-gateway-unexplained-stall | Starved nodes waste or abort work |

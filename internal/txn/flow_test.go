@@ -137,7 +137,10 @@ func (f *flow) step(verb string, a arguments) {
 		}
 	case "seal":
 		f.run.Ask, f.run.Snapshot, f.firm = f.ask(a), a.named["is"] == "snapshot", a.named["clock"] == "runs"
+		f.run.PassingPauseMs = uint32(f.duration(a.named["passing"]).Milliseconds())
 		f.seal(f.duration(a.named["budget"]))
+	case "read-in-lane":
+		f.run.OpaqueReads = append(f.run.OpaqueReads, &wire.OpaqueRead{Resources: a.words, Rechecked: true})
 	case "decline":
 		f.run.Decline = api.Errorf(api.Error_REQUESTED, "it declines")
 		f.seal(0)

@@ -175,7 +175,13 @@ func (m *Machine) sendBack(t *attempts.Attempt, seal *wire.Seal, v *wire.Verdict
 				reply.Bases[i] = &wire.Base{Resource: b.Resource, State: wire.Base_ASK_SERVICE}
 			}
 		}
+		yields := m.claims.NoteStaleVerdict(t, seal)
 		m.startRepair(t, seal, reply)
+		if yields {
+			m.claims.Release(t)
+		} else if m.intents.IsPassedBy(seal) {
+			m.claims.Prolong(t, seal.PassingPauseMs)
+		}
 	}
 	t.ActiveUs = m.log.ClockUs
 	m.endWaits(t, reply)

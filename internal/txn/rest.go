@@ -11,7 +11,7 @@ import (
 
 // restingRead returns a resource for whose rest a stale seal's repair must wait, or "".
 func (m *Machine) restingRead(t *attempts.Attempt, seal *wire.Seal) string {
-	for _, resource := range claims.WideReads(seal) {
+	for _, resource := range append(claims.WideReads(seal), m.claims.UnnamedReads(t, seal)...) {
 		if m.claims.Rests(t, resource, seal.BudgetMs) {
 			return resource
 		}

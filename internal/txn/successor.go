@@ -21,7 +21,7 @@ const quickRepairUs = 100_000
 // makeWayForSuccessor follows the start of an intent, whose locks take the place of its claims. So adds follow it in its own batch.
 // A slow repair keeps its claims. If another program made it stale, those adds would spoil its next run too.
 func (m *Machine) makeWayForSuccessor(t *attempts.Attempt) {
-	if m.hasSuccessor(t) && m.claims.HeldUs(t) < quickRepairUs+m.intents.VerdictWithinUs(t) {
+	if m.hasSuccessor(t) && m.claims.UnnamedReads(t, t.Seal()) == nil && m.claims.HeldUs(t) < quickRepairUs+m.intents.VerdictWithinUs(t) {
 		m.claims.Release(t)
 	}
 }

@@ -45,7 +45,7 @@ func (m *Machine) validate(t *attempts.Attempt, seal *wire.Seal) (repair *wire.R
 	}
 	repair.Bases, m.scratch.bases = bases, bases
 	for i, opaqueRead := range seal.OpaqueReads {
-		if m.invalidated(t, opaqueRead.Resources, opaqueRead.Since) {
+		if !m.intents.IsPassedBy(seal) && m.invalidated(t, opaqueRead.Resources, opaqueRead.Since) {
 			stale.OpaqueReads = append(stale.OpaqueReads, uint32(i))
 			valid = false
 		}
@@ -112,5 +112,8 @@ func (m *Machine) claimReads(t *attempts.Attempt, seal *wire.Seal) {
 	m.claims.ClaimQuiet(t, seal.Unsteady) // or other workflows' entries could raise their versions for ever
 	for _, s := range seal.Searches {
 		m.claims.Claim(t, search.Resource(s), frontier.Read)
+	}
+	for _, resource := range m.claims.UnnamedReads(t, seal) {
+		m.claims.Claim(t, resource, frontier.Read)
 	}
 }

@@ -1,11 +1,16 @@
 # report-stalls-orders: a report over two databases holds up unrelated orders
 
-**Open.** Found by a model that adopted Sluice as a shipper would.
+**Fixed,** from level 5. Found by a model that adopted Sluice as a shipper would.
 
 **How it showed.** Orders waited 8 s, as long as another order's carrier call.
 
-**Cause,** by reading. The snapshot's repair claims whole collections, and then waits for open promises.
+**Cause.** A snapshot of two databases is validated. Its reads and its seal each waited for every open promise on their tables, and kept new ones off meanwhile.
 
-**What is left to try.** No fix has been tried. It could wait for them with no claim.
+**Fix.** A snapshot has no effect, so it may come before any open promise, as a snapshot of one database always has. If only lanes change what it reads, they alone validate it, and it waits for no intent (P31). The script's orders now take at most 0.11 s.
 
-**Test.** The script `shipper/report_stalls_orders.py`, which CI expects to fail.
+To wait for the promises with no claim, as first proposed, would starve the report on a table that is always promised. To pass them and do nothing else would use up its sixteen stale verdicts while they end.
+So a stale one pauses under its claims, for a time that doubles. That outwaits the common calls, and not the rare slow one.
+
+**Tests.** `snapshot_passes_a_promise`, and the script `shipper/report_stalls_orders.py`.
+
+**Cost.** Such a snapshot may be run up to twelve times more. Under heavy traffic, orders still wait for about as long as most calls take. If promises keep ending for over 4 s, the report waits for all of them, as before.

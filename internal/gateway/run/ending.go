@@ -214,6 +214,7 @@ func (t *Attempt) completeSeal(ctx context.Context, e *ending) error {
 		return err
 	}
 	t.nameTables(ctx, seal, e.steps)
+	t.markPassing(seal)
 	if err := t.addReadDigests(ctx, seal); err != nil {
 		return err
 	}
@@ -275,7 +276,7 @@ func (t *Attempt) takeFreshFacts(ctx context.Context, e *ending) error {
 	for _, i := range reply.Stale.Searches {
 		t.forgetListings(func(s *wire.Search) bool { return nameOfListing(s) == nameOfListing(seal.Searches[i]) })
 	}
-	return nil
+	return t.pauseAfterPassing(ctx, seal, reply)
 }
 
 // ReviewPause is the end of a run that has a question. It changes the release of a run that may not ask it.

@@ -179,6 +179,8 @@ func (t *Attempt) opaqueRead(ctx context.Context, c *Call) (err error) {
 	l := &opaqueRead{OpaqueRead: &wire.OpaqueRead{Resources: c.Resources}}
 	if c.moment != nil {
 		l.Since, l.confirmed = c.moment.position, true
+	} else if t.passesIntents() {
+		l.confirmed = true // by its lane
 	} else if len(c.Resources) > 0 {
 		if l.Since, err = t.awaitQuiet(ctx, c); err != nil {
 			return err

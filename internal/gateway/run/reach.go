@@ -25,7 +25,11 @@ const (
 // nameTables follows addDecider, and takes its calls.
 func (t *Attempt) nameTables(ctx context.Context, seal *wire.Seal, calls []*Call) {
 	decider := seal.Decider
-	if len(calls) == 0 || decider.GetKind() != wire.Decider_LANE || seal.Decline != nil || !t.runner.namesTables() || !t.runner.View.Catalog().HasDecidingTool() {
+	if len(calls) == 0 || decider.GetKind() != wire.Decider_LANE || seal.Decline != nil || !t.runner.namesTables() {
+		return
+	}
+	if !t.runner.View.Catalog().HasDecidingTool() {
+		decider.TablesWritten = t.writtenWithoutName(ctx, calls)
 		return
 	}
 	var read, written []string
@@ -48,6 +52,19 @@ func (t *Attempt) nameTables(ctx context.Context, seal *wire.Seal, calls []*Call
 	slices.Sort(read)
 	slices.Sort(written)
 	decider.TablesRead, decider.TablesWritten = slices.Compact(read), slices.Compact(written)
+}
+
+// writtenWithoutName is all that the log needs where there are no promises: the databases in which a write may reach any row (P32).
+func (t *Attempt) writtenWithoutName(ctx context.Context, calls []*Call) (written []string) {
+	for _, c := range calls {
+		if c.Op == nil || !record.Writes(c.opAsTold()) {
+			continue
+		}
+		if everything := wire.TableResource(c.Tool.Service.Name, allTables); !slices.Contains(written, everything) && slices.Contains(t.tablesReachedBy(ctx, c.Tool), everything) {
+			written = append(written, everything)
+		}
+	}
+	return written
 }
 
 func reservationOf(seal *wire.Seal, c *Call) wire.Reservation {

@@ -356,7 +356,8 @@ type company struct {
 	hotel          *hotel
 	slow           map[string]chan struct{} // by request: it takes effect at once, and is answered when this closes
 
-	verdict *wire.Verdict // on the next intent
+	verdict                    *wire.Verdict // on the next intent
+	rowsStandAlone, reachesAll bool          // see Reach
 }
 
 func newCompany() *company {

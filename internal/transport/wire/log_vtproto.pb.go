@@ -4904,6 +4904,15 @@ func (m *Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PassingPauseMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassingPauseMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.SawRefusal {
 		i--
 		if m.SawRefusal {
@@ -15216,6 +15225,9 @@ func (m *Seal) SizeVT() (n int) {
 	}
 	if m.SawRefusal {
 		n += 4
+	}
+	if m.PassingPauseMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.PassingPauseMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -29859,6 +29871,25 @@ func (m *Seal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SawRefusal = bool(v != 0)
+		case 8500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassingPauseMs", wireType)
+			}
+			m.PassingPauseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassingPauseMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

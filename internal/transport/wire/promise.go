@@ -48,3 +48,8 @@ func (in *Intents) Orphans(database string) (before uint64, unsettled *LostPromi
 	}
 	return before, unsettled
 }
+
+// PassesIntents reports whether the seal is a snapshot's that only lanes validate.
+func (s *Seal) PassesIntents() bool {
+	return s.PassingPauseMs != 0 && s.Snapshot && s.Decider.GetKind() == Decider_LANE
+}

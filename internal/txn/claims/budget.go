@@ -27,6 +27,16 @@ func (c *Table) setBudget(h *claimant, estimateMs uint32) {
 	c.budgets.ReplaceOrInsert(h)
 }
 
+// Prolong adds a pause of the attempt's gateway to its budget, if that is running.
+func (c *Table) Prolong(t *attempts.Attempt, pauseMs uint32) {
+	if c.HasBudget(t) {
+		h := c.claimant(t)
+		c.budgets.Delete(h)
+		h.ClaimsUntilUs += int64(min(pauseMs, maxBudgetMs)) * 1000
+		c.budgets.ReplaceOrInsert(h)
+	}
+}
+
 // KeepUntil moves the end of an attempt's budget, if that is running. Claims that are kept for a person do not count as a repair's time.
 func (c *Table) KeepUntil(t *attempts.Attempt, us int64) {
 	if c.HasBudget(t) {

@@ -33,7 +33,7 @@ func (c *Table) Gate(t *attempts.Attempt, seal *wire.Seal) *Blocker {
 			return o
 		}
 	}
-	return nil
+	return c.unnamedBlocker(t, seal)
 }
 
 // Blocker returns an older attempt whose claim conflicts with one use of a resource, or nil.

@@ -70,7 +70,7 @@ func (c *Table) Rests(t *attempts.Attempt, resource string, estimateMs uint32) b
 //
 //	A waits out a long rest, and is repaired with no claim     B has its turn meanwhile, so A is stale and meets the next rest
 func (c *Table) IsOwedATurn(t *attempts.Attempt, seal *wire.Seal) bool {
-	return !c.loadCostsATurn() && c.needUs(t, seal.BudgetMs) > briefUs && len(WideReads(seal)) > 0
+	return !c.loadCostsATurn() && c.needUs(t, seal.BudgetMs) > briefUs && len(WideReads(seal))+len(c.UnnamedReads(t, seal)) > 0
 }
 
 // hasTurnOn reports whether an attempt's turn is running, and has claimed what it reads of a resource.

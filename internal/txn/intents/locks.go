@@ -2,6 +2,7 @@ package intents
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -240,6 +241,9 @@ func (in *Table) unlock(t *attempts.Attempt, seal *wire.Seal) {
 // The seal claims what it waits for. Otherwise, on a record that gets a stream of adds, there would
 // always be another intent by the time that the last one had its verdict.
 func (in *Table) Blocker(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
+	if in.IsPassedBy(seal) {
+		return cmp.Or(in.awaitBranches(t), in.awaitAside(seal))
+	}
 	if o := in.awaitPromises(t, seal); o != nil {
 		return o
 	}
@@ -249,11 +253,23 @@ func (in *Table) Blocker(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
 	return in.blocker(t, seal) // which allocates
 }
 
-func (in *Table) blocker(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
+// IsPassedBy reports whether a seal is a snapshot's that only lanes validate (P31). It has no effect, so it may come before any open promise.
+func (in *Table) IsPassedBy(seal *wire.Seal) bool {
+	return seal.PassesIntents() && !in.holdsSnapshotsUp()
+}
+
+func (in *Table) awaitBranches(t *attempts.Attempt) *claims.Blocker {
 	for _, branch := range in.attempts.Branches(t.Id.Workflow) {
 		if branch.HasIntent {
 			return &claims.Blocker{Resource: "(its id)", Holder: branch, AtGate: true}
 		}
+	}
+	return nil
+}
+
+func (in *Table) blocker(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
+	if o := in.awaitBranches(t); o != nil {
+		return o
 	}
 	if holder := in.underOtherIndexes(seal); holder != nil {
 		return &claims.Blocker{Resource: "(a change of indexes)", Holder: holder, AtGate: true}
