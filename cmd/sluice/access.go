@@ -53,7 +53,7 @@ func tokenCommand() *cobra.Command {
 		return nil
 	})
 	cmd.Flags().BoolVar(&caller.HighPriority, "high-priority", false, "let a worker submit workflows with the priority high")
-	cmd.Flags().StringSliceVar(&caller.Resources, "resources", nil, "the first segments of the resources that those functions may name; any by default")
+	cmd.Flags().StringSliceVar(&caller.Resources, "resources", nil, "the first segments of the resources that those functions may name; none by default, unless --tools or --offers is *")
 	cmd.Flags().StringSliceVar(&caller.Signals, "signals", nil, "the ids that a signaller may signal, among those of the workers with its NAME")
 	cmd.Flags().IntVar(&caller.MaxOpen, "max-open", 50_000, "how many workflows a worker may have open on each gateway")
 	cmd.Flags().IntVar(&caller.MaxStreams, "max-streams", 5000, "how many SDK clients may use the token on each gateway")

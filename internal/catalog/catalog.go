@@ -112,11 +112,13 @@ type Service struct {
 	// Secrets are the values that its settings took from the environment, which no error may quote.
 	// Credentials are those of them, or the parts of them, that no result may hold either.
 	Secrets, Credentials []string
-	public               []string // the variables that are plain settings
-	function             string   // of a hosted service: its name without its version
-	refusal              refusal  // of its buffered writes
-	declaresDedupe       bool
-	keepsDocuments       bool // runtime.records names it
+	// Keys are the values whose place or variable is named like a credential's. They are secret even if they are short.
+	Keys           []string
+	public         []string // the variables that are plain settings
+	function       string   // of a hosted service: its name without its version
+	refusal        refusal  // of its buffered writes
+	declaresDedupe bool
+	keepsDocuments bool // runtime.records names it
 
 	optional optionalArguments // of a hosted function
 }

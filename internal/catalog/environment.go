@@ -11,6 +11,9 @@ import (
 
 var variablePattern = regexp.MustCompile(`\$\{\w+\}`)
 
+// keyPattern matches the name of a header, a parameter or a variable whose value is no mere setting.
+var keyPattern = regexp.MustCompile(`(?i)(auth|authorization|cookie|credentials?|key|pass(code|phrase|wd|word)?|pin|pwd?|secret|session|sig|signature|token)[-_]?\d*$`)
+
 // expand reads a string, replaces each ${NAME} in it, and notes those values as secrets.
 func expand(t *table, key string, service *Service) (text string, complete bool) {
 	complete = true
@@ -25,6 +28,9 @@ func expand(t *table, key string, service *Service) (text string, complete bool)
 			return value
 		}
 		service.Secrets = append(service.Secrets, value)
+		if keyPattern.MatchString(key) || keyPattern.MatchString(name) {
+			service.Keys = append(service.Keys, value)
+		}
 		if key != "url" { // an address is no credential, and results have links that start with it
 			service.Credentials = append(service.Credentials, value)
 		}
@@ -63,8 +69,32 @@ func parseURL(t *table, service *Service, schemes ...string) *url.URL {
 	}
 	if err == nil {
 		service.Credentials = append(service.Credentials, credentialsIn(parsed, service.Secrets)...)
+		service.Keys = append(service.Keys, fromEnvironment(keysIn(parsed), service.Secrets)...)
 	}
 	return parsed
+}
+
+// keysIn returns a URL's password, and the values of the parameters that are named like credentials.
+func keysIn(address *url.URL) []string {
+	password, _ := address.User.Password()
+	keys := []string{cmp.Or(password, address.User.Username())} // a user without a password is a token
+	for name, values := range address.Query() {
+		if keyPattern.MatchString(name) {
+			keys = append(keys, values...)
+		}
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+// fromEnvironment keeps those parts of a URL that are in one of the secrets.
+func fromEnvironment(parts, secrets []string) []string {
+	return slices.DeleteFunc(parts, func(part string) bool {
+		return !slices.ContainsFunc(secrets, func(secret string) bool {
+			unescaped, _ := url.QueryUnescape(secret)
+			return strings.Contains(secret, part) || strings.Contains(unescaped, part)
+		})
+	})
 }
 
 // credentialsIn returns the password, the query's values and any token in the path, as far as they came from the environment.
@@ -74,12 +104,7 @@ func credentialsIn(address *url.URL, secrets []string) []string {
 	for _, values := range inOrder(address.Query()) {
 		parts = append(parts, values...)
 	}
-	parts = slices.DeleteFunc(parts, func(part string) bool {
-		return !slices.ContainsFunc(secrets, func(secret string) bool {
-			unescaped, _ := url.QueryUnescape(secret)
-			return strings.Contains(secret, part) || strings.Contains(unescaped, part)
-		})
-	})
+	parts = fromEnvironment(parts, secrets)
 	for _, secret := range secrets {
 		if secret != "" && strings.Contains(address.Path, secret) { // a variable that also has the host is an address
 			parts = append(parts, secret)

@@ -1,11 +1,14 @@
 # function-may-name-any-resource: one token's function can hold up every other token's work
 
-**Open.** Found by a model that read the documents.
+**Fixed.** Found by a model that read the documents.
 
 **How it showed.** A token with `--offers` and no `--resources` declared a function on `order/{id}`.
 
-**Cause,** by reading. `Caller.resources` takes no list for `*`.
+**Cause.** `Caller.resources` took no list for `*`.
 
-**What is left to try.** No fix has been tried. `--offers` could demand `--resources`. Stored files of tokens must still load.
+**Fix.** No list now allows no resource, and the refusal says what to add. A token that may call every tool, or offer every function, keeps the default of all: it can park a call on any resource as it is.
+To have `sluice token` demand `--resources` was rejected, since it would have left the tokens that exist as they were.
 
-**Test.** The script `connectors/function_may_name_any_resource.py`, which CI expects to fail.
+**Test.** `TestANarrowTokenNamesNoResourceByDefault`, and the script `connectors/function_may_name_any_resource.py`.
+
+**Cost.** A narrow token whose functions name resources needs `resources` before the upgrade. Its file still loads.

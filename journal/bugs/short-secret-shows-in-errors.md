@@ -1,11 +1,16 @@
 # short-secret-shows-in-errors: a key of under eight bytes reaches a worker
 
-**Open.** Found by a model that read the documents.
+**Fixed.** Found by a model that read the documents.
 
 **How it showed.** A service quoted its key of six bytes in a refusal, and the worker's error had it.
 
-**Cause,** by reading. `Redactor` skips short values, which would match by chance.
+**Cause.** `Redactor` skipped short values, which would match by chance.
 
-**What is left to try.** No fix has been tried. A new file could be refused if it has a short credential that is not `public`.
+**Fix.** The catalog notes which values are surely credentials, by their place or by the name of their header, parameter or variable. Every driver hides those in errors at any length, where they stand as a whole word.
+HTTP and MCP also take them out of results, unless they are plain words or numbers.
 
-**Test.** The script `connectors/short_secret_shows_in_errors.py`, which CI expects to fail.
+**Rejected.** To refuse a short credential: a user cannot lengthen a vendor's key. To hide every short value: with a header for version `2`, a refusal would say "only [secret] left".
+
+**Test.** `TestAShortKeyIsHiddenAsAWholeWord`, `TestAResultKeepsAWordThatIsAlsoAShortKey`, and the script `connectors/short_secret_shows_in_errors.py`.
+
+**Cost.** A short key that is a common word is hidden wherever an error has that word. A short value is still taken for a setting if neither its variable nor its place is named like a credential's.

@@ -29,3 +29,22 @@ func TestATokenDeclaresOnlyWhatIsItsOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestANarrowTokenNamesNoResourceByDefault(t *testing.T) {
+	for _, test := range []struct {
+		tools, offers string
+		resources     []string
+		allowed       bool
+	}{
+		{"sum", "sum", nil, true},
+		{"sum", "sum", []string{"order/{id}"}, false},
+		{"*", "sum", []string{"order/{id}"}, true},
+		{"sum", "*", []string{"order/{id}"}, true},
+	} {
+		token := &auth.Caller{Name: "reports", Role: auth.Worker, Tools: []string{test.tools}, Offers: []string{test.offers}}
+		tool := &api.ToolDeclaration{Name: "sum", Resources: test.resources}
+		if _, err := checkDeclarations(token, []*api.Declaration{{Kind: &api.Declaration_Tool{Tool: tool}}}); (err == nil) != test.allowed {
+			t.Errorf("%+v: got %v", test, err)
+		}
+	}
+}

@@ -59,28 +59,35 @@ const minSecret = 8
 
 // Redactor removes secrets that a service echoes.
 type Redactor struct {
-	fixed     []string
-	spellings atomic.Pointer[[][]byte] // the longest first, as one may contain another
+	fixed, keys []string
+	spellings   atomic.Pointer[[]spelling] // the longest first, as one may contain another
 }
 
-// NewRedactor returns a Redactor for a service's secrets.
-func NewRedactor(secrets []string) *Redactor {
-	r := &Redactor{fixed: secrets}
+type spelling struct {
+	text  []byte
+	short bool // so it counts only as a whole word
+}
+
+// NewRedactor returns a Redactor for a service's secrets. keys are those that are surely credentials, and so count however short they are.
+func NewRedactor(secrets []string, keys ...string) *Redactor {
+	r := &Redactor{fixed: secrets, keys: keys}
 	r.SetTokens(nil)
 	return r
 }
 
 // SetTokens replaces the secrets that change.
 func (r *Redactor) SetTokens(tokens []string) {
-	var spellings [][]byte
-	for _, secret := range slices.Concat(r.fixed, tokens) {
-		if len(secret) >= minSecret {
-			for _, spelling := range spellingsOf(secret) {
-				spellings = append(spellings, []byte(spelling))
+	var spellings []spelling
+	secrets := slices.Concat(r.fixed, r.keys, tokens)
+	slices.Sort(secrets)
+	for _, secret := range slices.Compact(secrets) {
+		if len(secret) >= minSecret || secret != "" && slices.Contains(r.keys, secret) {
+			for _, text := range spellingsOf(secret) {
+				spellings = append(spellings, spelling{[]byte(text), len(secret) < minSecret})
 			}
 		}
 	}
-	slices.SortFunc(spellings, func(a, b []byte) int { return cmp.Compare(len(b), len(a)) })
+	slices.SortFunc(spellings, func(a, b spelling) int { return cmp.Compare(len(b.text), len(a.text)) })
 	r.spellings.Store(&spellings)
 }
 
@@ -111,11 +118,16 @@ func (r *Redactor) Hide(value []byte) []byte { return r.replace(value, "[secret]
 
 func (r *Redactor) replace(value []byte, mark string) []byte {
 	for _, secret := range *r.spellings.Load() {
-		if bytes.Contains(value, secret) {
-			value = bytes.ReplaceAll(value, secret, []byte(mark))
-			if !gjson.ValidBytes(value) { // it was a number
-				value = template.AppendString(nil, string(value))
-			}
+		switch {
+		case !bytes.Contains(value, secret.text):
+			continue
+		case secret.short:
+			value = replaceWord(value, secret.text, mark)
+		default:
+			value = bytes.ReplaceAll(value, secret.text, []byte(mark))
+		}
+		if !gjson.ValidBytes(value) { // it was a number
+			value = template.AppendString(nil, string(value))
 		}
 	}
 	return value

@@ -20,3 +20,23 @@ func TestASecretIsFoundInAWebPage(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestAShortKeyIsHiddenAsAWholeWord(t *testing.T) {
+	r := NewRedactor([]string{"5432"}, "k3y")
+	for echo, want := range map[string]string{
+		`"no rates for k3y, k3y"`:    `"no rates for [secret], [secret]"`,
+		`"bad:\nk3y in ?a=x%3Dk3y"`:  `"bad:\n[secret] in ?a=x%3D[secret]"`,
+		`"monk3y k3ys at port 5432"`: `"monk3y k3ys at port 5432"`,
+	} {
+		if got := r.Hide([]byte(echo)); string(got) != want {
+			t.Errorf("%s became %s", echo, got)
+		}
+	}
+}
+
+func TestAResultKeepsAWordThatIsAlsoAShortKey(t *testing.T) {
+	r := NewRedactor(nil, Unmistakable([]string{"test", "1234", "k3y"})...)
+	if got := r.Redact([]byte(`["test",1234,"k3y"]`)); string(got) != `["test",1234,"{{sluice:secret}}"]` {
+		t.Errorf("got %s", got)
+	}
+}

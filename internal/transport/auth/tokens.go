@@ -57,7 +57,7 @@ type Caller struct {
 	Tools       []string `toml:"tools,omitempty"` // patterns, as path.Match takes them
 	// Offers are patterns too, for the functions that a worker may declare and run.
 	Offers []string `toml:"offers,omitempty"`
-	// Resources are patterns for the first segments of the resources that those functions may name. None allows all.
+	// Resources are patterns for the first segments of the resources that those functions may name. See resources for the default.
 	Resources []string `toml:"resources,omitempty"`
 	// HighPriority lets a worker submit workflows with the priority HIGH.
 	// Those get four times the turns of normal ones. It is off because they delay other work. Turn it on for
@@ -128,8 +128,10 @@ func (c *Caller) covers(other *Caller) bool {
 		includes(c.resources(), other.resources()) && (c.HighPriority || !other.HighPriority) && includes(c.Signals, other.Signals)
 }
 
+// resources is none unless the token has some. But one that may call every tool or offer every function
+// can hold up any resource as it is, so its default is all.
 func (c *Caller) resources() []string {
-	if len(c.Resources) == 0 {
+	if len(c.Resources) == 0 && (slices.Contains(c.Tools, "*") || slices.Contains(c.Offers, "*")) {
 		return []string{"*"}
 	}
 	return c.Resources

@@ -174,7 +174,7 @@ func fromProvider(service *catalog.Service) func() (*Token, error) {
 		defer cancel()
 		granted, err := config.Token(ctx)
 		if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); ok {
-			code := driver.NewRedactor([]string{o.ClientSecret}).Quote(refusal.ErrorCode)
+			code := driver.NewRedactor(nil, o.ClientSecret).Quote(refusal.ErrorCode)
 			return nil, driver.Safe(fmt.Sprintf("its OAuth server answered %d %s", refusal.Response.StatusCode, code))
 		}
 		if err != nil {

@@ -51,8 +51,8 @@ func New(service *catalog.Service) *Driver {
 		d.headers = append(d.headers, header{"Authorization", "Basic " + credentials})
 		login = []string{credentials, password}
 	}
-	d.credentials = driver.NewRedactor(slices.Concat(login, service.Credentials))
-	d.secrets = driver.NewRedactor(slices.Concat(login, service.Credentials, service.Secrets))
+	d.credentials = driver.NewRedactor(slices.Concat(login, service.Credentials), driver.Unmistakable(service.Keys)...)
+	d.secrets = driver.NewRedactor(slices.Concat(login, service.Credentials, service.Secrets), service.Keys...)
 	d.bearer = access.NewBearer(service, d.credentials, d.secrets)
 	for _, name := range slices.Sorted(maps.Keys(service.HTTP.Headers)) {
 		d.headers = append(d.headers, header{name, service.HTTP.Headers[name]})

@@ -34,8 +34,8 @@ type Driver struct {
 func New(service *catalog.Service) *Driver {
 	d := &Driver{
 		sessions:    newSessions(service),
-		secrets:     driver.NewRedactor(slices.Concat(service.Credentials, service.Secrets)),
-		credentials: driver.NewRedactor(service.Credentials),
+		secrets:     driver.NewRedactor(slices.Concat(service.Credentials, service.Secrets), service.Keys...),
+		credentials: driver.NewRedactor(service.Credentials, driver.Unmistakable(service.Keys)...),
 	}
 	d.bearer = access.NewBearer(service, d.credentials, d.secrets)
 	return d

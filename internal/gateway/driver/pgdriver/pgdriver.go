@@ -103,7 +103,7 @@ func New(service *catalog.Service) (*Driver, error) {
 	if address, err := url.Parse(service.Postgres.URL); err == nil {
 		passwords = append(passwords, address.Query()["sslpassword"]...)
 	}
-	d.secrets = driver.NewRedactor(slices.Concat(passwords, service.Secrets, service.Credentials))
+	d.secrets = driver.NewRedactor(slices.Concat(service.Secrets, service.Credentials), slices.Concat(passwords, service.Keys)...)
 	d.credentials = driver.NewRedactor(slices.Concat(passwords, service.Credentials))
 	for name, value := range config.ConnConfig.RuntimeParams {
 		if strings.EqualFold(name, "timezone") {

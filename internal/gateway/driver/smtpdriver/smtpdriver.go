@@ -29,7 +29,7 @@ type Driver struct {
 // New returns a driver.
 func New(service *catalog.Service) *Driver {
 	password, _ := service.SMTP.URL.User.Password()
-	return &Driver{service: service, redactor: driver.NewRedactor(append([]string{password}, service.Secrets...))}
+	return &Driver{service: service, redactor: driver.NewRedactor(service.Secrets, append([]string{password}, service.Keys...)...)}
 }
 
 // Close does nothing, as no connection outlives its message.
