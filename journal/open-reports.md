@@ -17,14 +17,13 @@
 | [what a promise rests on](kept-promises.md) | A sequence can run out between the passes, and a gateway's knowledge of triggers may be a second old |
 | [snapshot-guard-has-gaps](bugs/snapshot-guard-has-gaps.md) | After a snapshot of a list, any read on a row's resource clears that row, even one of another column |
 | [undos-body-hides-a-cancelled-order](bugs/undos-body-hides-a-cancelled-order.md) | With a constant path, a version in the undo's body passes for an id |
-| [rerun-times-out-and-then-it-commits](bugs/rerun-times-out-and-then-it-commits.md) | A rerun that begins before the first attempt has its intent can still report an abort |
 | [old-worker-refunds-twice](bugs/old-worker-refunds-twice.md) | A stage on a worker of 0.3.0 may still end without reading its refusal |
 | [replaced-token-aborts-a-moved-workflow](bugs/replaced-token-aborts-a-moved-workflow.md) | A workflow that has resumed on another gateway still aborts |
 | [drain-times-out-a-neighbour](bugs/drain-times-out-a-neighbour.md) | A neighbour that needs a function or a keyless call can still time out |
 
 The fixes of the bugs that the attempts to break the first fixes found have had no such attempt themselves. Nor has any fix whose entry records none.
 
-Two things were seen and not traced. A `get` was twice repaired to an outdated value, just after a statement had changed its row. And `on_failure` once ran after an operator had aborted a raced workflow.
+One thing was seen and not traced. A `get` was twice repaired to an outdated value, just after a statement had changed its row.
 
 ## Not taken up yet
 

@@ -57,6 +57,6 @@ A search's digest is made by one gateway, logged, and compared by another. Gatew
 Three others stay as they are, since outcomes and requests keep them across an upgrade, and the texts behind them are gone.
 An input's (`canonical`) and a preview's (`sortMembers`) ignore the order of members, and an answer's (`AnswerDigest`) is of its bytes.
 All three tell 1 from 1.0, which costs an error or another question. An input's also takes all lone surrogates for one, and keeps the last of a repeated name.
-To change them, each command would carry two digests for as long as an old outcome is remembered. We did not build that.
+To change them, each command would carry two digests for as long as an old outcome is remembered. That was later [built for inputs and signals](bugs/input-digest-is-inexact.md).
 
 The Python and TypeScript SDKs have their own functions, with the same rule for numbers. TypeScript's had taken `1e400` for `1e401`. Python raises on an exponent beyond about 10^18.

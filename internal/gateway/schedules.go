@@ -56,6 +56,7 @@ func (g *Gateway) tickOf(schedule *catalog.Schedule, due *wire.DueSchedule, all 
 		tick.Missed, tick.NextMs = uint32(schedule.Count(first, at, maxMissed)), schedule.Next(at).UnixMilli()
 		run := schedule.Run(at)
 		tick.AtMs, tick.Run, tick.Digest = at.UnixMilli(), run, g.Runner.InputDigest(run.Workflow, run.Name, run.InputJson)
+		tick.ExactDigest = g.Runner.ExactDigestToLog(run.Workflow, run.Name, run.InputJson)
 	}
 	return tick
 }

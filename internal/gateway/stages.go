@@ -22,12 +22,14 @@ func (g *Gateway) Signal(ctx context.Context, r *api.SignalRequest) (*api.Signal
 	if err := g.checkLeaderBacklog(); err != nil {
 		return nil, err
 	}
-	signal := &wire.Signal{ValueJson: value, Digest: g.Runner.InputDigest(r.Workflow, "", value)}
+	inexact := g.Runner.InputDigest(r.Workflow, "", value)
+	signal := &wire.Signal{ValueJson: value, Digest: cmp.Or(g.Runner.ExactDigestToLog(r.Workflow, "", value), inexact)}
 	reply, err := wire.UnlessRefused(g.LeaderClient.Do(ctx, &wire.Command{Attempt: &wire.Attempt{Workflow: r.Workflow}, Body: &wire.Command_Signal{Signal: signal}}))
 	if err != nil {
 		return nil, err
 	}
-	return &api.SignalResponse{Result: signal.ResultIn(reply)}, nil
+	result := signal.ResultIn(reply, inexact, g.Runner.ExactDigest(r.Workflow, "", value))
+	return &api.SignalResponse{Result: result, Early: result == api.SignalResponse_ACCEPTED && reply.SignalIsEarly}, nil
 }
 
 // checkHandlers keeps failures from going round in a circle, and from making names that no worker offers.

@@ -40,7 +40,7 @@ func (g *Gateway) Submit(ctx context.Context, r *api.SubmitRequest) (*api.Submis
 	if err := g.checkLeaderBacklog(); err != nil {
 		return nil, err
 	}
-	id := &wire.Attempt{Workflow: r.Workflow, Digest: submit.Digest}
+	id := submit.ID()
 	return g.logForSubmission(ctx, r.Workflow, &wire.Command{Attempt: id, Body: &wire.Command_Submit{Submit: submit}})
 }
 

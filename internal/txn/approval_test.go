@@ -14,7 +14,7 @@ func (f *flow) ask(a arguments) *wire.Ask {
 	if a.named["ask"] == "" {
 		return nil
 	}
-	return &wire.Ask{Digest: a.named["ask"], WaitUs: f.duration(cmp.Or(a.named["wait"], "1h")).Microseconds(), StopsClock: a.named["clock"] != "runs"}
+	return &wire.Ask{Digest: a.named["ask"], Effects: a.named["effects"], WaitUs: f.duration(cmp.Or(a.named["wait"], "1h")).Microseconds(), StopsClock: a.named["clock"] != "runs"}
 }
 
 func (w *world) stepPerson(verb string, a arguments) bool {

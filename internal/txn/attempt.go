@@ -56,6 +56,8 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 		}
 		if stopped {
 			m.cancelSubmissionOf(t, abort.Reason)
+		} else if abort != nil && t.Id.Grant == 0 {
+			m.noteUnheardAbort(command.Attempt)
 		}
 		return &wire.Reply{Outcome: ended}
 	}
@@ -100,7 +102,7 @@ func (m *Machine) begin(t *attempts.Attempt, begin *wire.Begin) *wire.Reply {
 	m.claims.ClaimScope(t, begin.Scope)
 	return m.withWhatWasKept(t, &wire.Reply{
 		PendingCalls: briefPendingCalls(t), Undoing: t.Undoing > 0, WorkflowName: m.submittedName(t.Id), FailedRead: m.submissions.Obstacle(t.Id).GetRead(),
-		Races: m.submissions.Races(t.Id), HasIntent: m.otherIntent(t.Id) != nil,
+		Races: m.submissions.Races(t.Id), HasIntent: m.anotherMayCommit(t.Id),
 		ApprovalRequest: m.approvals.Request(t).GetAsk().GetDigest(), ClockUs: m.log.ClockUs, Standing: t.Standing,
 	})
 }
@@ -117,7 +119,7 @@ func begun(t *attempts.Attempt, gateway uint64) {
 // find returns the attempt if it is open, or a reply if it may not be.
 func (m *Machine) find(id *wire.Attempt) (*attempts.Attempt, *wire.Reply) {
 	for _, t := range m.attempts.Branches(id.Workflow) {
-		if outcome.Differ(t.Id.Digest, id.Digest) {
+		if wire.InputsDiffer(t.Id, id) {
 			return nil, outcome.Reused(id)
 		}
 		if t.Id.Attempt == id.Attempt {
@@ -235,6 +237,9 @@ func (m *Machine) abortRun(t *attempts.Attempt, reason *api.Error, tools wire.To
 	}
 	outcome := &api.Outcome{State: api.Outcome_ABORTED, Attempt: t.Id.Attempt, Epoch: m.log.Next(), Error: reason}
 	m.log.Aborted++
+	if reason.GetRetryable() || t.Id.Grant != 0 { // a submission goes on until its final outcome, which drops the yes
+		m.approvals.LeaveYes(t)
+	}
 	m.remember(t, outcome, tools)
 	m.end(t, outcome)
 	// A function that hangs in a live worker may never release its grant.
@@ -283,7 +288,7 @@ func (m *Machine) end(t *attempts.Attempt, outcome *api.Outcome) {
 // remember writes a decision down. Call it after the effects of a commit have been given their ids.
 func (m *Machine) remember(t *attempts.Attempt, decision *api.Outcome, tools wire.ToolSet) {
 	row := &m.scratch.outcome
-	*row = wire.OutcomeRow{Outcome: decision, Digest: t.Id.Digest, ExpiresUs: m.log.ClockUs + m.log.Settings.OutcomeMemoryUs}
+	*row = wire.OutcomeRow{Outcome: decision, Digest: t.Id.Digest, ExactDigest: t.Id.ExactDigest, ExpiresUs: m.log.ClockUs + m.log.Settings.OutcomeMemoryUs}
 	row.Tools, row.Name = tools, m.submittedName(t.Id)
 	if decision.State == api.Outcome_COMMITTED {
 		row.LastEffect = m.log.Position

@@ -42,21 +42,6 @@ func (m *Machine) fenced(t *attempts.Attempt, command *wire.Command) *wire.Reply
 	return suspended(id)
 }
 
-// operatorStops reports whether a command is an operator's abort of a submission's attempt, since a worker's own has a grant.
-// The attempt may have no worker, or one that never hears, so the log fails the submission. Otherwise:
-//
-//	a submitted workflow charges, asks, and leaves its worker     an operator aborts it, and it is refunded
-//	it starts again, charges, and asks                            a colleague says yes
-func (m *Machine) operatorStops(t *attempts.Attempt, command *wire.Command) bool {
-	return command.GetAbort() != nil && command.Attempt.Grant == 0 && t.Id.Grant != 0 && command.Attempt.Attempt == t.Id.Attempt
-}
-
-func (m *Machine) cancelSubmissionOf(t *attempts.Attempt, reason *api.Error) {
-	if row := m.submissions.Get(t.Id.Workflow); row != nil {
-		m.cancel(row, reason.GetMessage())
-	}
-}
-
 func suspended(id *wire.Attempt) *wire.Reply {
 	reason := api.Errorf(api.Error_SUSPENDED, "submitted workflow %q has left this worker", id.Workflow)
 	return &wire.Reply{Outcome: &api.Outcome{State: api.Outcome_ABORTED, Attempt: id.Attempt, Error: reason}}

@@ -145,6 +145,9 @@ func (f *flow) step(verb string, a arguments) {
 		f.do(&wire.Command{Body: &wire.Command_KeepAlive{KeepAlive: &wire.KeepAlive{Absent: verb != "keep-alive"}}}, func(*wire.Reply) {})
 	case "abort":
 		f.do(&wire.Command{Body: &wire.Command_Abort{Abort: &wire.Abort{Reason: api.Errorf(api.Error_REQUESTED, "on request")}}}, nil)
+	case "is-aborted":
+		f.id.Grant = 0
+		f.do(&wire.Command{Body: &wire.Command_Abort{Abort: &wire.Abort{Reason: api.Errorf(api.Error_REQUESTED, "by an operator")}}}, nil)
 	case "asks-its-homes":
 		f.say("may start: %t", f.askHomes() == nil)
 	case "has-a-fresh-lookup-of-the-old-map":

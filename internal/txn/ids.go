@@ -26,7 +26,7 @@ const (
 // checkID also says why the id cannot be submitted as it is, not even as a repeat that changes nothing.
 func (m *Machine) checkID(submit *wire.Submit, lookup *wire.Lookup) (idState, *api.Error) {
 	r := submit.Request
-	_, ended := m.find(&wire.Attempt{Workflow: r.Workflow, Digest: submit.Digest})
+	_, ended := m.find(submit.ID())
 	switch {
 	case m.submissions.Get(r.Workflow) != nil:
 		return idSubmitted, ended.GetError()
@@ -80,7 +80,7 @@ func (m *Machine) submitWorkflow(submit *wire.Submit, lookup *wire.Lookup) *wire
 		return &wire.Reply{Error: err}
 	}
 	if state, err := m.checkID(submit, lookup); state != idSubmitted {
-		_, ended := m.find(&wire.Attempt{Workflow: r.Workflow, Digest: submit.Digest})
+		_, ended := m.find(submit.ID())
 		if reply := cmp.Or(ended, m.dispatch.CheckLookup(lookup, m.log.OutcomeHorizon)); reply != nil {
 			return reply
 		}
@@ -185,7 +185,7 @@ func (m *Machine) checkChosenIDs(t *attempts.Attempt, seal *wire.Seal) *api.Erro
 
 // beingSubmitted keeps an id for the intent that submits it, since nothing can stop that commit.
 func (m *Machine) beingSubmitted(workflow string) *api.Error {
-	if m.intents.Submits(workflow) == 0 || m.submissions.Get(workflow) != nil || !m.hasStages() {
+	if m.intents.Submits(workflow) == nil || m.submissions.Get(workflow) != nil || !m.hasStages() {
 		return nil
 	}
 	return api.Errorf(api.Error_OVERLOADED, "a commit that is under way may submit workflow %q: try again", workflow)

@@ -36,6 +36,7 @@ func (m *Machine) intend(t *attempts.Attempt, gateway uint64, seal *wire.Seal) *
 	}
 	switch seal.Decider.Kind {
 	case wire.Decider_STORE:
+		m.approvals.Spend(t) // as for a deciding call
 		e := m.intents.Effect(t)
 		e.Links.Gateway, e.Steps, e.HandBackWallMs = gateway, seal.Decider.Steps, m.withdrawalTime(t, seal)
 		m.dispatch.Add(e, 0)
@@ -47,6 +48,7 @@ func (m *Machine) intend(t *attempts.Attempt, gateway uint64, seal *wire.Seal) *
 
 // SendDecidingCall implements intents.Owner.
 func (m owner) SendDecidingCall(t *attempts.Attempt) {
+	m.approvals.Spend(t) // the call may be made, and then be given up in doubt
 	e, seal := m.intents.Effect(t), t.Seal()
 	e.Links.Gateway, e.HandBackWallMs = t.Waits[0].Gateway, m.withdrawalTime(t, seal)
 	describeHeld(e, intents.DecidingCall(seal))
@@ -142,6 +144,9 @@ func (m *Machine) conclude(t *attempts.Attempt, v *wire.Verdict, result []byte) 
 		m.putOffRepair(t, seal)
 	default:
 		m.sendBack(t, seal, v)
+	}
+	if t.Id.Grant != 0 {
+		m.finishCancelling(t.Id.Workflow)
 	}
 	for _, w := range intent.Deferred {
 		m.answer(w.Gateway, w.Command, m.serve(w.Gateway, w.Command))

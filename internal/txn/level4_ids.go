@@ -36,3 +36,9 @@ func (m *Machine) submitsThoughEnded(workflow string) bool {
 
 // attemptsAwaitVerdicts is false at level 4, where only the seal of a commit waits for another attempt's intent.
 func (m *Machine) attemptsAwaitVerdicts() bool { return m.log.Level() >= 5 }
+
+// failureDropsYeses is false at level 4, where a submission's failure leaves its late yeses to expire.
+func (m *Machine) failureDropsYeses() bool { return m.log.Level() >= 5 }
+
+// remembersOperatorsAborts is false at level 4, where an operator's abort cancels a submission at once or never.
+func (m *Machine) remembersOperatorsAborts() bool { return m.log.Level() >= 5 }

@@ -82,7 +82,7 @@ func (m *Machine) endAsCommitted(row *submissions.Row, resultJSON string) *wire.
 		AnswerDigests: row.AnswerDigests, SignalDigest: submissions.SignalDigest(row),
 	}
 	m.dispatch.Remember(row.Workflow, &wire.OutcomeRow{
-		Outcome: done, Digest: row.Digest, ExpiresUs: m.log.ClockUs + m.log.Settings.OutcomeMemoryUs, Name: row.Name,
+		Outcome: done, Digest: row.Digest, ExactDigest: row.ExactDigest, ExpiresUs: m.log.ClockUs + m.log.Settings.OutcomeMemoryUs, Name: row.Name,
 	})
 	m.submissions.End(row.Workflow, done)
 	return m.blank()
@@ -114,6 +114,9 @@ func (m *Machine) Recover(certain uint64, takenMs, nowMs int64) {
 	// effect as a repeat. No cluster counts as fast as the microseconds since 1970.
 	restored := max(m.log.Position, uint64(nowMs)*1000)
 	m.log.Position = restored
+	for t := range m.attempts.All() {
+		m.approvals.Spend(t) // the lost history may have used its yes
+	}
 	m.intents.Discard(certain)
 	m.keepLosses(certain, restored)
 	for _, t := range slices.SortedFunc(m.attempts.All(), attempts.ByBirth) {

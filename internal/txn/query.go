@@ -73,7 +73,7 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 
 func (m *Machine) peek(id *wire.Attempt) *wire.Reply {
 	t, ended := m.find(id)
-	if ended.GetError() == nil && m.otherIntent(id) != nil {
+	if ended.GetError() == nil && m.anotherMayCommit(id) {
 		return &wire.Reply{HasIntent: true}
 	}
 	if ended != nil {

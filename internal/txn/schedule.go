@@ -20,7 +20,7 @@ func (m *Machine) tick(tick *wire.Tick) {
 	case last.GetState() == api.Submission_WAITING && last.Starts == 0 && last.Name == tick.Run.Name: // an earlier name may never be offered
 		m.schedules.Advance(tick).Skipped++
 	case m.submissions.HasRoomForRun(tick.Run): // or the tick stays due
-		run := m.submissions.Add(&wire.Submit{Request: tick.Run, Digest: tick.Digest})
+		run := m.submissions.Add(&wire.Submit{Request: tick.Run, Digest: tick.Digest, ExactDigest: tick.ExactDigest})
 		schedule = m.schedules.Advance(tick)
 		schedule.LastWorkflow = run.Workflow
 		schedule.Runs++

@@ -25,6 +25,7 @@ func (m *Machine) signal(id *wire.Attempt, signal *wire.Signal, lookup *wire.Loo
 	}
 	reply := new(wire.Reply)
 	reply.SignalDigest, reply.Error = m.submissions.Signal(id.Workflow, signal)
+	reply.SignalIsEarly = m.submissions.Get(id.Workflow) == nil && !m.submissions.StageHasEnded(id.Workflow)
 	return reply
 }
 

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"slices"
 
 	"sluice/api"
@@ -8,7 +9,6 @@ import (
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/cluster"
 	"sluice/internal/txn/leases"
-	"sluice/internal/txn/outcome"
 	"sluice/internal/txn/submissions"
 )
 
@@ -64,8 +64,7 @@ func (m *Machine) recordSteps(records ...*api.RecordSteps) {
 // submittedWithOtherInput keeps a workflow that is run directly from ending a submission with a result that is not its own.
 // An id that an intent is about to submit counts too, since nothing can stop that commit.
 func (m *Machine) submittedWithOtherInput(id *wire.Attempt) bool {
-	return outcome.Differ(m.submissions.Get(id.Workflow).GetDigest(), id.Digest) ||
-		outcome.Differ(m.intents.Submits(id.Workflow), id.Digest)
+	return wire.InputsDiffer(m.submissions.Get(id.Workflow), id) || wire.InputsDiffer(m.intents.Submits(id.Workflow), id)
 }
 
 func (m *Machine) take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {
@@ -82,6 +81,9 @@ func (m *Machine) take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {
 func (m *Machine) releaseGrant(r *api.Release, buried []*wire.BuriedRead) {
 	row := m.submissions.Holds(r.Workflow, r.Grant)
 	if row == nil {
+		return
+	}
+	if submissions.OperatorAborted(row, r.Attempt) && m.cancel(row, cmp.Or(r.Reason, "aborted on request")) {
 		return
 	}
 	m.submissions.NoteReading(row, r.SawRefusal)
@@ -192,9 +194,12 @@ func (m *Machine) fail(row *submissions.Row, reason *api.Error) bool {
 	failure := &api.Outcome{State: api.Outcome_ABORTED, Epoch: m.log.Next(), Error: reason, AnswerDigests: row.AnswerDigests}
 	failure.SignalDigest = submissions.SignalDigest(row)
 	m.dispatch.Remember(row.Workflow, &wire.OutcomeRow{
-		Outcome: failure, Digest: row.Digest, ExpiresUs: m.log.ClockUs + m.log.Settings.OutcomeMemoryUs, Name: row.Name,
+		Outcome: failure, Digest: row.Digest, ExactDigest: row.ExactDigest, ExpiresUs: m.log.ClockUs + m.log.Settings.OutcomeMemoryUs, Name: row.Name,
 	})
 	m.noteEndedID(row.Workflow)
+	if m.failureDropsYeses() {
+		m.approvals.ForgetExpired(row.Workflow)
+	}
 	m.submissions.End(row.Workflow, failure)
 	return true
 }

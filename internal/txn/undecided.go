@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"slices"
+
 	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
@@ -23,6 +25,13 @@ func (m *Machine) otherIntent(id *wire.Attempt) *attempts.Attempt {
 		}
 	}
 	return nil
+}
+
+// anotherMayCommit reports whether another attempt of the same id needs no more from its worker to get an intent, or has one.
+func (m *Machine) anotherMayCommit(id *wire.Attempt) bool {
+	return m.attemptsAwaitVerdicts() && slices.ContainsFunc(m.attempts.Branches(id.Workflow), func(t *attempts.Attempt) bool {
+		return t.Id.Attempt != id.Attempt && (t.HasIntent || t.Seal() != nil && t.Seal().Decline == nil)
+	})
 }
 
 // awaitOtherIntent takes any command that may wait.

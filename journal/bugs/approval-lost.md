@@ -1,6 +1,6 @@
 # approval-lost: a person is asked again for the same effects
 
-**Open.** A model that used Sluice as a shipper would found it.
+**Fixed.** A model that used Sluice as a shipper would found it.
 
 ## How it showed
 
@@ -10,6 +10,16 @@ A worker was killed in the repair that followed a yes. The next attempt asked ag
 
 A yes belongs to its attempt, which ends with the lease of the worker that has adopted it.
 
-## What is left to try
+## Fix
 
-No fix has been tried. The yes could be left to the next attempt of the id, as a late yes is.
+From level 5, an attempt that aborts with a yes leaves it to its id, as a late yes is left (P16). It counts once, for the same effects, and for no longer than `approval` from the yes. A no takes it back.
+
+Only a submission's attempt leaves one, or an attempt whose error is retryable. A caller's own abort does not. Nor does an attempt whose deciding call or store may have acted, or one that a restore ends, since its yes may have been used.
+
+## Test
+
+The scripts `approval_outlives_a_lost_attempt` and `shipper/approval_lost.py`. The simulator's check of consent now also accepts a yes to the same effects that an ended attempt of the id had.
+
+## Cost
+
+The next attempt makes its reversible calls anew. If its effects quote their new ids, the person is rightly asked again.

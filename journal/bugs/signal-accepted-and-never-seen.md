@@ -1,6 +1,6 @@
 # signal-accepted-and-never-seen: a signal to a misspelt id is accepted
 
-**Open.** A model that read the documents found it.
+**Fixed.** A model that read the documents found it.
 
 ## How it showed
 
@@ -10,6 +10,17 @@ By reading. A signal whose stage never comes is `ACCEPTED`, and is dropped after
 
 An early signal gets the same answer as one that a stage has taken, and those that expire are only counted.
 
-## What is left to try
+## Fix
 
-No fix has been tried. The answer could say that no stage is there yet, and expired signals could be listed. Programs compare that answer with `ACCEPTED`, so it needs a field of its own.
+The answer has `early` if nothing has been submitted under the id, and the operator's command says so. It stays `ACCEPTED`, since a webhook that comes before its stage cannot be told from a misspelt one, and must be kept (W17).
+
+The SDKs' `signal` returns a word or a boolean that programs compare, so it is unchanged. Their callers can ask for the id's status.
+The 30 days after a stage's end remain a condition of the promise.
+
+## Test
+
+`TestAnIDKnowsItsInputAndItsSignalByTheirValues`, and the script `connectors/signal_accepted_and_never_seen.py`.
+
+## Cost
+
+One more lookup for a signal that finds no stage.

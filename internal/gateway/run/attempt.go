@@ -181,7 +181,7 @@ func (rn *Runner) newAttempt(r *api.BeginRequest) (t *Attempt, scope []string, e
 	}
 	t = &Attempt{runner: rn, timeout: timeout, patient: r.TimeoutMs == 0, bases: map[string]*base{}, id: &wire.Attempt{
 		Workflow: r.Workflow, Attempt: r.Attempt, Incarnation: r.Incarnation, Lease: r.Lease, Grant: r.Grant,
-		Digest: rn.InputDigest(r.Workflow, r.Name, r.InputJson),
+		Digest: rn.InputDigest(r.Workflow, r.Name, r.InputJson), ExactDigest: rn.ExactDigestToLog(r.Workflow, r.Name, r.InputJson),
 	}}
 	t.origin = rn.ID + rn.begun.Add(1)
 	t.basesSince, t.id.Detailed = rn.View.Catalog().Version, rn.View.Catalog().History.HasDetails(r.Workflow, rn.DetailsByDefault)
@@ -216,7 +216,7 @@ func (rn *Runner) scopeOf(r *api.BeginRequest) (scope []string, err error) {
 }
 
 // canonical spells valid JSON in one way, whatever its spacing and the order of its members. Outcomes keep a
-// digest of this spelling, so it cannot become jsonvalue.Normal. It tells 1 from 1.0. See journal/same-value.md.
+// digest of this spelling, so it cannot become jsonvalue.Normal. See wire.Digested.
 func canonical(input string) []byte {
 	var value any
 	if input != "" {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"sluice/api"
+	"sluice/internal/jsonvalue"
 )
 
 // Four things are compared by a short signature: receipts, calls, answers and a workflow's input.
@@ -134,11 +135,25 @@ func (t *Attempt) tagValue(answer *api.Answer) *api.Answer {
 // Without the name, a "refund" of an order under the id of its "charge" would be told that it had committed.
 // A submission's list of unset fields has no part in it, since most workers begin with an input that lacks the list (F7).
 func (rn *Runner) InputDigest(workflow, name, input string) uint64 {
-	var text []byte
-	if name == "" {
-		text = canonical(input)
-	} else {
-		text = append(append(canonical(input), 0), name...) // no JSON has that byte
+	return rn.digestInput(workflow, name, canonical(input))
+}
+
+// ExactDigest is like InputDigest, but two inputs share it exactly if they are the same value.
+func (rn *Runner) ExactDigest(workflow, name, input string) uint64 {
+	return rn.digestInput(workflow, name, append(jsonvalue.Normal(input), 1)) // so it equals no InputDigest
+}
+
+// ExactDigestToLog is 0 until the log takes exact digests.
+func (rn *Runner) ExactDigestToLog(workflow, name, input string) uint64 {
+	if !rn.logsExactDigests() {
+		return 0
+	}
+	return rn.ExactDigest(workflow, name, input)
+}
+
+func (rn *Runner) digestInput(workflow, name string, text []byte) uint64 {
+	if name != "" {
+		text = append(append(text, 0), name...) // no JSON has that byte
 	}
 	sum := rn.sign(forInput, workflow, 0, text)
 	return binary.BigEndian.Uint64(sum[:]) | 1

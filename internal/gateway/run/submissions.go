@@ -29,7 +29,9 @@ func (rn *Runner) PrepareSubmission(r *api.SubmitRequest) (*wire.Submit, *api.Er
 	}
 	stored := proto.CloneOf(r)
 	stored.InputJson, stored.UnsetJson = unset.Join(r.InputJson, r.UnsetJson), ""
-	return forLevel3(&wire.Submit{Request: stored, Digest: rn.InputDigest(r.Workflow, r.Name, r.InputJson)}), nil
+	return forLevel3(&wire.Submit{
+		Request: stored, Digest: rn.InputDigest(r.Workflow, r.Name, r.InputJson), ExactDigest: rn.ExactDigestToLog(r.Workflow, r.Name, r.InputJson),
+	}), nil
 }
 
 // takeSubmissions notes what a run submits if it commits.
@@ -94,7 +96,7 @@ func (t *Attempt) lookUpSubmissions(ctx context.Context) error {
 		if submit.Request.Derived {
 			continue // so the commit need not wait for that id's home: see checkBeforeRelease
 		}
-		reply, lookup, err := t.lookUp(ctx, &wire.Attempt{Workflow: submit.Request.Workflow, Digest: submit.Digest})
+		reply, lookup, err := t.lookUp(ctx, submit.ID())
 		if err != nil {
 			return err
 		}

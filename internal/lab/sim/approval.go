@@ -52,6 +52,7 @@ type consent struct {
 
 // yes is one that the person has sent to a workflow.
 type yes struct {
+	to     *attempt
 	shown  []string
 	inTime bool // the log has said so. Any other may have been late
 }
@@ -60,6 +61,18 @@ type yes struct {
 func (flow *workflow) hasLateYes(effects []string) bool {
 	for _, y := range flow.yeses {
 		if !y.inTime && (effects == nil || slices.Equal(y.shown, effects)) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasUnusedYes is like hasLateYes, for a yes to an attempt that is no longer open. Only a lost attempt leaves one.
+func (w *world) hasUnusedYes(t *attempt, effects []string) bool {
+	for _, y := range t.flow.yeses {
+		isOpen := func(open *api.Workflow) bool { return open.Attempt == y.to.number }
+		stopped := y.to.assignment == nil && y.to.endedWith == api.Error_REQUESTED
+		if y.to != t && !stopped && (effects == nil || slices.Equal(y.shown, effects)) && !slices.ContainsFunc(w.audit.open(), isOpen) {
 			return true
 		}
 	}
@@ -122,7 +135,7 @@ func (w *world) judge(a *api.Approval) *api.ApprovalDecision {
 		if t.flow.yeses == nil {
 			t.flow.yeses = map[string]*yes{}
 		}
-		t.flow.yeses[a.Digest] = cmp.Or(t.flow.yeses[a.Digest], &yes{shown: shown})
+		t.flow.yeses[a.Digest] = cmp.Or(t.flow.yeses[a.Digest], &yes{to: t, shown: shown})
 	}
 	return v
 }
@@ -138,7 +151,7 @@ func (a *audit) checkApprovalRequests() {
 			continue
 		}
 		c := &a.world.attempts[open.Attempt-1].consent
-		hadYes := len(c.approved) > 0 || a.world.attempts[open.Attempt-1].flow.hasLateYes(nil)
+		hadYes := len(c.approved) > 0 || a.world.attempts[open.Attempt-1].flow.hasLateYes(nil) || a.world.hasUnusedYes(a.world.attempts[open.Attempt-1], nil)
 		repeated := hadYes && open.Approval.AgeMs < a.world.plan.Idle.Milliseconds()
 		attended, blocking = attended || repeated, blocking || repeated && isAwaited(open, all)
 		switch c.asked = true; {
@@ -214,6 +227,8 @@ func (p *promises) checkConsent(r *run) {
 		p.world.count("workflow: committed with a yes")
 	case r.attempt.flow.hasLateYes(effects):
 		p.world.count("workflow: committed with a late yes")
+	case p.world.hasUnusedYes(r.attempt, effects):
+		p.world.count("workflow: committed with the yes of a lost attempt")
 	default:
 		p.world.fail("%v commits %q, and the person said yes to %q", r, effects, r.attempt.consent.approved)
 	}

@@ -53,7 +53,12 @@ func (o *Operator) Signal(ctx context.Context, r *api.SignalRequest) error {
 	if signalled.Result != api.SignalResponse_ACCEPTED {
 		return fmt.Errorf("LATE: %s has another value, has timed out, has ended, or does not wait for a signal", visible(r.Workflow))
 	}
-	return o.show(signalled, func(p *page) { p.line("ACCEPTED: if %s runs, it sees this value.", visible(r.Workflow)) })
+	return o.show(signalled, func(p *page) {
+		p.line("ACCEPTED: if %s runs, it sees this value.", visible(r.Workflow))
+		if signalled.Early {
+			p.line("No stage has that id yet, so check its spelling. The value is kept for 30 days.")
+		}
+	})
 }
 
 // RetryParked lets every submitted workflow that is parked run again.

@@ -2079,7 +2079,7 @@ type Reply struct {
 	Standing             *Standing                    `protobuf:"bytes,2911,opt,name=standing,proto3" json:"standing,omitempty"`                                    // likewise
 	ApprovedAt           uint64                       `protobuf:"varint,412,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`              // the position of the attempt's latest yes
 	HasCalls             bool                         `protobuf:"varint,810,opt,name=has_calls,json=hasCalls,proto3" json:"has_calls,omitempty"`                    // to a peek: the attempt has pending calls or compensations, of which only a Begin tells
-	HasIntent            bool                         `protobuf:"varint,7400,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`                // to a peek or a Begin: another attempt of the id has an intent
+	HasIntent            bool                         `protobuf:"varint,7400,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`                // to a peek or a Begin: another attempt of the id has an intent, or a seal that may get one
 	HomeIsDown           bool                         `protobuf:"varint,7401,opt,name=home_is_down,json=homeIsDown,proto3" json:"home_is_down,omitempty"`           // from a gateway's router, with an error
 	HasPlace             bool                         `protobuf:"varint,1130,opt,name=has_place,json=hasPlace,proto3" json:"has_place,omitempty"`                   // to a peek: the id is in a queue's overflow, so its Begin must be logged
 	ClosedLanes          []string                     `protobuf:"bytes,1131,rep,name=closed_lanes,json=closedLanes,proto3" json:"closed_lanes,omitempty"`           // to a HeartbeatBatch: the databases that take no new work
@@ -2129,8 +2129,9 @@ type Reply struct {
 	Permit        *Permit      `protobuf:"bytes,1190,opt,name=permit,proto3" json:"permit,omitempty"`
 	Owed          []*api.Owed  `protobuf:"bytes,1191,rep,name=owed,proto3" json:"owed,omitempty"`
 	Lanes         []*LaneState `protobuf:"bytes,1300,rep,name=lanes,proto3" json:"lanes,omitempty"`
-	RestedUs      int64        `protobuf:"varint,1301,opt,name=rested_us,json=restedUs,proto3" json:"rested_us,omitempty"` // to a KeepAlive: as in ClaimsRow
-	Floors        []*Floor     `protobuf:"bytes,7100,rep,name=floors,proto3" json:"floors,omitempty"`                      // for a heartbeat
+	RestedUs      int64        `protobuf:"varint,1301,opt,name=rested_us,json=restedUs,proto3" json:"rested_us,omitempty"`                  // to a KeepAlive: as in ClaimsRow
+	Floors        []*Floor     `protobuf:"bytes,7100,rep,name=floors,proto3" json:"floors,omitempty"`                                       // for a heartbeat
+	SignalIsEarly bool         `protobuf:"varint,8400,opt,name=signal_is_early,json=signalIsEarly,proto3" json:"signal_is_early,omitempty"` // its stage has not been submitted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2653,6 +2654,13 @@ func (x *Reply) GetFloors() []*Floor {
 		return x.Floors
 	}
 	return nil
+}
+
+func (x *Reply) GetSignalIsEarly() bool {
+	if x != nil {
+		return x.SignalIsEarly
+	}
+	return false
 }
 
 // Mark is a point in one history of the log. A copy that has gone its own way has another leadership there.
@@ -3343,6 +3351,7 @@ type Attempt struct {
 	Grant         uint64                 `protobuf:"varint,400,opt,name=grant,proto3" json:"grant,omitempty"`                                       // unless 0, it runs a submitted workflow under this grant
 	Detailed      bool                   `protobuf:"varint,700,opt,name=detailed,proto3" json:"detailed,omitempty"`                                 // its history has details, so relays record the deliveries of its effects
 	ForSubmission bool                   `protobuf:"varint,7400,opt,name=for_submission,json=forSubmission,proto3" json:"for_submission,omitempty"` // it is a snapshot, whose caller has a grant
+	ExactDigest   uint64                 `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"`      // from level 5, another of the input: see digest.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3438,6 +3447,13 @@ func (x *Attempt) GetForSubmission() bool {
 		return x.ForSubmission
 	}
 	return false
+}
+
+func (x *Attempt) GetExactDigest() uint64 {
+	if x != nil {
+		return x.ExactDigest
+	}
+	return 0
 }
 
 // Begin claims a scope, if there is one, and replies with the attempt's pending calls.
@@ -6107,6 +6123,7 @@ type Submit struct {
 	DigestOmitsUnset bool                   `protobuf:"varint,5230,opt,name=digest_omits_unset,json=digestOmitsUnset,proto3" json:"digest_omits_unset,omitempty"` // its gateway leaves a list of unset fields out of the digest
 	Ended            bool                   `protobuf:"varint,1370,opt,name=ended,proto3" json:"ended,omitempty"`                                                 // in a seal: the id has a final outcome. Its gateway has that from a home, and the log adds it to an intent
 	Lookup           *Lookup                `protobuf:"bytes,7400,opt,name=lookup,proto3" json:"lookup,omitempty"`                                                // in a seal, unless it has ended or is derived: how far the homes know that it has not ended
+	ExactDigest      uint64                 `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"`                 // as in Attempt
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -6174,6 +6191,13 @@ func (x *Submit) GetLookup() *Lookup {
 		return x.Lookup
 	}
 	return nil
+}
+
+func (x *Submit) GetExactDigest() uint64 {
+	if x != nil {
+		return x.ExactDigest
+	}
+	return 0
 }
 
 type Signal struct {
@@ -12131,7 +12155,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xdc\x17\n" +
+	"\x04body\"\x85\x18\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -12219,7 +12243,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x03(\v2\x16.sluice.wire.LaneStateR\x05lanes\x12\x1c\n" +
 	"\trested_us\x18\x95\n" +
 	" \x01(\x03R\brestedUs\x12+\n" +
-	"\x06floors\x18\xbc7 \x03(\v2\x12.sluice.wire.FloorR\x06floors\"B\n" +
+	"\x06floors\x18\xbc7 \x03(\v2\x12.sluice.wire.FloorR\x06floors\x12'\n" +
+	"\x0fsignal_is_early\x18\xd0A \x01(\bR\rsignalIsEarly\"B\n" +
 	"\x04Mark\x12\x1e\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\x06R\n" +
@@ -12274,7 +12299,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\facknowledged\x18\x05 \x01(\v2\x13.sluice.wire.CursorR\facknowledged\x12\x18\n" +
 	"\atrouble\x18\x06 \x01(\tR\atrouble\x12\x1f\n" +
 	"\vrestored_at\x18\a \x01(\x04R\n" +
-	"restoredAt\"\x8c\x02\n" +
+	"restoredAt\"\xb0\x02\n" +
 	"\aAttempt\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\aR\aattempt\x12 \n" +
@@ -12285,7 +12310,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06digest\x18\x06 \x01(\x06R\x06digest\x12\x15\n" +
 	"\x05grant\x18\x90\x03 \x01(\x04R\x05grant\x12\x1b\n" +
 	"\bdetailed\x18\xbc\x05 \x01(\bR\bdetailed\x12&\n" +
-	"\x0efor_submission\x18\xe89 \x01(\bR\rforSubmission\"\x1d\n" +
+	"\x0efor_submission\x18\xe89 \x01(\bR\rforSubmission\x12\"\n" +
+	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\"\x1d\n" +
 	"\x05Begin\x12\x14\n" +
 	"\x05scope\x18\x01 \x03(\tR\x05scope\"\xed\x01\n" +
 	"\x04Base\x12\x1a\n" +
@@ -12572,14 +12598,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05reads\x18\xe6\x06 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"F\n" +
 	"\x0eWorkflowLimits\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\xc8\x01\n" +
+	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\xec\x01\n" +
 	"\x06Submit\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.sluice.v1.SubmitRequestR\arequest\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12-\n" +
 	"\x12digest_omits_unset\x18\xee( \x01(\bR\x10digestOmitsUnset\x12\x15\n" +
 	"\x05ended\x18\xda\n" +
 	" \x01(\bR\x05ended\x12,\n" +
-	"\x06lookup\x18\xe89 \x01(\v2\x13.sluice.wire.LookupR\x06lookup\"?\n" +
+	"\x06lookup\x18\xe89 \x01(\v2\x13.sluice.wire.LookupR\x06lookup\x12\"\n" +
+	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\"?\n" +
 	"\x06Signal\x12\x1d\n" +
 	"\n" +
 	"value_json\x18\x01 \x01(\tR\tvalueJson\x12\x16\n" +

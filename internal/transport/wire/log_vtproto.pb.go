@@ -2119,6 +2119,20 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SignalIsEarly {
+		i--
+		if m.SignalIsEarly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x8d
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.HomeIsDown {
 		i--
 		if m.HomeIsDown {
@@ -3695,6 +3709,16 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExactDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExactDigest))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x8d
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.ForSubmission {
 		i--
@@ -6832,6 +6856,16 @@ func (m *Submit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExactDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExactDigest))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x8d
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.Lookup != nil {
 		size, err := m.Lookup.MarshalToSizedBufferVT(dAtA[:i])
@@ -14351,6 +14385,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.HomeIsDown {
 		n += 4
 	}
+	if m.SignalIsEarly {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -14621,6 +14658,9 @@ func (m *Attempt) SizeVT() (n int) {
 	}
 	if m.ForSubmission {
 		n += 4
+	}
+	if m.ExactDigest != 0 {
+		n += 11
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15798,6 +15838,9 @@ func (m *Submit) SizeVT() (n int) {
 	if m.Lookup != nil {
 		l = m.Lookup.SizeVT()
 		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExactDigest != 0 {
+		n += 11
 	}
 	n += len(m.unknownFields)
 	return n
@@ -24517,6 +24560,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HomeIsDown = bool(v != 0)
+		case 8400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignalIsEarly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SignalIsEarly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26081,6 +26144,16 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ForSubmission = bool(v != 0)
+		case 8400:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactDigest", wireType)
+			}
+			m.ExactDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExactDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -33538,6 +33611,16 @@ func (m *Submit) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8400:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactDigest", wireType)
+			}
+			m.ExactDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExactDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -209,7 +209,8 @@ type Tick struct {
 	Run                  *api.SubmitRequest     `protobuf:"bytes,6,opt,name=run,proto3" json:"run,omitempty"`
 	Digest               uint64                 `protobuf:"fixed64,7,opt,name=digest,proto3" json:"digest,omitempty"` // as in Submit
 	NextMs               int64                  `protobuf:"varint,8,opt,name=next_ms,json=nextMs,proto3" json:"next_ms,omitempty"`
-	Missed               uint32                 `protobuf:"varint,7900,opt,name=missed,proto3" json:"missed,omitempty"` // from level 5: how many ticks before this one fell in an outage, and are left out
+	Missed               uint32                 `protobuf:"varint,7900,opt,name=missed,proto3" json:"missed,omitempty"`                               // from level 5: how many ticks before this one fell in an outage, and are left out
+	ExactDigest          uint64                 `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"` // as in Attempt
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -303,6 +304,13 @@ func (x *Tick) GetNextMs() int64 {
 func (x *Tick) GetMissed() uint32 {
 	if x != nil {
 		return x.Missed
+	}
+	return 0
+}
+
+func (x *Tick) GetExactDigest() uint64 {
+	if x != nil {
+		return x.ExactDigest
 	}
 	return 0
 }
@@ -561,7 +569,7 @@ const file_internal_transport_wire_schedule_proto_rawDesc = "" +
 	"\vDueSchedule\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x17\n" +
-	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\"\xa5\x02\n" +
+	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\"\xc9\x02\n" +
 	"\x04Tick\x12\x1a\n" +
 	"\bschedule\x18\x01 \x01(\tR\bschedule\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12%\n" +
@@ -571,7 +579,8 @@ const file_internal_transport_wire_schedule_proto_rawDesc = "" +
 	"\x03run\x18\x06 \x01(\v2\x18.sluice.v1.SubmitRequestR\x03run\x12\x16\n" +
 	"\x06digest\x18\a \x01(\x06R\x06digest\x12\x17\n" +
 	"\anext_ms\x18\b \x01(\x03R\x06nextMs\x12\x17\n" +
-	"\x06missed\x18\xdc= \x01(\rR\x06missed\"9\n" +
+	"\x06missed\x18\xdc= \x01(\rR\x06missed\x12\"\n" +
+	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\"9\n" +
 	"\x04Skip\x12\x1d\n" +
 	"\n" +
 	"skipped_ms\x18\x01 \x01(\x03R\tskippedMs\x12\x12\n" +

@@ -208,6 +208,16 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExactDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExactDigest))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x8d
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.Missed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Missed))
 		i--
@@ -579,6 +589,9 @@ func (m *Tick) SizeVT() (n int) {
 	}
 	if m.Missed != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.Missed))
+	}
+	if m.ExactDigest != 0 {
+		n += 11
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1265,6 +1278,16 @@ func (m *Tick) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8400:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactDigest", wireType)
+			}
+			m.ExactDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExactDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

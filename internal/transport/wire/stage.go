@@ -3,13 +3,15 @@ package wire
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"sluice/api"
 )
 
 // ResultIn reads the reply to a signal, which is the orderer's, or has an outcome from the id's home.
-func (s *Signal) ResultIn(reply *Reply) api.SignalResponse_Result {
-	if cmp.Or(reply.SignalDigest, reply.Outcome.GetSignalDigest()) == s.Digest {
+// others are the digests that its value has at other levels.
+func (s *Signal) ResultIn(reply *Reply, others ...uint64) api.SignalResponse_Result {
+	if counts := cmp.Or(reply.SignalDigest, reply.Outcome.GetSignalDigest()); counts == s.Digest || slices.Contains(others, counts) {
 		return api.SignalResponse_ACCEPTED
 	}
 	return api.SignalResponse_LATE

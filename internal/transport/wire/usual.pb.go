@@ -1521,6 +1521,7 @@ func _(m *Reply) {
 		m.Lanes,
 		m.RestedUs,
 		m.Floors,
+		m.SignalIsEarly,
 		nil, 0,
 	}
 }
@@ -1588,7 +1589,8 @@ func (m *Reply) Append(b []byte) []byte {
 		len(m.Owed) > 0 ||
 		len(m.Lanes) > 0 ||
 		m.RestedUs != 0 ||
-		len(m.Floors) > 0 {
+		len(m.Floors) > 0 ||
+		m.SignalIsEarly {
 		return Append(b, m)
 	}
 	if m.Id != 0 {

@@ -46,7 +46,9 @@ func (ap *Table) Decide(command uint64, v *api.ApprovalDecision) (approved *atte
 		by := cmp.Or(strings.Trim(v.By, ":"), "an unnamed operator") // the token's name and the operator's may both be empty
 		return nil, api.Errorf(api.Error_DENIED, "denied by %s: %s", by, cmp.Or(v.Reason, "no reason was given")), &wire.Reply{}
 	}
+	ask := ap.Request(branches[i]).Ask
 	ap.close(branches[i])
+	ap.noteUnused(branches[i], &wire.ExpiredRequest{Digest: ask.Digest, Effects: ask.Effects, WaitUs: ask.WaitUs, UntilUs: ap.log.ClockUs + ask.WaitUs, Yes: v})
 	ap.approve(branches[i], v)
 	return branches[i], nil, &wire.Reply{}
 }

@@ -17,7 +17,7 @@ import (
 //	the yes to the first is refused                 the second expires while the person reads it
 //
 // So a **late yes** is kept with the workflow's id for one more `approval` (P16). It counts once, for an attempt
-// with the same effects, which is validated after it as after any yes.
+// with the same effects, which is validated after it as after any yes. So is a yes whose attempt is lost before it can use it.
 
 const (
 	// minExpiredUs is how long an expired request can still be answered, unless its `approval` is longer.
@@ -38,7 +38,32 @@ func (ap *Table) loadExpired(set *table.Set) {
 // NoteExpiry takes an attempt that is about to abort because its open request has had no answer.
 func (ap *Table) NoteExpiry(t *attempts.Attempt) {
 	ask := ap.Request(t).Ask
-	if ask.Effects == "" {
+	ap.keepExpired(t, &wire.ExpiredRequest{Digest: ask.Digest, Effects: ask.Effects, WaitUs: ask.WaitUs, UntilUs: ap.log.ClockUs + max(ask.WaitUs, minExpiredUs)})
+}
+
+// noteUnused takes the request whose yes an attempt has just been given.
+func (ap *Table) noteUnused(t *attempts.Attempt, request *wire.ExpiredRequest) {
+	if ap.leavesUnusedYeses() {
+		ap.edit(t).Unused = request
+	}
+}
+
+// Spend takes an attempt whose yes may take effect although the attempt aborts. No other attempt will have that yes.
+func (ap *Table) Spend(t *attempts.Attempt) {
+	if ap.rows.Get(t.Born).GetUnused() != nil {
+		ap.edit(t).Unused = nil
+	}
+}
+
+// LeaveYes takes an attempt that is about to abort, and that another may follow.
+func (ap *Table) LeaveYes(t *attempts.Attempt) {
+	if row := ap.rows.Get(t.Born); row.GetYes() != nil && ap.log.ClockUs < row.Unused.GetUntilUs() {
+		ap.keepExpired(t, wire.Copy(row.Unused))
+	}
+}
+
+func (ap *Table) keepExpired(t *attempts.Attempt, request *wire.ExpiredRequest) {
+	if request.Effects == "" {
 		return
 	}
 	row := ap.expired.Edit(t.Id.Workflow)
@@ -48,7 +73,6 @@ func (ap *Table) NoteExpiry(t *attempts.Attempt) {
 		row.Workflow = workflow
 		ap.log.CountKept(workflow, expiredRowBytes)
 	}
-	request := &wire.ExpiredRequest{Digest: ask.Digest, Effects: ask.Effects, WaitUs: ask.WaitUs, UntilUs: ap.log.ClockUs + max(ask.WaitUs, minExpiredUs)}
 	row.Requests = cluster.KeepLast(row.Requests, request, maxExpired)
 }
 
@@ -98,6 +122,7 @@ func (ap *Table) UseLateYes(t *attempts.Attempt, ask *wire.Ask) bool {
 	} else {
 		ap.edit(t).ReadDigests = t.Seal().ReadDigests
 	}
+	ap.noteUnused(t, request)
 	ap.approve(t, yes)
 	return true
 }

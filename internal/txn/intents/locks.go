@@ -369,19 +369,19 @@ func (in *Table) mayOverflow(e *escrow, newcomer *wire.Access) bool {
 	})
 }
 
-// Submits returns the digest of the input with which an intent is about to submit an id, or 0.
-func (in *Table) Submits(workflow string) uint64 { return in.children[workflow].digest }
+// Submits returns the digests of the input with which an intent is about to submit an id, or nil.
+func (in *Table) Submits(workflow string) *wire.Attempt { return in.children[workflow].input }
 
 // child is an id that intents submit if they are accepted.
 type child struct {
-	digest  uint64
+	input   *wire.Attempt
 	intents int
 }
 
 func (in *Table) countChildren(seal *wire.Seal, change int) {
 	for _, submit := range seal.Submissions {
 		id := submit.Request.Workflow
-		in.children[id] = child{submit.Digest, in.children[id].intents + change}
+		in.children[id] = child{submit.ID(), in.children[id].intents + change}
 		if in.children[id].intents == 0 {
 			delete(in.children, id)
 		}

@@ -27,7 +27,7 @@ type Source interface {
 // abort moves to a row of its own, so that a late command can never reopen that attempt.
 func Remember(s Source, workflow string, row *wire.OutcomeRow) {
 	if last := s.Get(workflow); last != nil {
-		row.Digest = cmp.Or(row.Digest, last.Digest)
+		row.Digest, row.ExactDigest = cmp.Or(row.Digest, last.Digest), cmp.Or(row.ExactDigest, last.ExactDigest)
 		earlier := &wire.OutcomeRow{Outcome: last.Outcome, Digest: last.Digest, ExpiresUs: row.ExpiresUs}
 		s.put(attemptKey(workflow, last.Outcome.Attempt), earlier)
 	}
@@ -38,7 +38,7 @@ func Remember(s Source, workflow string, row *wire.OutcomeRow) {
 func LeaveRetryState(s Source, workflow string, retryState *wire.RetryState) {
 	if row := s.Get(workflow); row != nil {
 		s.put(workflow, &wire.OutcomeRow{
-			Outcome: row.Outcome, Digest: row.Digest, ExpiresUs: row.ExpiresUs, LastEffect: row.LastEffect, RetryState: retryState,
+			Outcome: row.Outcome, Digest: row.Digest, ExactDigest: row.ExactDigest, ExpiresUs: row.ExpiresUs, LastEffect: row.LastEffect, RetryState: retryState,
 		})
 	}
 }
@@ -54,7 +54,7 @@ func Ended(s Source, id *wire.Attempt) *wire.Reply {
 	switch {
 	case row == nil:
 		return nil
-	case Differ(row.Digest, id.Digest):
+	case wire.InputsDiffer(row, id):
 		return Reused(id)
 	case row.Outcome.State == api.Outcome_COMMITTED && id.Digest == 0:
 		// The gateway has lost the attempt, so only the client can tell whether this commit is of its input.
@@ -115,9 +115,6 @@ func withInputDigest(row *wire.OutcomeRow) *api.Outcome {
 	_ = outcome.UnmarshalVT(encoded) // it merges
 	return outcome
 }
-
-// Differ compares the digests of two inputs. One that is 0 comes from an abort that knew only the id.
-func Differ(a, b uint64) bool { return a != b && a != 0 && b != 0 }
 
 // Reused is the reply to an attempt whose id has been used with other input.
 func Reused(id *wire.Attempt) *wire.Reply {

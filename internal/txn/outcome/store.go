@@ -51,7 +51,7 @@ func (s *Store) Get(key string) *wire.OutcomeRow {
 
 func (s *Store) put(key string, row *wire.OutcomeRow) {
 	*s.rows.Insert(key) = wire.OutcomeRow{
-		Outcome: row.Outcome, Digest: row.Digest, ExpiresUs: row.ExpiresUs, RetryState: row.RetryState, LastEffect: row.LastEffect,
+		Outcome: row.Outcome, Digest: row.Digest, ExactDigest: row.ExactDigest, ExpiresUs: row.ExpiresUs, RetryState: row.RetryState, LastEffect: row.LastEffect,
 	}
 }
 

@@ -164,7 +164,7 @@ func (s *Table) Check(submit *wire.Submit) *api.Error {
 func (s *Table) CheckChild(submit *wire.Submit) *api.Error {
 	r := submit.Request
 	switch old := s.Get(r.Workflow); {
-	case old != nil && (old.Digest != submit.Digest || old.Name != r.Name):
+	case old != nil && (wire.InputsDiffer(old, submit) || old.Name != r.Name):
 		return api.Errorf(api.Error_ID_REUSED, "workflow id %q has been submitted with another name or other input", r.Workflow)
 	case old != nil && old.Stage.GetAfter() != s.afterOf(r):
 		return api.Errorf(api.Error_ID_REUSED, "workflow id %q has been submitted to wait for %v", r.Workflow, old.Stage.GetAfter())
@@ -197,7 +197,7 @@ func (s *Table) Add(submit *wire.Submit, calls ...Call) *Row {
 	s.learnName(r.Name) // which may have been forgotten while the submitting workflow waited for its verdict
 	row := s.rows.Insert(r.Workflow)
 	*row = Row{
-		Workflow: strings.Clone(r.Workflow), Name: s.queue(r.Name).name, Digest: submit.Digest, Born: s.log.Next(),
+		Workflow: strings.Clone(r.Workflow), Name: s.queue(r.Name).name, Digest: submit.Digest, ExactDigest: submit.ExactDigest, Born: s.log.Next(),
 		State: waiting, DueMs: s.nowMs() + max(max(r.AtMs, 0)-s.log.TimeOfDayMs(), r.DelayMs),
 	}
 	row.DueSetMs, row.AtMs = s.log.WallMs, r.AtMs
