@@ -158,6 +158,15 @@ func (m *DueSchedule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OffsetS != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(*m.OffsetS)<<1)^uint32((*m.OffsetS>>31))))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf4
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.FromMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FromMs))
 		i--
@@ -217,6 +226,15 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8d
 		i--
 		dAtA[i] = 0x81
+	}
+	if m.NextOffsetS != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(*m.NextOffsetS)<<1)^uint32((*m.NextOffsetS>>31))))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf4
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Missed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Missed))
@@ -418,6 +436,15 @@ func (m *ScheduleRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NextOffsetS != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint32(*m.NextOffsetS)<<1)^uint32((*m.NextOffsetS>>31))))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf4
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Skipped != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Skipped))
 		i--
@@ -544,6 +571,9 @@ func (m *DueSchedule) SizeVT() (n int) {
 	if m.FromMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FromMs))
 	}
+	if m.OffsetS != nil {
+		n += 3 + protohelpers.SizeOfZigzag(uint64(*m.OffsetS))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -589,6 +619,9 @@ func (m *Tick) SizeVT() (n int) {
 	}
 	if m.Missed != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.Missed))
+	}
+	if m.NextOffsetS != nil {
+		n += 3 + protohelpers.SizeOfZigzag(uint64(*m.NextOffsetS))
 	}
 	if m.ExactDigest != 0 {
 		n += 11
@@ -677,6 +710,9 @@ func (m *ScheduleRow) SizeVT() (n int) {
 	}
 	if m.Skipped != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Skipped))
+	}
+	if m.NextOffsetS != nil {
+		n += 3 + protohelpers.SizeOfZigzag(uint64(*m.NextOffsetS))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1010,6 +1046,27 @@ func (m *DueSchedule) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8001:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OffsetS", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.OffsetS = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1278,6 +1335,27 @@ func (m *Tick) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8001:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextOffsetS", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.NextOffsetS = &v
 		case 8400:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExactDigest", wireType)
@@ -1812,6 +1890,27 @@ func (m *ScheduleRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8001:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextOffsetS", wireType)
+			}
+			var v int32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = int32((uint32(v) >> 1) ^ uint32(((v&1)<<31)>>31))
+			m.NextOffsetS = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
