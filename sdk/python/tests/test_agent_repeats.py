@@ -14,7 +14,7 @@ from langchain_core.messages import AIMessage, ToolMessage
 from langchain_core.tools import InjectedToolArg, InjectedToolCallId
 from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.prebuilt import InjectedState, ToolNode, ToolRuntime
-from langgraph.types import Command, interrupt
+from langgraph.types import Command, Send, interrupt
 from pydantic_ai import Agent, RunContext
 from pydantic_ai.messages import ModelRequest, ModelResponse, TextPart, ToolCallPart, ToolReturnPart, UserPromptPart
 from test_agent_contract import LangChain, OpenAIAgents, PydanticAI, adapter, play, provider  # noqa: F401
@@ -150,7 +150,7 @@ def test_a_services_tool_is_known_by_its_arguments_whatever_else_has_changed(ada
 
 
 @pytest.mark.parametrize("separate", [False, True])
-def test_a_loop_that_forgets_its_calls_has_separate_tasks_only_if_it_says_so(app, order, separate):
+def test_a_loop_that_forgets_its_calls_does_not_charge_twice(app, order, separate):
     model = chat_model([[("buy", {})], [("buy", {})], "Done."])
 
     def buy(tx) -> None:
@@ -166,12 +166,38 @@ def test_a_loop_that_forgets_its_calls_has_separate_tasks_only_if_it_says_so(app
         with sluice.separate_tasks() if separate else nullcontext():
             running(loop)(tx)
 
-    if separate:
+    with pytest.raises(sluice.AbortedError, match="without knowing"):
         app.run(work)
+    assert order.settled() == (10, ["charge(tea)", "refund(tea)"])
+
+
+@pytest.mark.parametrize("how", ["invoked twice", "twice in a node", "sent to twice"])
+def test_a_graph_that_is_run_for_each_task_charges_for_each(app, order, how):
+    def buy(tx) -> None:
+        tx.call("charge", order.text("tea"), repeat=True)
+
+    def ask(state):
+        turn = "Done." if state["messages"][-1].type == "tool" else [("buy", {})]
+        return {"messages": [chat_model([turn]).invoke(state["messages"])]}
+
+    loop = looping(StateGraph(MessagesState).add_node("model", ask).add_node(ToolNode(tools(buy)))).compile()
+    outer = StateGraph(MessagesState).add_node("done", lambda _: middleware.finish())
+    tasks = [{"messages": text} for text in ("Ada's tea.", "Bob's tea.")]
+    if how == "sent to twice":
+        outer.add_node("clerk", loop).add_conditional_edges(START, lambda _: [Send("clerk", task) for task in tasks])
     else:
-        with pytest.raises(sluice.AbortedError, match="without knowing"):
-            app.run(work)
-    assert order.settled() == (10, ["charge(tea)", "charge(tea)" if separate else "refund(tea)"])
+        outer.add_node("clerk", lambda _: [loop.invoke(task) for task in tasks][-1]).add_edge(START, "clerk")
+
+    def work(tx):
+        with sluice.separate_tasks():
+            if how == "invoked twice":
+                for task in tasks:
+                    middleware.invoke(tx, loop, task)
+            else:
+                middleware.invoke(tx, outer.add_edge("clerk", "done").compile(), {"messages": "Go."})
+
+    app.run(work)
+    assert order.settled() == (10, ["charge(tea)", "charge(tea)"])
 
 
 def test_a_functions_own_write_does_not_make_its_search_stale(adapter, play, app, order):

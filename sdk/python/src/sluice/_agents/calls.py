@@ -40,6 +40,8 @@ class Turn:
     earlier: set["Turn"] = field(default_factory=set)  # of its conversation
     calls: list["Call"] = field(default_factory=list)
     discardable: bool = True  # by a hook, which then asks again
+    node: str | None = None  # of the graph that asked its model, and
+    step: int | None = None  # that graph's step
 
     @property
     def begun(self) -> bool:
@@ -48,6 +50,12 @@ class Turn:
 
     def knows(self, other: "Turn") -> bool:
         return other is self or other in self.earlier
+
+    def in_loop_with(self, other: "Turn") -> bool:
+        """Reports whether one node of one graph has asked for both in turn. Its tasks of one step run side by side."""
+        if self.node is None or (self.node, self.where[:-1]) != (other.node, other.where[:-1]):
+            return False
+        return self.step != other.step or self.where == other.where
 
     def has(self, id: str) -> bool:
         return any(call.id == id != BY_CODE for call in self.calls)

@@ -27,6 +27,7 @@ def separate_tasks() -> Iterator[None]:
     """Says that the agents which run within it have different tasks, so each may make a change that another has made.
 
     Otherwise the second is taken for a retry of the first, and aborts the workflow.
+    A loop in a graph of your own is one agent, whatever its prompts leave out.
     """
     token = tasks_are_separate.set(True)
     try:
@@ -101,6 +102,11 @@ class Changes:
         """Finds the latest call like this one in its conversation."""
         known = (change for change in self._standing(call.tool) if call.turn.knows(change.call.turn))
         return next((change for change in known if change.arguments.same(arguments)), None)
+
+    def forgotten_by(self, call: Call, arguments: Arguments) -> bool:
+        """Reports whether a call equals a change of its own loop that its prompt has left out."""
+        others = (change for change in self._standing(call.tool) if not call.turn.knows(change.call.turn))
+        return any(call.turn.in_loop_with(change.call.turn) and change.arguments.same(arguments) for change in others)
 
     def unknown_to(self, path: Path, arguments: Arguments) -> bool:
         """Reports whether a call may repeat a change that is not in its own conversation.

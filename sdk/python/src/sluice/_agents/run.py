@@ -464,6 +464,12 @@ class AgentRun:
                 "would take effect. To retry an agent, give it the messages of its first run. "
                 "If both are meant, run the agents under `with sluice.separate_tasks():`"
             )
+        if not repeat and self.all.changes.forgotten_by(use.call, arguments):
+            self.abort(
+                f"a loop called {use.call.tool} again with the same arguments, without knowing that it had already. "
+                "Keep its earlier calls in its prompt. If each round has its own task, invoke the graph once for each, "
+                "or give the tool an argument that says what it acts on"
+            )
 
 
 def _unfinished(objection: str) -> SluiceError:

@@ -82,6 +82,7 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self.written: dict[Call, str] = {}  # the text of arguments that may have a long number
         self._heard: dict[str | None, Heard] = {}  # by message id
         self._prompts: dict[UUID, Prompt] = {}  # for each model's task
+        self._askers: dict[UUID, tuple[str | None, int | None]] = {}  # likewise, its node and its step
         self._awaited: dict[str, str] = {}  # by id, the type of each request that is no tool call and has no answer
         self._parents: dict[UUID, UUID | None] = {}
         self._nodes: set[UUID] = set()
@@ -188,6 +189,8 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         for id in (id for message in shown for id in m.answer_ids(message)):
             self._awaited.pop(id, None)
         self._prompts[run_id] = m.prompt_of(shown)
+        metadata = details.get("metadata") or {}
+        self._askers[run_id] = metadata.get("langgraph_node"), metadata.get("langgraph_step")
         self.read(self._prompts[run_id])
 
     def on_llm_new_token(self, token: Any, *, run_id: UUID, **details: Any) -> None:
@@ -206,6 +209,7 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         prompt = self._prompts.pop(run_id)
         m.name_malformed_calls(message, prompt)
         turn = self.hear(m.calls_in(message), prompt)
+        turn.node, turn.step = self._askers.pop(run_id)
         self._heard[message.id] = Heard(copy.deepcopy(message), turn)
         self.written.update(zip(turn.calls, kept_texts(message), strict=False))
         self._deciders |= dict.fromkeys(turn.calls, run_id)
