@@ -58,8 +58,8 @@ func (g *Gateway) tickOf(schedule *catalog.Schedule, due *wire.DueSchedule, all 
 			tick.NextMs = schedule.NextSince(at, *due.OffsetS).UnixMilli()
 		}
 		run := schedule.Run(at)
-		tick.AtMs, tick.Run, tick.Digest = at.UnixMilli(), run, g.Runner.InputDigest(run.Workflow, run.Name, run.InputJson)
-		tick.ExactDigest = g.Runner.ExactDigestToLog(run.Workflow, run.Name, run.InputJson)
+		tick.AtMs, tick.Run = at.UnixMilli(), run
+		tick.Digest, tick.ExactDigest = g.Runner.DigestsToLog(run.Workflow, run.Name, run.InputJson)
 	}
 	tick.NextOffsetS = new(schedule.Offset(time.UnixMilli(tick.NextMs)))
 	return tick

@@ -8,6 +8,7 @@ import (
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/run"
+	"sluice/internal/gateway/view"
 	"sluice/internal/transport/wire"
 )
 
@@ -17,7 +18,7 @@ func TestEveryTickSinceAnOutageRunsAndThoseInItAreCounted(t *testing.T) {
 		t.Fatal(err)
 	}
 	const hour = int64(time.Hour / time.Millisecond)
-	g := &Gateway{Runner: &run.Runner{}}
+	g := &Gateway{Runner: &run.Runner{Config: run.Config{View: new(view.View)}}}
 	all := &wire.DueSchedules{Now: &wire.Moment{TimeOfDayMs: 13*hour + 1}, HealthySinceMs: 10*hour + 1}
 	var ticks []string
 	for due := (&wire.DueSchedule{FromMs: 8 * hour}); due.FromMs <= all.Now.TimeOfDayMs; {
@@ -37,7 +38,7 @@ func TestGatewaysWithDifferentTablesOfZonesRunEachTickOnce(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		g := &Gateway{Runner: &run.Runner{}}
+		g := &Gateway{Runner: &run.Runner{Config: run.Config{View: new(view.View)}}}
 		for turns := range 32 {
 			runs, due := -1, &wire.DueSchedule{}
 			for ; due.FromMs <= 4*day.Milliseconds(); runs++ {

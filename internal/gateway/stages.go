@@ -22,13 +22,14 @@ func (g *Gateway) Signal(ctx context.Context, r *api.SignalRequest) (*api.Signal
 	if err := g.checkLeaderBacklog(); err != nil {
 		return nil, err
 	}
-	inexact := g.Runner.InputDigest(r.Workflow, "", value)
-	signal := &wire.Signal{ValueJson: value, Digest: cmp.Or(g.Runner.ExactDigestToLog(r.Workflow, "", value), inexact)}
+	inexact, exact := g.Runner.DigestsToLog(r.Workflow, "", value)
+	signal := &wire.Signal{ValueJson: value, Digest: cmp.Or(exact, inexact)}
 	reply, err := wire.UnlessRefused(g.LeaderClient.Do(ctx, &wire.Command{Attempt: &wire.Attempt{Workflow: r.Workflow}, Body: &wire.Command_Signal{Signal: signal}}))
 	if err != nil {
 		return nil, err
 	}
-	result := signal.ResultIn(reply, inexact, g.Runner.ExactDigest(r.Workflow, "", value))
+	_, exact = g.Runner.InputDigests(r.Workflow, "", value) // since another gateway may have heard of level 5 first
+	result := signal.ResultIn(reply, inexact, exact)
 	return &api.SignalResponse{Result: result, Early: result == api.SignalResponse_ACCEPTED && reply.SignalIsEarly}, nil
 }
 

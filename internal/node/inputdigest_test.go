@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"sluice/api"
 	"sluice/internal/replica"
 )
 
@@ -16,6 +17,8 @@ func TestAnIDKnowsItsInputAndItsSignalByTheirValues(t *testing.T) {
 	c := prepare(t)
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	c.status()
+	l := c.line()
+	l.ask(&api.Request{Body: &api.Request_Take{Take: &api.Take{Lease: l.ask(heartbeat(0)).GetLease().GetId(), Names: []string{"job"}, Offers: []*api.Offer{{}}}}})
 	post := func(method, format string, arguments ...any) string {
 		response, err := http.Post("http://"+c.gateways[0]+"/v1/"+method, "application/json", strings.NewReader(fmt.Sprintf(format, arguments...)))
 		must(t, err)
@@ -41,7 +44,7 @@ func TestAnIDKnowsItsInputAndItsSignalByTheirValues(t *testing.T) {
 
 		post("Submit", `{"workflow":"job-%d","name":"job","input":%s}`, i, test.first)
 		again = post("Submit", `{"workflow":"job-%d","name":"job","input":%s}`, i, test.second)
-		if strings.Contains(again, "WAITING") != test.same {
+		if strings.Contains(again, "WAITING") != test.same || strings.Contains(again, "ID_REUSED") == test.same {
 			t.Errorf("%+v: the second Submit gets %s", test, again)
 		}
 

@@ -27,7 +27,7 @@ func TestARerunIsNotToldNoWhileTheFirstSealWaits(t *testing.T) {
 	}
 	w := newWorld(t)
 	story := w.playSeam(sealBehindACall...) + w.playSeam("a.2: decline", "b: abort", "drain")
-	if strings.Contains(story, "a.2: declined") && strings.Contains(story, "a: committed") {
+	if strings.Contains(story, "a.2: aborted") && strings.Contains(story, "a: committed") {
 		t.Errorf("the id committed after its caller was told no:\n%s", story)
 	}
 }

@@ -181,8 +181,8 @@ func (rn *Runner) newAttempt(r *api.BeginRequest) (t *Attempt, scope []string, e
 	}
 	t = &Attempt{runner: rn, timeout: timeout, patient: r.TimeoutMs == 0, bases: map[string]*base{}, id: &wire.Attempt{
 		Workflow: r.Workflow, Attempt: r.Attempt, Incarnation: r.Incarnation, Lease: r.Lease, Grant: r.Grant,
-		Digest: rn.InputDigest(r.Workflow, r.Name, r.InputJson), ExactDigest: rn.ExactDigestToLog(r.Workflow, r.Name, r.InputJson),
 	}}
+	t.id.Digest, t.id.ExactDigest = rn.DigestsToLog(r.Workflow, r.Name, r.InputJson)
 	t.origin = rn.ID + rn.begun.Add(1)
 	t.basesSince, t.id.Detailed = rn.View.Catalog().Version, rn.View.Catalog().History.HasDetails(r.Workflow, rn.DetailsByDefault)
 	t.startCounting()

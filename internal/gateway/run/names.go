@@ -1,6 +1,7 @@
 package run
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -138,17 +139,23 @@ func (rn *Runner) InputDigest(workflow, name, input string) uint64 {
 	return rn.digestInput(workflow, name, canonical(input))
 }
 
-// ExactDigest is like InputDigest, but two inputs share it exactly if they are the same value.
-func (rn *Runner) ExactDigest(workflow, name, input string) uint64 {
-	return rn.digestInput(workflow, name, append(jsonvalue.Normal(input), 1)) // so it equals no InputDigest
+// InputDigests returns InputDigest, and an even number that two inputs share exactly if they are the same value. See wire.Digested.
+func (rn *Runner) InputDigests(workflow, name, input string) (inexact, exact uint64) {
+	old, normal := canonical(input), jsonvalue.Normal(input)
+	inexact = rn.digestInput(workflow, name, old)
+	exact = inexact
+	if !bytes.Equal(old, normal) {
+		exact = rn.digestInput(workflow, name, normal)
+	}
+	return inexact, exact&^1 | 2
 }
 
-// ExactDigestToLog is 0 until the log takes exact digests.
-func (rn *Runner) ExactDigestToLog(workflow, name, input string) uint64 {
+// DigestsToLog is InputDigests, with no exact one until the log takes those.
+func (rn *Runner) DigestsToLog(workflow, name, input string) (inexact, exact uint64) {
 	if !rn.logsExactDigests() {
-		return 0
+		return rn.InputDigest(workflow, name, input), 0
 	}
-	return rn.ExactDigest(workflow, name, input)
+	return rn.InputDigests(workflow, name, input)
 }
 
 func (rn *Runner) digestInput(workflow, name string, text []byte) uint64 {

@@ -29,9 +29,9 @@ func (rn *Runner) PrepareSubmission(r *api.SubmitRequest) (*wire.Submit, *api.Er
 	}
 	stored := proto.CloneOf(r)
 	stored.InputJson, stored.UnsetJson = unset.Join(r.InputJson, r.UnsetJson), ""
-	return forLevel3(&wire.Submit{
-		Request: stored, Digest: rn.InputDigest(r.Workflow, r.Name, r.InputJson), ExactDigest: rn.ExactDigestToLog(r.Workflow, r.Name, r.InputJson),
-	}), nil
+	submit := &wire.Submit{Request: stored}
+	submit.Digest, submit.ExactDigest = rn.DigestsToLog(r.Workflow, r.Name, r.InputJson)
+	return forLevel3(submit), nil
 }
 
 // takeSubmissions notes what a run submits if it commits.
