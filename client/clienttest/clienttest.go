@@ -2,6 +2,7 @@ package clienttest
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -37,7 +38,11 @@ func Start(t testing.TB, config string, real ...string) *Sluice {
 	defer cancel()
 	cluster, err := throwaway.Start(ctx, "config", []byte(config), throwaway.Real{Names: real, Refused: func(err error) { t.Errorf("clienttest: %v", err) }})
 	check(t, err)
-	t.Cleanup(func() { check(t, cluster.Close()) })
+	t.Cleanup(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), maxWait)
+		defer cancel()
+		check(t, errors.Join(cluster.RefuseOwed(ctx), cluster.Close()))
+	})
 
 	s := &Sluice{Gateway: cluster.Gateway, cluster: cluster}
 	s.Client, err = client.Dial(ctx, client.Config{Gateways: []string{s.Gateway}, Name: "clienttest"})

@@ -26,6 +26,8 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 	case *wire.Query_Peek:
 		r = m.peek(body.Peek)
 		r.Lookup = m.dispatch.RequiredLookup(m.log.OutcomeHorizon)
+	case *wire.Query_OwedRoutes:
+		r.OwedRoutes = m.owedRoutes()
 	case *wire.Query_Probe:
 		r.Bases = m.probe(body.Probe)
 	case *wire.Query_Search:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
@@ -74,4 +75,19 @@ func (m *Machine) unsettledService() string {
 		}
 	}
 	return ""
+}
+
+// owedRoutes lists the routes that a test's cluster has yet to use, apart from those of effects that may wait behind a parked one.
+func (m *Machine) owedRoutes() (routes []string) {
+	if !m.log.Identity.GetThrowaway() {
+		return nil
+	}
+	anyParked := m.status().Parked > 0
+	m.outbox.Each(func(e *wire.Effect) {
+		if e.Parked == nil && !e.Links.Noop && (e.Links.Blockers == 0 || !anyParked) {
+			routes = append(routes, e.Route())
+		}
+	})
+	slices.Sort(routes)
+	return slices.Compact(routes)
 }

@@ -1,11 +1,13 @@
 # fixture-passes-with-an-unfaked-call: a test passes by a race
 
-**Open.** Found by a model that tested the clients from outside.
+**Fixed.** Found by a model that tested the clients from outside.
 
 **How it showed.** A test committed a held call that had no fake, and ended without `settle`. It passed or failed by chance.
 
-**Cause,** by reading. The fixture kills its cluster with effects owed, and a missing fake is noticed only at delivery.
+**Cause.** The fixture killed its cluster with effects owed, and a missing fake was noticed only at delivery.
 
-**What is left to try.** No fix has been tried. The exit could fail for any owed effect that is neither faked nor real.
+**Fix.** At its end, each SDK's fixture has the cluster refuse the owed effects that are neither faked nor real. To settle instead was rejected, since a test may rightly end while its fake hangs or asks for a retry.
 
-**Test.** The script `connectors/fixture_passes_with_an_unfaked_call.py`, which CI expects to fail.
+**Test.** Python's and TypeScript's tests of an unfaked call that is still owed, and the script `connectors/fixture_passes_with_an_unfaked_call.py`.
+
+**Cost.** One more query for each test. While any effect is parked, one that waits behind another is not judged, since it may never be sent.

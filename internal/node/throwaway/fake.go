@@ -3,11 +3,13 @@ package throwaway
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"sluice/internal/catalog"
 	"sluice/internal/catalog/unset"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
 )
 
 // Fake answers a tool's calls and undos, in place of its service or its function. It may be called concurrently.
@@ -15,11 +17,7 @@ type Fake func(ctx context.Context, arguments []byte, undo bool) driver.Answer
 
 // Fake replaces a tool from now on. The tool keeps its tier, so a held call reaches the fake only after its commit.
 func (c *Cluster) Fake(ctx context.Context, name string, fake Fake) error {
-	latest, err := c.gateway.Configuration(ctx) // since a worker may have declared the tool a moment ago
-	if err != nil {
-		return err
-	}
-	tools, err := catalog.ParseWith("the configuration", []byte(latest.Text), latest.Declarations)
+	tools, err := c.catalog(ctx)
 	if err != nil {
 		return err
 	}
@@ -30,6 +28,41 @@ func (c *Cluster) Fake(ctx context.Context, name string, fake Fake) error {
 		return fmt.Errorf("%s cannot be faked, because it uses records or a database, which take part in the commit: give the test real ones", name)
 	}
 	c.fakes.Store(name, fake)
+	return nil
+}
+
+// catalog asks the leader, since a worker may have declared a tool a moment ago.
+func (c *Cluster) catalog(ctx context.Context) (*catalog.Catalog, error) {
+	latest, err := c.gateway.Configuration(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return catalog.ParseWith("the configuration", []byte(latest.Text), latest.Declarations)
+}
+
+// RefuseOwed is for the end of a test. It refuses what is still owed, and is neither faked nor real. Otherwise:
+//
+//	a workflow commits a mail that has no fake     the test ends before the mail is sent, and passes by chance
+func (c *Cluster) RefuseOwed(ctx context.Context) error {
+	reply, err := c.gateway.Confirm(ctx, &wire.Query{Body: &wire.Query_OwedRoutes{OwedRoutes: true}})
+	if err != nil || len(reply.OwedRoutes) == 0 {
+		return err
+	}
+	tools, err := c.catalog(ctx)
+	if err != nil {
+		return err
+	}
+	d := faking{cluster: c}
+	for _, route := range reply.OwedRoutes {
+		if name, ok := strings.CutPrefix(route, wire.ToolRoute("")); ok && tools.Tools[name] != nil {
+			if _, faked := c.fakes.Load(name); !faked && !d.isReal(tools.Tools[name]) {
+				d.refuseTool(tools.Tools[name])
+			}
+		}
+		if name, ok := strings.CutPrefix(route, wire.RecordsRoute("")); ok && tools.Records[name] != nil && !d.areReal(tools.Records[name]) {
+			d.refuseRecords(tools.Records[name])
+		}
+	}
 	return nil
 }
 
@@ -62,7 +95,7 @@ func (d faking) Send(ctx context.Context, deadline time.Time, call *driver.Call)
 	case call.Tool.Records != nil:
 		return d.refuseRecords(call.Tool.Records)
 	default:
-		return d.cluster.real.refuse("the test has neither faked " + call.Tool.Unversioned() + " nor named it as real")
+		return d.refuseTool(call.Tool)
 	}
 	return d.real.Send(ctx, deadline, call)
 }
@@ -94,6 +127,10 @@ func (d faking) isReal(tool *catalog.Tool) bool {
 
 func (d faking) areReal(records *catalog.Records) bool {
 	return d.cluster.real.allows(records.Service, records.Name)
+}
+
+func (d faking) refuseTool(tool *catalog.Tool) driver.Answer {
+	return d.cluster.real.refuse("the test has neither faked " + tool.Unversioned() + " nor named it as real")
 }
 
 func (d faking) refuseRecords(records *catalog.Records) driver.Answer {

@@ -15,7 +15,8 @@ import (
 // fromTest is a line that a test writes: a request with an ID, or the answer to a Call.
 type fromTest struct {
 	ID         int    `json:"id"`
-	Fake       string `json:"fake"` // the name of a tool. Without one, the request is a skip
+	Fake       string `json:"fake"` // the name of a tool. Without that or Ends, the request is a skip
+	Ends       bool   `json:"ends"` // the test is over
 	SkipMs     int64  `json:"skip_ms"`
 	PatienceMs int64  `json:"patience_ms"`
 
@@ -88,6 +89,8 @@ func (p *pipes) read(ctx context.Context, c *Cluster, in io.Reader) error {
 			return err
 		case line.Call != 0:
 			p.answer(line.Call, driver.Answer{Kind: kinds[line.Kind], Value: line.Value, Reason: line.Reason, Particular: true})
+		case line.Ends:
+			p.end(line.ID, c.RefuseOwed(ctx))
 		case line.Fake != "":
 			p.end(line.ID, c.Fake(ctx, line.Fake, p.fake(line.Fake)))
 		default:

@@ -1538,6 +1538,7 @@ type Query struct {
 	//	*Query_Quiet
 	//	*Query_Assigned
 	//	*Query_OwedTo
+	//	*Query_OwedRoutes
 	//	*Query_Outcome
 	//	*Query_Status
 	//	*Query_WaitedFor
@@ -1718,6 +1719,15 @@ func (x *Query) GetOwedTo() *OwedTo {
 		}
 	}
 	return nil
+}
+
+func (x *Query) GetOwedRoutes() bool {
+	if x != nil {
+		if x, ok := x.Body.(*Query_OwedRoutes); ok {
+			return x.OwedRoutes
+		}
+	}
+	return false
 }
 
 func (x *Query) GetOutcome() *api.GetOutcomeRequest {
@@ -1927,6 +1937,10 @@ type Query_OwedTo struct {
 	OwedTo *OwedTo `protobuf:"bytes,1190,opt,name=owed_to,json=owedTo,proto3,oneof"`
 }
 
+type Query_OwedRoutes struct {
+	OwedRoutes bool `protobuf:"varint,8400,opt,name=owed_routes,json=owedRoutes,proto3,oneof"` // only of a test's cluster
+}
+
 type Query_Outcome struct {
 	Outcome *api.GetOutcomeRequest `protobuf:"bytes,6,opt,name=outcome,proto3,oneof"`
 }
@@ -2018,6 +2032,8 @@ func (*Query_Quiet) isQuery_Body() {}
 func (*Query_Assigned) isQuery_Body() {}
 
 func (*Query_OwedTo) isQuery_Body() {}
+
+func (*Query_OwedRoutes) isQuery_Body() {}
 
 func (*Query_Outcome) isQuery_Body() {}
 
@@ -2132,6 +2148,7 @@ type Reply struct {
 	RestedUs      int64        `protobuf:"varint,1301,opt,name=rested_us,json=restedUs,proto3" json:"rested_us,omitempty"`                  // to a KeepAlive: as in ClaimsRow
 	Floors        []*Floor     `protobuf:"bytes,7100,rep,name=floors,proto3" json:"floors,omitempty"`                                       // for a heartbeat
 	SignalIsEarly bool         `protobuf:"varint,8400,opt,name=signal_is_early,json=signalIsEarly,proto3" json:"signal_is_early,omitempty"` // its stage has not been submitted
+	OwedRoutes    []string     `protobuf:"bytes,8401,rep,name=owed_routes,json=owedRoutes,proto3" json:"owed_routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2661,6 +2678,13 @@ func (x *Reply) GetSignalIsEarly() bool {
 		return x.SignalIsEarly
 	}
 	return false
+}
+
+func (x *Reply) GetOwedRoutes() []string {
+	if x != nil {
+		return x.OwedRoutes
+	}
+	return nil
 }
 
 // Mark is a point in one history of the log. A copy that has gone its own way has another leadership there.
@@ -12111,7 +12135,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x10LifetimesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x06\n" +
-	"\x04body\"\x9a\r\n" +
+	"\x04body\"\xbe\r\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
 	"\x0eunless_decided\x18F \x01(\v2\x14.sluice.wire.AttemptR\runlessDecided\x12+\n" +
@@ -12127,7 +12151,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\rwritten_after\x18) \x01(\x04H\x00R\fwrittenAfter\x12/\n" +
 	"\x05quiet\x18\x04 \x01(\v2\x17.sluice.wire.OpaqueReadH\x00R\x05quiet\x123\n" +
 	"\bassigned\x18\x05 \x01(\v2\x15.sluice.wire.AssignedH\x00R\bassigned\x12/\n" +
-	"\aowed_to\x18\xa6\t \x01(\v2\x13.sluice.wire.OwedToH\x00R\x06owedTo\x128\n" +
+	"\aowed_to\x18\xa6\t \x01(\v2\x13.sluice.wire.OwedToH\x00R\x06owedTo\x12\"\n" +
+	"\vowed_routes\x18\xd0A \x01(\bH\x00R\n" +
+	"owedRoutes\x128\n" +
 	"\aoutcome\x18\x06 \x01(\v2\x1c.sluice.v1.GetOutcomeRequestH\x00R\aoutcome\x125\n" +
 	"\x06status\x18\a \x01(\v2\x1b.sluice.v1.GetStatusRequestH\x00R\x06status\x12>\n" +
 	"\n" +
@@ -12155,7 +12181,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\x85\x18\n" +
+	"\x04body\"\xa7\x18\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -12244,7 +12270,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\trested_us\x18\x95\n" +
 	" \x01(\x03R\brestedUs\x12+\n" +
 	"\x06floors\x18\xbc7 \x03(\v2\x12.sluice.wire.FloorR\x06floors\x12'\n" +
-	"\x0fsignal_is_early\x18\xd0A \x01(\bR\rsignalIsEarly\"B\n" +
+	"\x0fsignal_is_early\x18\xd0A \x01(\bR\rsignalIsEarly\x12 \n" +
+	"\vowed_routes\x18\xd1A \x03(\tR\n" +
+	"owedRoutes\"B\n" +
 	"\x04Mark\x12\x1e\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\x06R\n" +
@@ -13724,6 +13752,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Query_Quiet)(nil),
 		(*Query_Assigned)(nil),
 		(*Query_OwedTo)(nil),
+		(*Query_OwedRoutes)(nil),
 		(*Query_Outcome)(nil),
 		(*Query_Status)(nil),
 		(*Query_WaitedFor)(nil),

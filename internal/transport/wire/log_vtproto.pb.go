@@ -2089,6 +2089,27 @@ func (m *Query_DueSchedules) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0xc8
 	return len(dAtA) - i, nil
 }
+func (m *Query_OwedRoutes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Query_OwedRoutes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.OwedRoutes {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x4
+	i--
+	dAtA[i] = 0x8d
+	i--
+	dAtA[i] = 0x80
+	return len(dAtA) - i, nil
+}
 func (m *Reply) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2118,6 +2139,19 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OwedRoutes) > 0 {
+		for iNdEx := len(m.OwedRoutes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OwedRoutes[iNdEx])
+			copy(dAtA[i:], m.OwedRoutes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OwedRoutes[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0x8d
+			i--
+			dAtA[i] = 0x8a
+		}
 	}
 	if m.SignalIsEarly {
 		i--
@@ -14010,6 +14044,15 @@ func (m *Query_DueSchedules) SizeVT() (n int) {
 	n += 3
 	return n
 }
+func (m *Query_OwedRoutes) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 4
+	return n
+}
 func (m *Reply) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -14387,6 +14430,12 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.SignalIsEarly {
 		n += 4
+	}
+	if len(m.OwedRoutes) > 0 {
+		for _, s := range m.OwedRoutes {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -22217,6 +22266,27 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Body = &Query_DueSchedules{DueSchedules: b}
+		case 8400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwedRoutes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Body = &Query_OwedRoutes{OwedRoutes: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24580,6 +24650,38 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SignalIsEarly = bool(v != 0)
+		case 8401:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwedRoutes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwedRoutes = append(m.OwedRoutes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

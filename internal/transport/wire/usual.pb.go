@@ -1522,6 +1522,7 @@ func _(m *Reply) {
 		m.RestedUs,
 		m.Floors,
 		m.SignalIsEarly,
+		m.OwedRoutes,
 		nil, 0,
 	}
 }
@@ -1590,7 +1591,8 @@ func (m *Reply) Append(b []byte) []byte {
 		len(m.Lanes) > 0 ||
 		m.RestedUs != 0 ||
 		len(m.Floors) > 0 ||
-		m.SignalIsEarly {
+		m.SignalIsEarly ||
+		len(m.OwedRoutes) > 0 {
 		return Append(b, m)
 	}
 	if m.Id != 0 {

@@ -1,4 +1,5 @@
 import asyncio
+import threading
 from datetime import UTC, datetime, timedelta
 
 import pytest
@@ -97,6 +98,22 @@ def test_a_function_that_is_not_faked_does_not_run_and_fails_the_test(cluster):
     buy.start([5])
     with pytest.raises(ClusterError, match="neither faked charge nor"):
         cluster.settle()
+
+
+def test_an_unfaked_call_that_is_still_owed_fails_the_test(tmp_path):
+    (config := tmp_path / "sluice.toml").write_text("runtime.lease = '1m'")
+    shop, over = sluice.App(), threading.Event()
+
+    @shop.irreversible(never_refuses=True, dedupe="key", resources=[])
+    def book() -> None: ...
+
+    @shop.irreversible(never_refuses=True, dedupe="key", resources=[])
+    def mail() -> None: ...
+
+    with pytest.raises(ClusterError, match="neither faked mail nor"), Cluster(shop, config=config) as cluster:
+        cluster.fake(book, over.wait)
+        shop.run(lambda tx: [book(tx), mail(tx)] and None)
+    over.set()
 
 
 def test_a_function_that_is_named_as_real_runs(tmp_path):

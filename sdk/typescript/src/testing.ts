@@ -136,6 +136,7 @@ export class Cluster {
         await app.stop(graceMs);
         app.redirect(undefined);
       }
+      await this.#ask({ ends: true }).catch(() => {}); // which refuses what is owed and has no fake, unless the cluster has ended already
     } finally {
       this.#child.kill("SIGKILL"); // it has nothing to save
       await this.#ended;

@@ -47,6 +47,18 @@ withCluster("a function that is not faked does not run, and fails the test", asy
   await assert.rejects(cluster.settle(), /neither faked charge nor/);
 });
 
+void test("an unfaked call that is still owed fails the test", async () => {
+  const shop = new App({ gateways: ["nowhere.invalid:1"] });
+  const [book, mail] = ["book", "mail"].map((name) => shop.irreversible(name, z.object({}), () => {}, { neverRefuses: true, dedupe: "key", resources: [] }));
+  const cluster = await Cluster.start({ apps: [shop], config: process.env.CONFIG });
+  await cluster.fake(book, () => new Promise(() => {}));
+  await shop.run(async (tx) => {
+    await book(tx, {});
+    await mail(tx, {});
+  });
+  await assert.rejects(cluster.stop(), /neither faked mail nor/);
+});
+
 void test("a function that is named as real runs", async (t) => {
   const cluster = await Cluster.start({ apps: [app], config: process.env.CONFIG, real: [price] });
   t.after(() => cluster.stop());

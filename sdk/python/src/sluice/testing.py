@@ -73,6 +73,7 @@ class Cluster:
         with contextlib.ExitStack() as stack:
             self._process = stack.enter_context(contextlib.closing(_Process(self._flags)))
             self.gateway = self._process.started.result()["gateway"]
+            stack.callback(self._process.refuse_owed)
             for app in self._apps:
                 stack.enter_context(_running(app, self.gateway))
             self._stack = stack.pop_all()
@@ -159,6 +160,10 @@ class _Process:
             self._asked[id := next(self._ids)] = ended
             self._write(encode({"id": id, **request}))
         ended.result()
+
+    def refuse_owed(self) -> None:
+        with contextlib.suppress(ClusterError):  # as after a Ctrl-C, which has ended it too
+            self.ask(ends=True)
 
     def raise_failure(self) -> None:
         failures, self._failures = self._failures, []
