@@ -218,6 +218,7 @@ type Tick struct {
 	Digest               uint64                 `protobuf:"fixed64,7,opt,name=digest,proto3" json:"digest,omitempty"` // as in Submit
 	NextMs               int64                  `protobuf:"varint,8,opt,name=next_ms,json=nextMs,proto3" json:"next_ms,omitempty"`
 	Missed               uint32                 `protobuf:"varint,7900,opt,name=missed,proto3" json:"missed,omitempty"`                                        // from level 5: how many ticks before this one fell in an outage, and are left out
+	ExactDigest          uint64                 `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"`          // as in Attempt
 	NextOffsetS          *int32                 `protobuf:"zigzag32,8001,opt,name=next_offset_s,json=nextOffsetS,proto3,oneof" json:"next_offset_s,omitempty"` // as in ScheduleRow
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -312,6 +313,13 @@ func (x *Tick) GetNextMs() int64 {
 func (x *Tick) GetMissed() uint32 {
 	if x != nil {
 		return x.Missed
+	}
+	return 0
+}
+
+func (x *Tick) GetExactDigest() uint64 {
+	if x != nil {
+		return x.ExactDigest
 	}
 	return 0
 }
@@ -587,7 +595,7 @@ const file_internal_transport_wire_schedule_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x17\n" +
 	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x1f\n" +
 	"\boffset_s\x18\xc1> \x01(\x11H\x00R\aoffsetS\x88\x01\x01B\v\n" +
-	"\t_offset_s\"\xe1\x02\n" +
+	"\t_offset_s\"\x85\x03\n" +
 	"\x04Tick\x12\x1a\n" +
 	"\bschedule\x18\x01 \x01(\tR\bschedule\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12%\n" +
@@ -597,7 +605,8 @@ const file_internal_transport_wire_schedule_proto_rawDesc = "" +
 	"\x03run\x18\x06 \x01(\v2\x18.sluice.v1.SubmitRequestR\x03run\x12\x16\n" +
 	"\x06digest\x18\a \x01(\x06R\x06digest\x12\x17\n" +
 	"\anext_ms\x18\b \x01(\x03R\x06nextMs\x12\x17\n" +
-	"\x06missed\x18\xdc= \x01(\rR\x06missed\x12(\n" +
+	"\x06missed\x18\xdc= \x01(\rR\x06missed\x12\"\n" +
+	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\x12(\n" +
 	"\rnext_offset_s\x18\xc1> \x01(\x11H\x00R\vnextOffsetS\x88\x01\x01B\x10\n" +
 	"\x0e_next_offset_s\"9\n" +
 	"\x04Skip\x12\x1d\n" +
