@@ -169,3 +169,11 @@ A resolve waited until any server answered, which the old primary still did, and
 
 `TestAwaitAsksAgainIfItsGatewayHasNoRoomForTheWait` failed once in CI with a data race, and in none of 200 runs alone. **The test was wrong.**
 It answered without the script's lock, while the scripted gateway could be answering another request. It now sends the same two answers through `reply`, which takes the lock.
+
+## An extra retraction
+
+`TestTypeScriptVercelAI/kills` once streamed a retraction too many on a starved machine. Blocking the second worker's event loop for five seconds, just after it has opened its stream, gives that failure and no other.
+The worker loses its lease of three seconds before its first call, so the workflow starts a third time. Each start after the first rightly retracts, since it cannot know what the last one showed.
+
+The test was wrong to assume two starts. It now asks the cluster how many there were, and demands exactly one retraction for each after the first. Its lease and its other checks are unchanged.
+A lease that is lost later, after the charge, would still fail it.

@@ -158,10 +158,13 @@ func anAgentOutlivesItsWorker(a *agency) {
 	a.start()
 	resumed := a.asked(4)
 	resumed.shows(3, "8")
+	// Each start after the first retracts. A starved worker may lose its lease before its first call, and so need another.
+	status, err := a.client.Status(a.t.Context(), a.order, 0)
+	must(a.t, err)
 	resumed.says("Done.", "stop")
 	a.returns("Done.", "charge()", "refund()", "charge()")
 	a.awaitEvents("note", "notify", "saved: Done.")
-	a.hasStreamed("<retracted>Done.")
+	a.hasStreamed(strings.Repeat("<retracted>", max(1, int(status.Starts)-1)) + "Done.")
 }
 
 func anAgentPausesWithNoWorker(a *agency) {
