@@ -29,11 +29,9 @@ One thing was seen and not traced. A `get` was twice repaired to an outdated val
 | name | what is reported |
 | --- | --- |
 | row-and-balance-never-true-together | Another program moves money between a row and an account and back, and a workflow commits having seen both full |
-| two-clusters-one-id | A plain caller that lists two clusters' gateways commits one id in both |
 | hold-needs-right-clocks | With wrong clocks and no leader, a purchase can leave on an expired hold |
 | purchase-parked-after-its-hold-expires, purchase-parked-with-no-rival | An outage or a lost answer outlasts a hold. The charge stands, and the purchase is parked |
 | [long-401-or-quota-parks-effects](bugs/long-401-or-quota-parks-effects.md) | An effect that gets only 401 or 429 for all of `key_lifetime` is parked |
-| upgrade-switch-window | A worker of 0.2.0 that connects at the switch can pass a held call unchecked |
 | overfull-database-collapses, real-day-collapses, peak-day-collapses | Past a lane's capacity, commits fall and workflows fail |
 | crowded-drains-only-by-deadlines, dry-account-cliff, a convoy behind another program's writes | Waits grow without bound |
 | job-queue-gets-a-tenth, wide-claims-exceed-their-tenth | Rests give a queue too little time, or writers |

@@ -35,7 +35,7 @@ is marked as exact, which it already knew how to check. The expected value has i
 | in the gateway that is asked to finish | it sees only its own streams |
 | **in the leader's memory, from the gateways' heartbeats** | chosen. It is not stored, and only a query reads it |
 
-So a worker that connects within a heartbeat of the switch is missed. Its Take is then refused by the log. If it offers a function that it cannot check, its gateway hangs up at its next heartbeat, and a call may pass unchecked until then.
+So a worker that connects within a heartbeat of the switch is missed. Its Take is then refused by the log. If it offers a function that it cannot check, its gateway hangs up at its next heartbeat, and a call [could once pass unchecked](bugs/upgrade-switch-window.md) until then.
 
 ## Tests that were replaced
 

@@ -72,6 +72,28 @@ func TestAnUpgradeWaitsForTheWorkersThatItWouldRefuse(t *testing.T) {
 	}
 }
 
+func TestAWorkerThatComesAtTheSwitchPassesNoCallUnchecked(t *testing.T) {
+	t.Parallel()
+	c := startBeforeTheSwitch(t)
+	mail := &api.ToolDeclaration{Name: "post", Tier: "irreversible", Keyed: true, NoResources: true, NeverRefuses: true}
+	if err := c.bareWorker("old", 0).register(mail, false); err != nil {
+		t.Fatal(err)
+	}
+	k := c.bareWorker("new", 4)
+	call := func(id string, timeoutMs uint32) *api.Response {
+		k.ask(&api.Request{Body: &api.Request_Begin{Begin: &api.BeginRequest{Workflow: id, Attempt: 1, Lease: k.lease, TimeoutMs: timeoutMs}}})
+		return k.ask(&api.Request{Body: &api.Request_Call{Call: &api.CallRequest{Workflow: id, Attempt: 1, Tool: "post", ArgumentsJson: "{}"}}})
+	}
+	isHeld := func(r *api.Response) bool { return r.GetCall().GetAnswer() != nil && r.GetCall().Answer.Error == nil }
+	if response := call("before", 0); !isHeld(response) {
+		t.Fatalf("at level 3 the call gets %v", response)
+	}
+	c.await("the upgrade finishes before its first heartbeat", func() bool { return c.curlAt(1, "Upgrade", "{}").Get("level").Int() == wire.Level })
+	if response := call("after", 2000); isHeld(response) {
+		t.Errorf("after the switch the call gets %v", response)
+	}
+}
+
 func TestOldAndNewWorkersGetEachOthersListsOfUnsetFields(t *testing.T) {
 	t.Parallel()
 	const bare, joined = `{"p":{"a":1}}`, `{"$unset":` + unsetList + `,"p":{"a":1}}`

@@ -65,6 +65,7 @@ func (st *stream) register(host *workerdriver.Host, r *api.Register) error {
 	}
 	host.SetOld(!st.old.isCurrent.Load())
 	host.Completes(r.Completes)
+	host.TolerateWhile(st.isStillTolerated)
 	host.ReadsUnset(r.ReadsUnset)
 	// Another worker may replace a contract between its declaration and its offer. Then this one is the newcomer.
 	for {

@@ -1,6 +1,7 @@
 package apiserver
 
 import (
+	"context"
 	"strings"
 	"sync/atomic"
 
@@ -66,6 +67,15 @@ func (st *stream) toleratesUnchecked() (bool, error) {
 	tolerates, err := st.gateway.ServesOutdated(st.ctx)
 	st.old.cannotCheck.Store(tolerates && err == nil)
 	return tolerates, err
+}
+
+// isStillTolerated asks for the level at each call that such a worker would pass, since it may have come just before the switch.
+func (st *stream) isStillTolerated(ctx context.Context) bool {
+	if !st.old.cannotCheck.Load() {
+		return true
+	}
+	tolerates, err := st.gateway.ServesOutdated(ctx)
+	return tolerates && err == nil
 }
 
 // checkWorkers refuses an upgrade after which some workers would be refused.

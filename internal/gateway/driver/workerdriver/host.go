@@ -46,7 +46,8 @@ type Host struct {
 	lastID  uint64
 	silent  int // ticks
 
-	completes  bool        // its worker answers Invocation.complete
+	completes  bool // its worker answers Invocation.complete
+	tolerated  atomic.Pointer[func(context.Context) bool]
 	readsUnset atomic.Bool // its worker is given the list of unset fields
 	old        atomic.Bool
 }
@@ -262,6 +263,9 @@ func (w *Workers) run(ctx context.Context, r *request) (*api.Return, error) {
 	}
 	host := started.slots.host
 	if r.invocation.Complete && host.skipsCompletion(r) {
+		if !host.isTolerated(ctx) {
+			return nil, errNotOffered
+		}
 		return &api.Return{Invocation: r.invocation.Id, Kind: api.Return_DONE, ValueJson: "null"}, nil
 	}
 	if !host.stream.Invoke(host.understood(r.invocation)) {

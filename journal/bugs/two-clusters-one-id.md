@@ -1,0 +1,11 @@
+# two-clusters-one-id: a caller with two clusters' gateways commits one id in both
+
+**Open.** Found by a model that read the documents. It is what remains of [two-clusters](two-clusters.md).
+
+**How it showed.** A plain caller sent no `Sluice-Cluster`, and retried an id through another cluster's gateway.
+
+**Why no gateway can tell.** The second cluster gets the very bytes that a sound caller of its own would send, and the clusters do not know of each other. So it can refuse this caller only by refusing every caller that names no cluster.
+
+**What was considered.** To require the header away from loopback would stop every remote caller of 0.3.0, and gain little. There a gateway needs a token unless it is `--insecure`, and a token serves a second cluster only if its operator has put it in both files.
+
+**Test.** The script `connectors/two_clusters_one_id.py`, which CI expects to fail.
