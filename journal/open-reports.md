@@ -9,14 +9,12 @@
 | [recover-commits-an-aborted-workflow](bugs/recover-commits-an-aborted-workflow.md) | An unconfirmed commit is named and parked, but its outcome and its embedded records can be read |
 | [commits-on-its-cancelled-order](bugs/commits-on-its-cancelled-order.md) | A hosted function that returns its cancelled order with another result is not caught |
 | [undo-is-refused-by-its-calls-validator](bugs/undo-is-refused-by-its-calls-validator.md) | An undo with no types of its own is still parked |
-| [agent-rounds-a-models-amount](bugs/agent-rounds-a-models-amount.md) | A provider's client that parses the arguments itself still rounds |
 | [removed-tokens-workflows-stay-open](bugs/removed-tokens-workflows-stay-open.md) | An attempt is missed if its gateway has restarted first |
 | [replay-repeats-what-a-dump-has](bugs/replay-repeats-what-a-dump-has.md) | A gateway that starts on a promoted server's empty database stores a mark whose key the dump may have |
 | [commit-during-a-restore-is-lost-silently](bugs/commit-during-a-restore-is-lost-silently.md) | A restore is not noticed if Sluice's tables already exist, as when a gateway has made them in the empty database |
 | [standby-behind-a-moved-name-is-not-awaited](bugs/standby-behind-a-moved-name-is-not-awaited.md) | A name that moves while its old connections stay open is not noticed |
 | [snapshot-guard-has-gaps](bugs/snapshot-guard-has-gaps.md) | After a snapshot of a list, any read on a row's resource clears that row, even one of another column |
 | [undos-body-hides-a-cancelled-order](bugs/undos-body-hides-a-cancelled-order.md) | With a constant path, a version in the undo's body passes for an id |
-| [old-worker-refunds-twice](bugs/old-worker-refunds-twice.md) | A stage on a worker of 0.3.0 may still end without reading its refusal |
 | [replaced-token-aborts-a-moved-workflow](bugs/replaced-token-aborts-a-moved-workflow.md) | A workflow that has resumed on another gateway still aborts |
 | [drain-times-out-a-neighbour](bugs/drain-times-out-a-neighbour.md) | A neighbour that needs a function or a keyless call can still time out |
 

@@ -1,0 +1,11 @@
+# old-workers-stage-drops-the-alarm: a stage on a worker of 0.3.0 commits without reading its refusal
+
+**Open.** It is what remains of [old-worker-refunds-twice](old-worker-refunds-twice.md), which a model found that was asked to break the fixes of ids and stages.
+
+**How it shows.** A booking is refused and given up. Its stage only archives, and commits, as it did under 0.3.0. Nothing is parked.
+
+**Cause.** That SDK sends the same commit whether or not its stage has read.
+
+**What was tried.** To park all such stages made an operator refund twice, and was undone. To grant them only to newer workers would stop the sound stages of a program that has none, and was not built.
+
+**Test.** The script `stages/old_workers_stage_drops_the_alarm.py`, which CI expects to fail.
