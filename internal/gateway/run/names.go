@@ -1,6 +1,7 @@
 package run
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -8,6 +9,7 @@ import (
 	"slices"
 
 	"sluice/api"
+	"sluice/internal/jsonvalue"
 )
 
 // Four things are compared by a short signature: receipts, calls, answers and a workflow's input.
@@ -134,11 +136,31 @@ func (t *Attempt) tagValue(answer *api.Answer) *api.Answer {
 // Without the name, a "refund" of an order under the id of its "charge" would be told that it had committed.
 // A submission's list of unset fields has no part in it, since most workers begin with an input that lacks the list (F7).
 func (rn *Runner) InputDigest(workflow, name, input string) uint64 {
-	var text []byte
-	if name == "" {
-		text = canonical(input)
-	} else {
-		text = append(append(canonical(input), 0), name...) // no JSON has that byte
+	return rn.digestInput(workflow, name, canonical(input))
+}
+
+// InputDigests returns InputDigest, and an even number that two inputs share exactly if they are the same value. See wire.Digested.
+func (rn *Runner) InputDigests(workflow, name, input string) (inexact, exact uint64) {
+	old, normal := canonical(input), jsonvalue.Normal(input)
+	inexact = rn.digestInput(workflow, name, old)
+	exact = inexact
+	if !bytes.Equal(old, normal) {
+		exact = rn.digestInput(workflow, name, normal)
+	}
+	return inexact, exact&^1 | 2
+}
+
+// DigestsToLog is InputDigests, with no exact one until the log takes those.
+func (rn *Runner) DigestsToLog(workflow, name, input string) (inexact, exact uint64) {
+	if !rn.logsExactDigests() {
+		return rn.InputDigest(workflow, name, input), 0
+	}
+	return rn.InputDigests(workflow, name, input)
+}
+
+func (rn *Runner) digestInput(workflow, name string, text []byte) uint64 {
+	if name != "" {
+		text = append(append(text, 0), name...) // no JSON has that byte
 	}
 	sum := rn.sign(forInput, workflow, 0, text)
 	return binary.BigEndian.Uint64(sum[:]) | 1

@@ -13,6 +13,9 @@ import (
 
 // applyPass is applyAll for any kind of intent. No script can hold a pass, or a step on a table that has a held column.
 func (s *stepper) applyPass(ctx context.Context) error {
+	if s.Rehearsed {
+		return s.rehearseInPlace(ctx)
+	}
 	if s.Pass.Kind == wire.Pass_ORDINARY {
 		return s.applyAll(ctx)
 	}
@@ -56,6 +59,10 @@ func (s *stepper) applyPromised(ctx context.Context, endings []query) error {
 // promise rehearses the steps, and leaves only their pins. To hold units changes their row, which a trigger
 // or a constraint can notice. So it then rehearses the whole of the second pass too.
 func (s *stepper) promise(ctx context.Context, rows []promisedRow, endings []query) error {
+	keptTables, err := s.keepTables(ctx, rows)
+	if err != nil {
+		return err
+	}
 	if _, err := s.send(ctx, beginRehearsal); err != nil {
 		return err
 	}
@@ -77,7 +84,7 @@ func (s *stepper) promise(ctx context.Context, rows []promisedRow, endings []que
 		}
 		return reads
 	}
-	_, err = s.send(ctx, slices.Concat(endRehearsal, readHeld(before), changes.makings(), readHeld(held))...)
+	_, err = s.send(ctx, slices.Concat(endRehearsal, readHeld(before), changes.makings(), readHeld(held), keptTables)...)
 	if hasCode(err, foreignKeyViolation) { // which is no other promise's doing
 		return misfitf("a row refers to one that does not exist, and so cannot be pinned: %s", s.driver.reason(err))
 	}

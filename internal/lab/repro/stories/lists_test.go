@@ -5,10 +5,10 @@ package stories
 // racy has the bugs that depend on timing, so that their scripts may pass while they are open.
 var racy = []string{
 	"bought-seat-is-parked-as-refused",
-	"fixture-passes-with-an-unfaked-call",
 	"one-401-spends-the-token-quota",
 	"purchase-waits-behind-its-own-writes",
 	"refusal-after-a-credit-collapses",
+	"reports-stall-the-whole-cluster",
 	"rush-under-a-rate-churns-holds",
 	"store-backlog-draws-429s-for-ever",
 }
@@ -56,7 +56,6 @@ var slow = []string{
 	"quota-pause-lapses",
 	"raised-outcome-memory-forgets-early",
 	"rate-exceeded-after-a-leaderless-spell",
-	"reader-starves-behind-sql-tools",
 	"ready-hangs-after-an-mcp-change",
 	"recover-commits-an-aborted-workflow",
 	"recovered-statement-stays-lost",
