@@ -21,7 +21,7 @@ func (m *Machine) operatorStops(t *attempts.Attempt, command *wire.Command) bool
 
 // cancelSubmissionOf puts the cancellation off while another branch has an intent: see finishCancelling.
 func (m *Machine) cancelSubmissionOf(t *attempts.Attempt, reason *api.Error) {
-	if row := m.submissions.Get(t.Id.Workflow); row != nil && !m.cancel(row, reason.GetMessage()) && m.remembersOperatorsAborts() {
+	if row := m.submissions.Get(t.Id.Workflow); row != nil && m.cancel(row, reason.GetMessage()).GetCode() == api.Error_SEALED && m.remembersOperatorsAborts() {
 		m.submissions.CancelLater(row, cmp.Or(reason.GetMessage(), "aborted on request"))
 	}
 }

@@ -83,7 +83,7 @@ func (m *Machine) releaseGrant(r *api.Release, buried []*wire.BuriedRead) {
 	if row == nil {
 		return
 	}
-	if submissions.OperatorAborted(row, r.Attempt) && m.cancel(row, cmp.Or(r.Reason, "aborted on request")) {
+	if submissions.OperatorAborted(row, r.Attempt) && m.cancel(row, cmp.Or(r.Reason, "aborted on request")).GetCode() != api.Error_SEALED {
 		return
 	}
 	m.submissions.NoteReading(row, r.SawRefusal)
