@@ -6,6 +6,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/submissions"
 )
 
 func (w *world) logSteer(r *api.SteerRequest) (refusal *api.Error) {
@@ -48,5 +49,19 @@ func TestARetryOfAllDoesNotSayThatAGivenUpCallIsUndone(t *testing.T) {
 	w.logSteer(&api.SteerRequest{Workflow: "a", Action: api.SteerRequest_RETRY})
 	if got := w.playSeam("a.3: call charge card/1"); !strings.Contains(got, "is to send") {
 		t.Errorf("after a retry of that one workflow:\n%s", got)
+	}
+}
+
+func TestASubmissionThatIsParkedAgainMayStillHaveCommitted(t *testing.T) {
+	w := newWorld(t)
+	w.playSeam("submit child", "back-up-orderer", "restore-orderer", "tick 200ms", "submit nightly")
+	for _, m := range []*Machine{w.machine, w.twin} {
+		m.parkIfSubmitted("child", "cards")
+		m.submissions.Park(m.submissions.Get("nightly"), submissions.RestoredTickReason)
+	}
+	for _, workflow := range []string{"child", "nightly"} {
+		if err := w.logSteer(&api.SteerRequest{Workflow: workflow, Action: api.SteerRequest_DONE, ResultJson: "7"}); err != nil {
+			t.Error(err)
+		}
 	}
 }
