@@ -3237,7 +3237,7 @@ type BeginResponse struct {
 	PlaceholderPrefix string `protobuf:"bytes,90,opt,name=placeholder_prefix,json=placeholderPrefix,proto3" json:"placeholder_prefix,omitempty"`
 	InputDigest       uint64 `protobuf:"fixed64,70,opt,name=input_digest,json=inputDigest,proto3" json:"input_digest,omitempty"` // of an OPEN attempt's input: see Outcome.input_digest
 	Details           bool   `protobuf:"varint,700,opt,name=details,proto3" json:"details,omitempty"`                            // its details are recorded, so report its model steps in CommitRequest.steps
-	// Another attempt of the id waits for a service's verdict. So if this one is left without an outcome, the id may yet commit.
+	// Another attempt of the id has asked to commit, and waits. So if this one is left without an outcome, the id may yet commit.
 	IdUndecided   bool `protobuf:"varint,7450,opt,name=id_undecided,json=idUndecided,proto3" json:"id_undecided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4817,8 +4817,10 @@ func (x *SignalRequest) GetValueJson() string {
 }
 
 type SignalResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Result        SignalResponse_Result  `protobuf:"varint,1,opt,name=result,proto3,enum=sluice.v1.SignalResponse_Result" json:"result,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Result SignalResponse_Result  `protobuf:"varint,1,opt,name=result,proto3,enum=sluice.v1.SignalResponse_Result" json:"result,omitempty"`
+	// With ACCEPTED: nothing has been submitted under this id, which may be misspelt. The value is dropped unless its stage comes within 30 days.
+	Early         bool `protobuf:"varint,8400,opt,name=early,proto3" json:"early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4858,6 +4860,13 @@ func (x *SignalResponse) GetResult() SignalResponse_Result {
 		return x.Result
 	}
 	return SignalResponse_RESULT_UNSPECIFIED
+}
+
+func (x *SignalResponse) GetEarly() bool {
+	if x != nil {
+		return x.Early
+	}
+	return false
 }
 
 // Woke is why a stage, or the handler of a failure, is run.
@@ -11252,9 +11261,10 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\rSignalRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1d\n" +
 	"\n" +
-	"value_json\x18\x02 \x01(\tR\tvalueJson\"\x84\x01\n" +
+	"value_json\x18\x02 \x01(\tR\tvalueJson\"\x9b\x01\n" +
 	"\x0eSignalResponse\x128\n" +
-	"\x06result\x18\x01 \x01(\x0e2 .sluice.v1.SignalResponse.ResultR\x06result\"8\n" +
+	"\x06result\x18\x01 \x01(\x0e2 .sluice.v1.SignalResponse.ResultR\x06result\x12\x15\n" +
+	"\x05early\x18\xd0A \x01(\bR\x05early\"8\n" +
 	"\x06Result\x12\x16\n" +
 	"\x12RESULT_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bACCEPTED\x10\x01\x12\b\n" +

@@ -3640,6 +3640,20 @@ func (m *SignalResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Early {
+		i--
+		if m.Early {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x8d
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Result != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Result))
 		i--
@@ -10766,6 +10780,9 @@ func (m *SignalResponse) SizeVT() (n int) {
 	_ = l
 	if m.Result != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Result))
+	}
+	if m.Early {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -21738,6 +21755,26 @@ func (m *SignalResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Early", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Early = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

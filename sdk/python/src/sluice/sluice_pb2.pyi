@@ -701,7 +701,7 @@ class SignalRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ..., value_json: _Optional[str] = ...) -> None: ...
 
 class SignalResponse(_message.Message):
-    __slots__ = ("result",)
+    __slots__ = ("result", "early")
     class Result(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         RESULT_UNSPECIFIED: _ClassVar[SignalResponse.Result]
@@ -711,8 +711,10 @@ class SignalResponse(_message.Message):
     ACCEPTED: SignalResponse.Result
     LATE: SignalResponse.Result
     RESULT_FIELD_NUMBER: _ClassVar[int]
+    EARLY_FIELD_NUMBER: _ClassVar[int]
     result: SignalResponse.Result
-    def __init__(self, result: _Optional[_Union[SignalResponse.Result, str]] = ...) -> None: ...
+    early: bool
+    def __init__(self, result: _Optional[_Union[SignalResponse.Result, str]] = ..., early: bool = ...) -> None: ...
 
 class Woke(_message.Message):
     __slots__ = ("timed_out", "signal_json", "effects", "children", "failure")
