@@ -10,6 +10,7 @@ import { Order, scripted, settings, withTx } from "./scripted.js";
 import { makeApp } from "./shop.js";
 
 const app = makeApp();
+const chats = app.records("chats", z.array(z.any()));
 
 test("a placeholder beside a conversation is left for the gateway to refuse", () => {
   const held = new Placeholder("{{sluice:5f0c2a91be07:0}}");
@@ -31,7 +32,7 @@ test("a workflow can return a conversation in which its own tool has told a refe
 });
 
 test("a record can keep a conversation in which a tool's object has a reference", async () => {
-  const [order, chats] = [new Order(), app.records("chats", z.array(z.any()))];
+  const order = new Order();
   const ship = withTx(async (tx) => ({ booking: await tx.call("book", { order: order.id }) }));
   await app.run(async (tx) => {
     const { response } = await generateText(recorded(tx, settings(scripted([["ship", {}]], "Done."), { tools: { ship } })));

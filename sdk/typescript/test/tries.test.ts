@@ -104,12 +104,12 @@ test("a second try retracts once for all its branches", async (t) => {
     if (tx.branch === 1) {
       await spoken.promise;
       tx.provisional(send);
-      opened.open();
+      opened.set();
       await untilStopped(tx);
       return;
     }
     tx.provisional(send)("Do not ship it.");
-    spoken.open();
+    spoken.set();
     await opened.promise;
   };
   await (await makeApp(t).workflow(unique(), z.void(), advise, { branches: 2 }).start()).result();
