@@ -42,3 +42,20 @@ func TestAnUntypedIntegerIsAFloatOnlyIfThatIsTheSameNumber(t *testing.T) {
 		}
 	}
 }
+
+func TestALargeFloatInAnAnyComesBackAsThatFloat(t *testing.T) {
+	given := map[string]any{"mass": 1.7995054071234568e18, "round": 1e18, "id": json.Number("1799505407123456800")}
+	data, err := encodeAs(given)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var back map[string]any
+	if err := decode(data, &back); err != nil {
+		t.Fatal(err)
+	}
+	for name, want := range given {
+		if back[name] != want {
+			t.Errorf("%s came back from %s as a %T", name, data, back[name])
+		}
+	}
+}

@@ -50,7 +50,7 @@ func (in *inspection) marshal(value any) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return data, in.check(reflect.ValueOf(value), "value")
+	return withFloatsMarked(value, data), in.check(reflect.ValueOf(value), "value")
 }
 
 func (in *inspection) check(v reflect.Value, path string) error {
