@@ -3,12 +3,13 @@ package client
 import (
 	"bytes"
 	"encoding/hex"
-	"strings"
+	"fmt"
+	"strconv"
 	"unicode/utf8"
 )
 
 // A snapshot reads far more than it returns. So a record of one that is too large for a step is kept as several,
-// each under the digest of its text, and the step's own record lists those.
+// over the step's earlier parts. The step's own record has their count, and a digest of all.
 
 const (
 	partsPrefix = "parts "
@@ -17,21 +18,24 @@ const (
 )
 
 // recordParts returns what to record in place of a snapshot's record. It is called with t.mu held.
-func (t *attempt) recordParts(record []byte) []byte {
+func (t *attempt) recordParts(key, record []byte) []byte {
 	if len(record) <= maxRecordedBytes || len(record) > maxPartedBytes {
 		return record
 	}
-	var keys []string
-	for len(record) > 0 {
-		end := min(len(record), maxRecordedBytes)
-		for end < len(record) && !utf8.RuneStart(record[end]) {
+	count := 0
+	for rest := record; len(rest) > 0; count++ {
+		end := min(len(rest), maxRecordedBytes/2)
+		for end < len(rest) && !utf8.RuneStart(rest[end]) {
 			end--
 		}
-		key := digestOf("part", string(record[:end]))
-		t.record(key, record[:end])
-		keys, record = append(keys, hex.EncodeToString(key)), record[end:]
+		t.record(keyOfPart(key, count), rest[:end])
+		rest = rest[end:]
 	}
-	return []byte(partsPrefix + strings.Join(keys, " "))
+	return fmt.Appendf(nil, "%s%d %x", partsPrefix, count, digestOf(string(record)))
+}
+
+func keyOfPart(key []byte, index int) []byte {
+	return digestOf("part", hex.EncodeToString(key), strconv.Itoa(index))
 }
 
 // recall returns the whole record that an earlier worker left under a key, or nil.
@@ -40,13 +44,16 @@ func (a *assignment) recall(key []byte) []byte {
 	if !isParted {
 		return record
 	}
-	var whole []byte
-	for digits := range strings.FieldsSeq(string(record)) {
-		key, err := hex.DecodeString(digits)
-		if err != nil || a.recorded[string(key)] == nil {
-			return nil
-		}
-		whole = append(whole, a.recorded[string(key)]...)
+	var count int
+	var digest, whole []byte
+	if _, err := fmt.Sscanf(string(record), "%d %x", &count, &digest); err != nil {
+		return nil
+	}
+	for index := range count {
+		whole = append(whole, a.recorded[string(keyOfPart(key, index))]...)
+	}
+	if !bytes.Equal(digestOf(string(whole)), digest) {
+		return nil
 	}
 	return whole
 }

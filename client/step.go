@@ -260,7 +260,7 @@ func (t *attempt) remember(key stepKey, result []byte) {
 	t.steps.set(key, result)
 	if t.workflow.assignment != nil {
 		if key.name == snapshotStep {
-			result = t.recordParts(result)
+			result = t.recordParts(key.digest(), result)
 		}
 		t.record(key.digest(), result)
 	}

@@ -12,7 +12,7 @@ A snapshot's record now holds its reads, and those were over a step's limit.
 
 ## Fix
 
-All three SDKs keep a snapshot's record of up to 3 MiB in parts. Each is a step under the digest of its text, and the snapshot's own step lists them. If one is missing, the snapshot is taken anew.
+All three SDKs keep a snapshot's record of up to 3 MiB in parts. Each is a step, and [the snapshot's own step counts them](outdated-parts-fill-the-record.md). If one is missing, the snapshot is taken anew.
 That moves the limit, and does not remove it: see [huge-snapshot-asks-again](huge-snapshot-asks-again.md).
 
 ## Cost

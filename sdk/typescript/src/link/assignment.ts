@@ -15,6 +15,8 @@ export function digest(...parts: string[]): string {
   return createHash("sha256").update(JSON.stringify(parts)).digest().toString("hex", 0, keyBytes);
 }
 
+const keyOfPart = (key: string, index: number): string => digest("part", key, `${index}`);
+
 /** A submitted workflow on this worker: its grant, and the steps that outlive the worker. */
 export class Assignment {
   /** The id of the attempt of each branch that it runs. */
@@ -47,7 +49,7 @@ export class Assignment {
   record(name: string, key: string, resultJson: string): void {
     const size = Buffer.byteLength(resultJson);
     if (size > maxRecordedBytes) {
-      if (name === snapshotStep && size <= maxPartedBytes) return this.record(name, key, this.#recordParts(resultJson));
+      if (name === snapshotStep && size <= maxPartedBytes) return this.record(name, key, this.#recordParts(key, resultJson));
       if (!warned.has(name)) process.emitWarning(`sluice: step ${name} is not recorded, so another worker would repeat it: it has over ${maxRecordedBytes} bytes`);
       warned.add(name);
       return;
@@ -56,24 +58,21 @@ export class Assignment {
     this.unsaved.set({ case: "recordSteps", value: { workflow, grant, steps: [{ key: Buffer.from(key, "hex"), resultJson }] } }, undefined);
   }
 
-  /** A snapshot reads far more than it returns. This keeps its record as several, each under the digest of its text, and returns their list. */
-  #recordParts(record: string): string {
+  /** A snapshot reads far more than it returns. This keeps its record as several, over the step's earlier parts, and returns their count and a digest of all. */
+  #recordParts(key: string, record: string): string {
     const [bytes, decoder, length] = [Buffer.from(record), new StringDecoder(), maxRecordedBytes / 2];
-    const keys: string[] = [];
-    for (let start = 0; start < bytes.length; start += length) {
-      const part = decoder.write(bytes.subarray(start, start + length));
-      keys.push(digest("part", part));
-      this.record(snapshotStep, keys.at(-1)!, part);
-    }
-    return partsPrefix + keys.join(" ");
+    const count = Math.ceil(bytes.length / length);
+    for (let i = 0; i < count; i++) this.record(snapshotStep, keyOfPart(key, i), decoder.write(bytes.subarray(i * length, (i + 1) * length)));
+    return `${partsPrefix}${count} ${digest(record)}`;
   }
 
   /** Returns the whole record that an earlier worker left under a key, if any. */
   recall(key: string): string | undefined {
     const record = this.recorded.get(key);
     if (!record?.startsWith(partsPrefix)) return record;
-    const parts = record.slice(partsPrefix.length).split(" ").map((each) => this.recorded.get(each));
-    return parts.includes(undefined) ? undefined : parts.join("");
+    const [count, whole] = record.slice(partsPrefix.length).split(" ");
+    const text = Array.from({ length: Number(count) }, (_, i) => this.recorded.get(keyOfPart(key, i))).join("");
+    return digest(text) === whole ? text : undefined;
   }
 
   /** Queues the steps that a stream has not carried, ahead of the attempt's next request. */

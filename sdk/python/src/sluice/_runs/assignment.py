@@ -44,6 +44,10 @@ def digest(*parts: str) -> bytes:
     return hashlib.sha256(f"[{', '.join(map(encode_basestring_ascii, parts))}]".encode()).digest()[:KEY_BYTES]
 
 
+def _key_of_part(key: bytes, index: int) -> bytes:
+    return digest("part", key.hex(), str(index))
+
+
 def release_kind(failure: BaseException) -> "pb.Release.Kind":
     """Says what a failure costs: see Release in api/sluice.proto."""
     code = failure.code if isinstance(failure, SluiceError) else None
@@ -102,28 +106,28 @@ class Assignment:
         if (size := len(text.encode())) <= MAX_RECORDED_BYTES:
             self.unsaved[key] = text, None
         elif name == SNAPSHOT_STEP and size <= MAX_PARTED_BYTES:  # which reads far more than it returns
-            self.record(name, key, self._record_parts(text))
+            self.record(name, key, self._record_parts(key, text))
         elif name not in _warned:
             _warned.add(name)
             log.warning(
                 "step %s has over %d bytes to record, so another worker would repeat it", name, MAX_RECORDED_BYTES
             )
 
-    def _record_parts(self, text: str) -> str:
-        """Keeps a large record as several, each under the digest of its text, and returns their list."""
+    def _record_parts(self, key: bytes, text: str) -> str:
+        """Keeps a large record as several, over the step's earlier parts. Returns their count and a digest of all."""
         length = MAX_RECORDED_BYTES // 4  # a character has at most four bytes
         parts = [text[start : start + length] for start in range(0, len(text), length)]
-        keys = [digest("part", part) for part in parts]
-        self.unsaved.update((key, (part, None)) for key, part in zip(keys, parts, strict=True))
-        return PARTS_PREFIX + " ".join(key.hex() for key in keys)
+        self.unsaved.update((_key_of_part(key, index), (part, None)) for index, part in enumerate(parts))
+        return f"{PARTS_PREFIX}{len(parts)} {digest(text).hex()}"
 
     def recall(self, key: bytes) -> str | None:
         """Returns the whole record that an earlier worker left under a key, if any."""
         record = self.recorded.get(key)
         if record is None or not record.startswith(PARTS_PREFIX):
             return record
-        parts = [self.recorded.get(bytes.fromhex(each), "") for each in record.removeprefix(PARTS_PREFIX).split()]
-        return "".join(parts) if all(parts) else None
+        count, whole = record.removeprefix(PARTS_PREFIX).split()
+        text = "".join(self.recorded.get(_key_of_part(key, index), "") for index in range(int(count)))
+        return text if digest(text).hex() == whole else None
 
     def release(self, failure: Exception) -> pb.Release:
         reason = _reason_of(failure).encode(errors="replace")[:MAX_REASON_BYTES]
