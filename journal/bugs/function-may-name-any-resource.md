@@ -9,6 +9,8 @@
 **Fix.** No list now allows no resource, and the refusal says what to add. A token that may call every tool, or offer every function, keeps the default of all: it can park a call on any resource as it is.
 To have `sluice token` demand `--resources` was rejected, since it would have left the tokens that exist as they were.
 
+The first version forgot gateways without tokens, and refused every function with a resource there. The SDKs' scenarios caught that, and `TestWithoutTokensAFunctionNamesAnyResource` now does.
+
 **Test.** `TestANarrowTokenNamesNoResourceByDefault`, and the script `connectors/function_may_name_any_resource.py`.
 
 **Cost.** A narrow token whose functions name resources needs `resources` before the upgrade. Its file still loads.

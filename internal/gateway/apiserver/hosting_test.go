@@ -48,3 +48,10 @@ func TestANarrowTokenNamesNoResourceByDefault(t *testing.T) {
 		}
 	}
 }
+
+func TestWithoutTokensAFunctionNamesAnyResource(t *testing.T) {
+	tool := &api.ToolDeclaration{Name: "sum", Resources: []string{"order/{id}"}}
+	if _, err := checkDeclarations(&auth.Caller{}, []*api.Declaration{{Kind: &api.Declaration_Tool{Tool: tool}}}); err != nil {
+		t.Error(err)
+	}
+}

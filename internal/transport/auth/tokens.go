@@ -131,7 +131,7 @@ func (c *Caller) covers(other *Caller) bool {
 // resources is none unless the token has some. But one that may call every tool or offer every function
 // can hold up any resource as it is, so its default is all.
 func (c *Caller) resources() []string {
-	if len(c.Resources) == 0 && (slices.Contains(c.Tools, "*") || slices.Contains(c.Offers, "*")) {
+	if len(c.Resources) == 0 && (c.Anyone() || slices.Contains(c.Tools, "*") || slices.Contains(c.Offers, "*")) {
 		return []string{"*"}
 	}
 	return c.Resources
