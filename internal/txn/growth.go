@@ -28,10 +28,10 @@ func (m *Machine) hasRoomToClaim(t *attempts.Attempt, resources int) bool {
 }
 
 // countClaims returns the most resources that a seal's repair claims.
-func countClaims(t *attempts.Attempt, seal *wire.Seal) int {
+func countClaims(t *attempts.Attempt, seal *wire.Seal, ranges ranges) int {
 	claims := len(seal.Searches) + len(seal.Unsteady)
 	for _, a := range seal.Records {
-		if record.Exact(a.Ops) || t.Repairs >= loops.MaxUnclaimedRepairs {
+		if (record.Exact(a.Ops) || t.Repairs >= loops.MaxUnclaimedRepairs) && !ranges.cover(a) {
 			claims++
 		}
 	}

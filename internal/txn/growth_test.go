@@ -66,9 +66,9 @@ func TestScopesCountTowardsWhatIsKept(t *testing.T) {
 func TestAtTwiceTheBoundOnlyTheOldestAttemptClaimsMuch(t *testing.T) {
 	w := newWorld(t)
 	w.settings.MaxKeptMib = 1
-	w.playSeam("limit", "embed", "fill 20 1", "grant w", "take w", "old: keep-alive", "report: keep-alive", "small: keep-alive",
-		"submit granted", "granted: runs-on w", "old: find limit=30", "report: find limit=30", "small: get stock/1",
-		"x: put kept/new 1", "x: put stock/1 1", "x: seal")
+	w.playSeam("limit", "embed room", `fill 20 {"room":7}`, "grant w", "take w", "old: keep-alive", "report: keep-alive", "small: keep-alive",
+		"submit granted", "granted: runs-on w", "old: find room=7 limit=30", "report: find room=7 limit=30", "small: get stock/1",
+		`x: put kept/new {"room":7}`, "x: put stock/1 1", "x: seal")
 	w.callWith("old", "a", 2100)
 	if w.beginWide("granted") {
 		t.Error("a workflow that was let in by its grant has claimed a large scope")

@@ -54,7 +54,7 @@ func TestARetryOfAllDoesNotSayThatAGivenUpCallIsUndone(t *testing.T) {
 
 func TestASubmissionThatIsParkedAgainMayStillHaveCommitted(t *testing.T) {
 	w := newWorld(t)
-	w.playSeam("submit child", "back-up-orderer", "restore-orderer", "tick 200ms", "submit nightly")
+	w.playSeam("grant w", "take w slots=0", "submit child", "back-up-orderer", "restore-orderer", "tick 200ms", "submit nightly")
 	for _, m := range []*Machine{w.machine, w.twin} {
 		m.parkIfSubmitted("child", "cards")
 		m.submissions.Park(m.submissions.Get("nightly"), submissions.RestoredTickReason)

@@ -171,10 +171,12 @@ func (f *flow) runOn(worker string) {
 	f.id.Lease, f.id.Grant, f.id.Incarnation = f.workers[worker], f.taker(worker).grants[f.id.Workflow], 0
 }
 
-// cancelSubmissions ends those that a script has left.
+// cancelSubmissions ends those that a script has left. The first cancellation only parks a stage with an unread refusal.
 func (w *world) cancelSubmissions() {
-	for _, s := range w.machine.submissions.List(&api.ListSubmissionsRequest{}) {
-		w.stepSubmission("cancel", arguments{words: []string{s.Workflow}})
+	for range 2 {
+		for _, s := range w.machine.submissions.List(&api.ListSubmissionsRequest{}) {
+			w.stepSubmission("cancel", arguments{words: []string{s.Workflow}})
+		}
 	}
 }
 

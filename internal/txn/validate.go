@@ -92,11 +92,11 @@ func (m *Machine) readsExpired(t *attempts.Attempt, repair *wire.Reply) bool {
 // claimReads claims what a stale run read, and nothing that it only writes:
 // more would let one model's pause build a queue across many records.
 func (m *Machine) claimReads(t *attempts.Attempt, seal *wire.Seal) {
-	if !m.hasRoomToClaim(t, countClaims(t, seal)) {
+	ranges := m.rangesToClaim(t, seal)
+	if !m.hasRoomToClaim(t, countClaims(t, seal, ranges)) {
 		return // it is validated all the same, and has its claims at the latest when it is the oldest
 	}
 	m.claims.StartBudget(t, seal.BudgetMs)
-	ranges := m.rangesToClaim(t, seal)
 	for _, a := range seal.Records {
 		if record.Exact(a.Ops) {
 			if !ranges.cover(a) {

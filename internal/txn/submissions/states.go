@@ -185,6 +185,7 @@ func (s *Table) RunNow(row *Row, named bool) {
 			if hasRead {
 				row.Stage.UnreadRefusal = ""
 			}
+			row.Cancelled = ""
 			row.Lost, row.Retries, row.Outrun, row.Compensated, row.WastedAnswers, row.Raised = 0, 0, 0, 0, 0, 0
 		})
 	case row.State == waiting && (row.Compensated > slowAfterCompensated || row.Raised > 0),
