@@ -16,7 +16,8 @@ import (
 //	a promise inserts an order, and reads that it was created at 12:00:00     the call is accepted
 //	the apply inserts it at 12:00:02, and is stale
 //
-// It does so with an UPDATE, which mends that row alone. So a value that may change is promised only where nothing can have copied it.
+// It does so with an UPDATE, which mends that row alone. So a value that may change is promised only where nothing can have copied it, or depends on it,
+// outside the configured columns of that row.
 
 const (
 	usersTriggersSQL = `FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = ANY (parts) AND NOT tgisinternal AND NOT ` + ownTriggerSQL
@@ -96,8 +97,12 @@ func (s *stepper) checkReadBack(ctx context.Context, u *usage, written []byte) e
 	}
 	f, r := &p.Filling, s.records[u]
 	refuse := func(c *column) error {
+		remedy := "leave it out of columns"
+		if hidden := p.tiedColumn(u.table, c, r.initial == nil); hidden != nil {
+			remedy += ", like " + hidden.quoted + ", which goes with it"
+		}
 		return p.refuse("the workflow reads what a default or a trigger has put in the column " + c.quoted + " of " + u.resource() +
-			", which could be something else after the call; read it in a later workflow, or leave it out of columns")
+			", which could be something else after the call; read it in a later workflow, or " + remedy)
 	}
 	isSetByUpdates := func(c *column) bool { return mayAssign(f.BeforeUpdate, c) }
 	canUpdate := !f.Watched && !slices.ContainsFunc(u.columns, isSetByUpdates)
@@ -107,7 +112,11 @@ func (s *stepper) checkReadBack(ctx context.Context, u *usage, written []byte) e
 			return refuse(c)
 		}
 		isSteady := !isSetByUpdates(c) && !mayAssign(f.BeforeInsert, c) && !slices.Contains(f.Varying, c.Name)
-		canPutBack := canUpdate && slices.Contains(f.Updatable, c.Name)
+		hidden := p.tiedColumn(u.table, c, r.initial == nil)
+		canPutBack := canUpdate && slices.Contains(f.Updatable, c.Name) && hidden == nil
+		if c.Generated && hidden != nil {
+			return refuse(c)
+		}
 		if c.Generated || own[i] == stored || own[i] == "" && stored == "null" || isSteady || canPutBack {
 			continue
 		}
@@ -121,6 +130,37 @@ func (s *stepper) checkReadBack(ctx context.Context, u *usage, written []byte) e
 		}
 	}
 	return nil
+}
+
+// tiedColumn returns a column outside the configured ones that may be another in the second pass, and that
+// a trigger, a constraint or a generated column uses together with c. No UPDATE of the configured ones could keep the two consistent.
+func (p *promising) tiedColumn(t *table, c *column, inserted bool) *column {
+	triggers := p.Filling.BeforeUpdate
+	if inserted {
+		triggers = slices.Concat(triggers, p.Filling.BeforeInsert)
+	}
+	for _, hidden := range t.All {
+		if t.isConfigured(hidden) || hidden.Generated || hidden.Name == p.HeldColumn {
+			continue
+		}
+		setters := slices.DeleteFunc(slices.Clone(triggers), func(source string) bool { return !mayUse(source, hidden) })
+		varies := len(setters) > 0 || inserted && slices.Contains(p.Filling.Varying, hidden.Name)
+		usesBoth := func(part tablePart) bool {
+			judges := part.Generates || part.Kind == "pg_constraint c" || part.Kind == "pg_constraint f"
+			return judges && slices.Contains(part.Columns, c.Name) && slices.Contains(part.Columns, hidden.Name)
+		}
+		uses := func(source string) bool { return !c.Generated && mayUse(source, c) } // no such trigger can see a generated column
+		if varies && (slices.ContainsFunc(p.Parts, usesBoth) || slices.ContainsFunc(setters, uses)) {
+			return hidden
+		}
+	}
+	return nil
+}
+
+// mayUse reports whether a trigger could read or set a column. It could, unless it returns NEW and otherwise only names other fields of that.
+func mayUse(source string, c *column) bool {
+	rest := newField.ReplaceAllString(returnsNew.ReplaceAllString(lineComment.ReplaceAllString(source, ""), ""), "")
+	return !returnsNew.MatchString(source) || wholeNew.MatchString(rest) || !plainName.MatchString(c.Name) || findsColumn(newField, source, c)
 }
 
 // mayAssign reports whether the code of some triggers could set a column.
@@ -137,6 +177,10 @@ func assigns(sources []string, c *column) bool {
 }
 
 var (
+	lineComment   = regexp.MustCompile(`(?m)--[^'\n]*$`)
+	returnsNew    = regexp.MustCompile(`(?i)\breturn\s+(?:new|coalesce\s*\(\s*new\s*,\s*old\s*\))\s*;`)
+	wholeNew      = regexp.MustCompile(`(?i)\bnew\b`)
+	plainName     = regexp.MustCompile(`^\w+$`)
 	newField      = regexp.MustCompile(`(?i)\bnew\."?(\w+)`)
 	assignedField = regexp.MustCompile(`(?i)(?:;|\b(?:begin|then|else|loop))(?:\s|--.*\n)*new\."?(\w+)"?\s*:?=`)
 )
