@@ -1,4 +1,4 @@
-# guard-breaks-the-owners-dump: `pg_dump` fails once the guard is installed
+# guard-breaks-the-owners-dump: only a superuser can restore all of a dump that has the guard
 
 **Open.** Found by a model that tried to break the fixes of promises.
 
@@ -6,6 +6,10 @@ One role owns a database and is Sluice's role. After a superuser has installed t
 
 **Cause.** `GuardStatements` in pgdriver's `guard.go` grants nothing on the table's sequence, and the table only to Sluice's role. The tables' triggers also depend on another schema. By reading, only a superuser could restore the event triggers.
 
-**Partly fixed.** Every role may now read the table and its sequence, so the dump succeeds. Only a superuser can restore its event triggers, and a dump by schema must still name `sluice_guard`.
+**Partly fixed.** Every role may now read the table and its sequence, so the dump succeeds. The triggers now call functions in their tables' own schemas, which do nothing without the guard, so a dump by schema is restored too (`TestTheTriggersOutliveTheGuard`).
+A plain role's restore of the whole database still fails at the two event triggers, which stops it under `ON_ERROR_STOP` or `--single-transaction`.
+
+**What failed.** `pg_dump` leaves out the members of an extension, so an event trigger was added to a trusted one. The owner's restore then succeeded. But a superuser's restore also had no event trigger, and said nothing.
+That would trade an error for [a booking that a migration can park](unguarded-migration-parks-a-booking.md).
 
 **Test.** `admitted/guard-breaks-the-owners-dump.py` is expected to fail.

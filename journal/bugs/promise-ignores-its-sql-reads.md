@@ -11,4 +11,4 @@
 **Test.** `TestWhatAPromiseHasReadBySQLIsKept`, and the script `admitted/promise-ignores-its-sql-reads.py`.
 
 **Cost.** A first pass makes each SQL read twice more. Each such table has a trigger for every row, and other programs are refused all of it during the call. A read of a foreign table or a materialized view can no longer be promised.
-A database where the promise reserves nothing is still not kept.
+A database where the promise reserves nothing is [still not kept](promise-ignores-a-database-it-only-reads.md).

@@ -361,6 +361,7 @@ func (in *Table) Discard(certain uint64) {
 		e := in.standIn(t, intent)
 		in.parkInDoubt(e, t.Seal())
 		if lost != nil && intent.Promise != nil {
+			e.Parked.Reason += fmt.Sprintf("; to make its writes yourself, start their transaction with SELECT sluice_guard.release_promise(%d)", intent.Promise.Id)
 			lost.Parked = append(lost.Parked, &wire.LostPromises_Parked{Effect: e.Id, Promise: intent.Promise.Id})
 		}
 	}

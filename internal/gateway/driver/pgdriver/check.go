@@ -130,8 +130,14 @@ func (d *Driver) checkPromising(ctx context.Context, records *catalog.Records) (
 	defer cancel()
 	err := d.borrow(ctx, func(conn *pgconn.PgConn) error {
 		p, err := promisingOf(ctx, sendOn(conn), t)
-		if err == nil {
-			mistakes = p.mistakes(t)
+		if err != nil {
+			return err
+		}
+		var lacks string // which refuses no promise, since many tables get their partitions from a nightly job
+		_, err = exchange(ctx, conn, query{sql: partitionLacksSQL, params: texts(t.Qualified, "sluice_room_keep_truncate"), onRow: scan(&lacks)})
+		mistakes = p.mistakes(t)
+		if lacks == "t" && p.unkept == "" {
+			mistakes = append(mistakes, p.unkeptRemedy)
 		}
 		return err
 	})

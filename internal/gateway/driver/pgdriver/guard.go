@@ -39,8 +39,10 @@ const (
 	// outsideGuardSQL is true for a row of pg_proc that is not the guard's.
 	outsideGuardSQL = `pronamespace IS DISTINCT FROM to_regnamespace('sluice_guard') AND NOT starts_with(proname, '` + keeperPrefix + `')`
 
-	// changesRowSQL is for a trigger whose second argument names the held column, which no workflow reads.
-	changesRowSQL = `tg_op <> 'UPDATE' OR (to_jsonb(old) - tg_argv[1])::text <> (to_jsonb(new) - tg_argv[1])::text`
+	// changesRowSQL is for a trigger whose second argument names the held column, which no workflow reads. An update of that
+	// is Sluice's own, whatever a trigger adds to it. If readers could refuse it, a stream of them would starve a booked workflow's second pass.
+	changesRowSQL = `tg_op <> 'UPDATE' OR to_jsonb(old) -> tg_argv[1] IS NOT DISTINCT FROM to_jsonb(new) -> tg_argv[1] ` +
+		`AND (to_jsonb(old) - tg_argv[1])::text <> (to_jsonb(new) - tg_argv[1])::text`
 
 	// keepersSQL lists the arguments of those of the guard's triggers that are enabled in all the `parts` of the table c.
 	keepersSQL = `ARRAY(SELECT encode(tgargs, 'hex') FROM pg_trigger g WHERE tgrelid = c.oid AND starts_with(tgname, 'sluice_room_keep_')
@@ -79,6 +81,17 @@ func keeperFunction(signature, result, body string) string {
 		"$$ BEGIN IF to_regnamespace('sluice_guard') IS NOT NULL THEN %[3]s END IF; RETURN NULL; END $$; GRANT EXECUTE ON FUNCTION %[1]s TO PUBLIC;", signature, result, body)
 }
 
+// inEachPartition runs a command on a table and all its partitions. PostgreSQL gives those only the table's row triggers.
+func inEachPartition(head, table, tail string) string {
+	return fmt.Sprintf("DO $each$ DECLARE part regclass; BEGIN FOR part IN SELECT %[2]s::regclass UNION SELECT relid FROM pg_partition_tree(%[2]s) "+
+		"LOOP EXECUTE %[1]s || part || %[3]s; END LOOP; END $each$;", quoteText(head), quoteText(table), quoteText(tail))
+}
+
+// partitionLacksSQL is true if a partition of the table $1 has no trigger named $2.
+const partitionLacksSQL = `SELECT EXISTS (SELECT FROM pg_partition_tree($1::text::regclass) WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relid AND tgname = $2))`
+
+func quoteText(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
+
 // KeptTable describes a table for the guard's triggers. Schema, Table and Key are as they would stand in SQL.
 type KeptTable struct {
 	Schema string
@@ -113,12 +126,17 @@ func (k KeptTable) Statements() string {
 		"truncate": fmt.Sprintf("STATEMENT WHEN (%s(0))", keeper),
 	}
 	statements := []string{
-		keeperFunction(keeper+"(bigint)", "boolean", "RETURN sluice_guard.is_kept($1);"),
+		keeperFunction(keeper+"(bigint)", "boolean", "RETURN sluice_guard.keeps_row($1);"),
 		keeperFunction(keeper+"()", "trigger", "IF "+changesRowSQL+" THEN PERFORM sluice_guard.refuse_writer(tg_table_name); END IF;"),
 	}
 	for _, event := range keptEvents {
-		statements = append(statements, fmt.Sprintf("CREATE OR REPLACE TRIGGER sluice_room_keep_%s AFTER %s ON %s FOR EACH %s EXECUTE FUNCTION %s('%s', '%s');",
-			event, strings.ToUpper(event), k.Table, when[event], keeper, k.version(), strings.ReplaceAll(k.Held, "'", "''")))
+		head := fmt.Sprintf("CREATE OR REPLACE TRIGGER sluice_room_keep_%s AFTER %s ON ", event, strings.ToUpper(event))
+		tail := fmt.Sprintf(" FOR EACH %s EXECUTE FUNCTION %s('%s', %s);", when[event], keeper, k.version(), quoteText(k.Held))
+		if event == "truncate" {
+			statements = append(statements, inEachPartition(head, k.Table, tail))
+		} else {
+			statements = append(statements, head+k.Table+tail)
+		}
 	}
 	return strings.Join(statements, " ")
 }
@@ -126,15 +144,16 @@ func (k KeptTable) Statements() string {
 // judgeGuard notes whether the table has the guard's triggers.
 func (p *promising) judgeGuard(t *table) {
 	k := KeptTable{Schema: p.Schema, Table: t.Qualified, Held: p.HeldColumn}
-	inputs := []string{"cluster text", "promise int8"}
+	inputs := []string{"cluster text", "promise int8", "mask int8"}
 	var values []string
 	for i, c := range t.key {
 		k.Key, inputs, values = append(k.Key, c.quoted), append(inputs, fmt.Sprintf("k%d text", i)), append(values, fmt.Sprintf("u.k%d::%s", i, c.Base))
 	}
-	p.sql.keep = "INSERT INTO sluice_guard.kept SELECT u.cluster, u.promise, " + k.hash(values) + " FROM " + unnest(inputs)
+	p.sql.keep = "INSERT INTO sluice_guard.kept SELECT u.cluster, u.promise, u.mask # (" + k.hash(values) + ") FROM " + unnest(inputs)
 	isOutdated := func(arguments string) bool { return !strings.HasPrefix(arguments, fmt.Sprintf("%x", k.version())) }
+	p.unkeptRemedy = "nothing keeps the rows that a promise has read; run: " + k.Statements()
 	if len(p.Keepers) < len(keptEvents) || slices.ContainsFunc(p.Keepers, isOutdated) {
-		p.unkept = "nothing keeps the rows that a promise has read; run: " + k.Statements()
+		p.unkept = p.unkeptRemedy
 	}
 }
 

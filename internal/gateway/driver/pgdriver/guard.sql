@@ -11,7 +11,7 @@ DO $$ DECLARE other text; BEGIN
         RETURN;
     END IF;
     CREATE SCHEMA sluice_guard;
-    -- An open promise has one entry whose `what` is 0, one with the hash of each row that it has only read, and one for each table of its SQL reads and searches.
+    -- An open promise has one entry whose `what` is 0, one for each row that it has only read or has to itself, and one for each table of its SQL reads and searches.
     CREATE TABLE sluice_guard.kept (
         cluster text NOT NULL,
         promise bigint,
@@ -53,6 +53,16 @@ SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off 
     END;
 END $$;
 
+-- A lane's transaction begins by locking its row of sluice_progress.
+CREATE OR REPLACE FUNCTION sluice_guard.in_lane() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
+    RETURN EXISTS (SELECT FROM pg_locks JOIN pg_class ON oid = relation WHERE pid = pg_backend_pid() AND relname = 'sluice_progress' AND mode = 'RowShareLock');
+END $$;
+
+-- The entry of a row that a promise has to itself is the complement of its hash. It stands in for the log's lock, which a restore ends.
+CREATE OR REPLACE FUNCTION sluice_guard.keeps_row(hash bigint) RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
+    RETURN sluice_guard.is_kept(hash) OR sluice_guard.is_kept(~hash) AND sluice_guard.in_lane();
+END $$;
+
 -- A writer cannot wait instead. Its statement has already been judged without the promised writes.
 CREATE OR REPLACE FUNCTION sluice_guard.refuse_writer(written name) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
     RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', HINT = 'Try again, or start the transaction with SELECT sluice_guard.drain_promises().',
@@ -71,8 +81,7 @@ BEGIN
         RETURN;
     END IF;
     PERFORM pg_advisory_xact_lock_shared(hashtext('sluice_guard'), id);
-    IF NOT sluice_guard.is_kept(id) AND (NOT sluice_guard.is_kept(-id) OR EXISTS (SELECT FROM pg_locks JOIN pg_class ON oid = relation
-        WHERE pid = pg_backend_pid() AND relname = 'sluice_progress' AND mode = 'RowShareLock')) THEN
+    IF NOT sluice_guard.is_kept(id) AND (NOT sluice_guard.is_kept(-id) OR sluice_guard.in_lane()) THEN
         RETURN;
     END IF;
     PERFORM setval('sluice_guard.turn', (seconds << 31) + id) FROM sluice_guard.turn WHERE seconds - (last_value >> 31) NOT BETWEEN 0 AND 14;
@@ -125,6 +134,35 @@ CREATE OR REPLACE FUNCTION sluice_guard.drain_promises() RETURNS void LANGUAGE p
     PERFORM pg_advisory_xact_lock(hashtext('sluice_guard'), 0);
     WHILE sluice_guard.is_kept(0) LOOP
         PERFORM pg_sleep(0.05);
+    END LOOP;
+END $$;
+
+-- Ends the reservations of a promise that a restore has cut off, so that an operator can make its writes in the same transaction.
+CREATE OR REPLACE FUNCTION sluice_guard.release_promise(number bigint, of_cluster text DEFAULT NULL) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    clusters text[];
+    pins record;
+BEGIN
+    WITH ended AS (DELETE FROM sluice_guard.kept WHERE promise = number AND cluster = coalesce(of_cluster, cluster) RETURNING cluster)
+        SELECT array_agg(DISTINCT cluster) INTO clusters FROM ended;
+    IF clusters IS NULL THEN
+        RAISE no_data_found USING MESSAGE = 'this database has no open promise ' || number, HINT = 'Its writes may have been made already.';
+    ELSIF cardinality(clusters) > 1 THEN
+        RAISE too_many_rows USING MESSAGE = 'several clusters have such a promise; give one of these as the second argument: ' || clusters::text;
+    END IF;
+    FOR pins IN SELECT DISTINCT conrelid::regclass AS name, confrelid::regclass AS pinned,
+            (SELECT attname FROM pg_trigger JOIN pg_attribute ON attrelid = tgrelid WHERE tgrelid = confrelid AND tgname = 'sluice_room_keep_update'
+                AND position(decode('00', 'hex') || convert_to(attname, getdatabaseencoding()) || decode('00', 'hex') IN tgargs) > 0) AS held,
+            (SELECT string_agg(format('t.%I = ended.key%s', attname, n), ' AND ') FROM unnest(confkey) WITH ORDINALITY k (attnum, n)
+                JOIN pg_attribute USING (attnum) WHERE attrelid = confrelid) AS is_own
+        FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_attribute first ON (first.attrelid, first.attnum) = (conrelid, conkey[1])
+        WHERE contype = 'f' AND conparentid = 0 AND starts_with(relname, 'sluice_pins_') AND first.attname = 'key1'
+    LOOP
+        IF pins.held IS NOT NULL THEN
+            EXECUTE format('WITH ended AS (DELETE FROM %s WHERE promise = $1 AND cluster = $2 AND held > 0 RETURNING *) '
+                || 'UPDATE %s t SET %I = t.%3$I - ended.held FROM ended WHERE %4$s', pins.name, pins.pinned, pins.held, pins.is_own) USING number, clusters[1];
+        END IF;
+        EXECUTE format('DELETE FROM %s WHERE promise = $1 AND cluster = $2 AND held = 0', pins.name) USING number, clusters[1];
     END LOOP;
 END $$;
 

@@ -43,6 +43,21 @@ func TestWhatAPromiseHasReadIsKept(t *testing.T) {
 			l.pass("accepted", wire.Pass_PROMISE, 2, shared(l.atLeast("stock/b", 1)))
 			l.one("busy", l.put("customers/bob", `{"name":"x"}`))
 		},
+		"nor from what a trigger adds to the end of a hold": func(l *lab) {
+			touch := "ALTER TABLE stock ADD touched timestamptz;" + trigger("touch", "BEFORE UPDATE ON stock", "new.touched := clock_timestamp()")
+			l.startPromising(shopSchema+touch, strings.Replace(shopConfig, "held = {", vouched+"held = {", 1))
+			l.pass("accepted", wire.Pass_PROMISE, 1, shared(l.atLeast("stock/b", 1)))
+			l.pass("accepted", wire.Pass_PROMISE, 2, order(l)...)
+			l.pass("accepted", wire.Pass_APPLY, 1, shared(l.atLeast("stock/b", 1)))
+		},
+		"in each partition": func(l *lab) {
+			l.startPromising(shopSchema+`CREATE TABLE t (k text PRIMARY KEY, n int) PARTITION BY LIST (k);
+				CREATE TABLE a PARTITION OF t FOR VALUES IN ('a'); INSERT INTO t VALUES ('a')`, shopConfig+collection("t", "n"))
+			l.pass("accepted", wire.Pass_PROMISE, 1, l.get("t/a"), order(l)[3])
+			l.wantFailure("TRUNCATE a", "40001")
+			l.db.Run(l, forced+"CREATE TABLE b PARTITION OF t DEFAULT")
+			l.wantIn(l.unmet(), "nothing keeps the rows")
+		},
 		"or the promise is refused": func(l *lab) {
 			l.startPromising(shopSchema, shopConfig)
 			read := order(l)
@@ -159,4 +174,43 @@ func TestASequenceCannotRunOutBetweenThePasses(t *testing.T) {
 		}
 	}
 	runAll(t, checks)
+}
+
+// After a restore the log has no locks for its promises.
+func TestAPromiseThatTheLogHasLost(t *testing.T) {
+	runAll(t, map[string]func(*lab){
+		"keeps its own rows from other workflows": func(l *lab) {
+			l.startPromising(shopSchema, shopConfig)
+			put := l.put("orders/o1", `{"n":1}`)
+			l.pass("accepted", wire.Pass_PROMISE, 1, exclusive(put))
+			l.pass("busy", wire.Pass_PROMISE, 2, exclusive(put))
+			l.one("busy", put)
+			l.db.Run(l, "INSERT INTO orders (k, n) VALUES ('o1', 2)") // by the operator
+			l.pass("busy", wire.Pass_PROMISE, 2, exclusive(put))
+			l.driver.ReleaseOrphans(l.Context(), soon(), "c", 2)
+			l.one("accepted", put)
+		},
+		"gives its units to the operator's write": func(l *lab) {
+			l.startPromising(shopSchema, shopConfig)
+			l.pass("accepted", wire.Pass_PROMISE, 1, l.shipment("o1", 7)...)
+			l.pass("accepted", wire.Pass_PROMISE, 2, l.shipment("o2", 3)...)
+			const settle = "SELECT sluice_guard.release_promise(1); UPDATE stock SET n = n - 7 WHERE k = 'a'"
+			l.db.Run(l, settle)
+			l.wantFailure(settle, "no open promise")
+			l.driver.ReleaseOrphans(l.Context(), soon(), "c", 2)
+			l.want(shopState, "3/3 0 0 0 1")
+		},
+	})
+}
+
+// So a dump of the tables' schema can be restored by itself.
+func TestTheTriggersOutliveTheGuard(t *testing.T) {
+	runAll(t, map[string]func(*lab){"and then refuse nothing": func(l *lab) {
+		order := l.startLooking("TABLE names")
+		l.db.Run(l, forced+"DROP SCHEMA sluice_guard CASCADE")
+		l.want("SELECT count(*) FROM pg_trigger WHERE tgrelid = 'customers'::regclass AND NOT tgisinternal", "6")
+		l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, order...).Reason, "tools check")
+		l.wantIn(l.pass("refused", wire.Pass_PROMISE, 2, l.get("customers/bob"), order[1]).Reason, "tools check")
+		l.db.Run(l, "UPDATE customers SET name = 'x'")
+	}})
 }

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -76,10 +75,10 @@ func (u usedTable) hasTriggers() bool {
 // statements makes the triggers.
 func (u usedTable) statements() string {
 	function := fmt.Sprintf("%s.%s%x", u.Schema, keeperPrefix, u.id())
-	call := fmt.Sprintf("EXECUTE FUNCTION %s('%d', '%s');", function, u.id(), strings.ReplaceAll(u.Held, "'", "''"))
+	call := fmt.Sprintf("EXECUTE FUNCTION %s('%d', %s);", function, u.id(), quoteText(u.Held))
 	return keeperFunction(function+"()", "trigger", "IF "+changesRowSQL+" THEN PERFORM sluice_guard.admit_writer(tg_argv[0]::int, tg_table_name); END IF;") +
 		fmt.Sprintf(" CREATE OR REPLACE TRIGGER sluice_room_read AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW %s", u, call) +
-		fmt.Sprintf(" CREATE OR REPLACE TRIGGER sluice_room_read_truncate AFTER TRUNCATE ON %s %s", u, call)
+		" " + inEachPartition("CREATE OR REPLACE TRIGGER sluice_room_read_truncate AFTER TRUNCATE ON ", u.String(), " "+call)
 }
 
 // usedTables returns those that a transaction has locked after some queries.
@@ -192,7 +191,11 @@ func (s *stepper) lockTablesOf(ctx context.Context, step *driver.Step) (locked [
 func (d *Driver) missingKeepers(ctx context.Context, send sender, sql string) (statements []string, _ error) {
 	used, err := d.tablesOfText(ctx, send, sql)
 	for _, u := range used {
-		if u.Stored && !u.hasTriggers() {
+		var lacks string
+		if _, err := send(ctx, query{sql: partitionLacksSQL, params: texts(u.String(), "sluice_room_read_truncate"), onRow: scan(&lacks)}); err != nil {
+			return nil, err
+		}
+		if u.Stored && (!u.hasTriggers() || lacks == "t") {
 			statements = append(statements, u.statements())
 		}
 	}

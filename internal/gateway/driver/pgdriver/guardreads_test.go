@@ -83,6 +83,7 @@ func TestWhatAPromiseHasReadBySQLIsKept(t *testing.T) {
 		"TABLE names":                    rename,
 		"SELECT banned()":                "INSERT INTO other_bans VALUES ('ann')",
 		"SELECT 1 / banned()":            "INSERT INTO bans VALUES ('ann')",
+		"TABLE bans":                     "TRUNCATE other_bans",
 		"TABLE other_bans":               "TRUNCATE bans",
 	} {
 		checks["until its apply: "+read] = func(l *lab) {

@@ -108,14 +108,20 @@ func (r *reservations) make(intent *driver.Intent, rows []promisedRow, pins []pi
 			r.lastOpened = pass
 			r.opened.promise(pass)
 		}
-		if r.lastOpened == pass && intent.Steps[i].Reservation == wire.Reservation_EXCLUSIVE && row.before == nil && i == row.firstStep {
+		isOwn := r.lastOpened == pass && intent.Steps[i].Reservation == wire.Reservation_EXCLUSIVE
+		if isOwn && row.before == nil && i == row.firstStep {
 			inserts[row.promising]++
 			c := r.in(row.promising)
 			c.inserts = max(c.inserts, inserts[row.promising])
 		}
-		if keepsRow(intent, i) && i == row.firstStep {
+		if (isOwn && row.unkept == "" || keepsRow(intent, i)) && i == row.firstStep {
+			var mask int64 // see keeps_row in guard.sql
+			if isOwn {
+				mask = ^mask
+			}
 			kept := &r.in(row.promising).kept
 			kept.promise(pass)
+			kept.integer(mask)
 			for _, segment := range row.segments {
 				kept.text(segment)
 			}

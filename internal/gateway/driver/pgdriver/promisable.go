@@ -98,7 +98,8 @@ type promising struct {
 	floor      int64   // that the held field keeps, beside its held units
 	sql        pinStatements
 
-	outdated []string // what should be changed in the schema, though promises can be made without
+	unkeptRemedy string
+	outdated     []string // what should be changed in the schema, though promises can be made without
 
 	// Each is why something cannot be promised, with the remedy.
 	unshared, unexclusive, unheld, unkept string

@@ -19,6 +19,7 @@ import (
 const drawnSchema = `CREATE COLLATION any_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
 	CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent SELECT generate_series(1, 4);
 	CREATE TABLE pairs (a int, b int, PRIMARY KEY (a, b)); INSERT INTO pairs SELECT a, b FROM generate_series(1, 9) a, generate_series(1, 9) b;
+	CREATE TABLE limits AS SELECT generate_series(1, 4) AS n; CREATE VIEW total AS SELECT sum(n) FROM limits;
 	CREATE TABLE log (k text); CREATE TABLE prices AS SELECT 1 AS m;
 	CREATE TABLE s (k text PRIMARY KEY, n bigint NOT NULL, m int, h int); INSERT INTO s VALUES ('a', 9, 1, 2), ('b', 9, 3, 4), ('odd', 9, 9, 9);
 	CREATE TABLE x (LIKE s INCLUDING ALL); INSERT INTO x TABLE s;`
@@ -34,6 +35,7 @@ var drawnFeatures = []string{
 	"CREATE INDEX ON @ (k) WHERE n > 0", "CREATE INDEX ON @ (k) WHERE 1 / (n - 4) = 0", "ALTER TABLE @ ADD twice int GENERATED ALWAYS AS (12 / (m - 2)) STORED",
 	"ALTER TABLE @ ADD id bigserial UNIQUE", "ALTER TABLE @ ADD made timestamptz NOT NULL DEFAULT now()", "ALTER TABLE @ ALTER m SET DEFAULT 3",
 	trigger("audit_@", "AFTER INSERT OR UPDATE ON @", "INSERT INTO log VALUES (new.k)"),
+	"CREATE TABLE @_copy (LIKE @);" + trigger("copy_@", "AFTER INSERT ON @", "INSERT INTO @_copy SELECT new.*"),
 	trigger("skip_@", "BEFORE UPDATE ON @", "IF (new.n, new.m, new.h) = (old.n, old.m, old.h) THEN RETURN NULL; END IF"),
 	trigger("price_@", "BEFORE INSERT ON @", "new.m := (TABLE prices)"),
 }
@@ -43,9 +45,10 @@ var drawnRivals = []string{
 	"DELETE FROM parent WHERE id = #", "UPDATE parent SET id = id + 10 WHERE id = #", "DELETE FROM pairs WHERE a = #", "DELETE FROM s WHERE k = 'b'",
 	"UPDATE s SET n = n - # WHERE k = 'a'", "UPDATE s SET n = n + # WHERE k <> 'odd'", "UPDATE prices SET m = #",
 	"ALTER TABLE x ADD CHECK (n <> #) NOT VALID", "ALTER TABLE s ADD CHECK (n > # + 2) NOT VALID",
+	"ALTER TABLE x ADD note# text", "CREATE UNIQUE INDEX ON x (n)", "TRUNCATE parent CASCADE", "UPDATE limits SET n = n + #", "DELETE FROM limits WHERE n = #",
 }
 
-// Whatever is promised can be applied, whatever other programs do meanwhile, and a fold gives the stepper's verdicts.
+// Whatever is promised can be applied, and what it has read stays true, whatever other programs do meanwhile, and a fold gives the stepper's verdicts.
 func TestPromisesOnDrawnSchemas(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
@@ -81,18 +84,29 @@ func drawFeatures(dice *rand.Rand) (schema string) {
 func (l *lab) playDrawn(dice *rand.Rand) (story []string) {
 	features := drawFeatures(dice)
 	l.Log(features)
-	l.startPromising(drawnSchema+features, adding("s")+collection("s", "n", "m")+heldUnits+vouched+collection("x", "n", "m")+soleWriter+vouched)
+	l.startPromising(drawnSchema+features, adding("s")+collection("s", "n", "m")+heldUnits+vouched+collection("x", "n", "m")+soleWriter+vouched+promisableRead("TABLE total"))
 	for round := range 5 {
 		var promises, seconds []driver.Intent
 		for i, key := range []string{fmt.Sprint("new", round), "a", "b", "odd", fmt.Sprint("NEW", round)} { // the log gives each to one promise
 			promises = append(promises, pass(wire.Pass_PROMISE, uint64(10*round+i+1), l.drawSteps(dice, key)...))
 		}
+		reader, read := dice.IntN(3*len(promises)), l.read("look")
+		if reader < len(promises) {
+			promises[reader].Steps = slices.Insert(promises[reader].Steps, 0, read)
+		}
+		l.db.Run(l, "SELECT setval('sluice_guard.turn', 1)") // which ends the last round's writers' turn
 		verdicts := l.passes(promises...)
 		story = append(story, kinds(verdicts))
 		for range 3 {
 			rival := strings.ReplaceAll(drawnRivals[dice.IntN(len(drawnRivals))], "#", fmt.Sprint(1+dice.IntN(4)))
 			_, err := l.db.Exec(l.Context(), rival)
 			l.Logf("after %s: %s: %v", kinds(verdicts), rival, err)
+		}
+		if reader < len(promises) {
+			promises[reader].Steps = promises[reader].Steps[1:]
+			if verdicts[reader].Kind == wire.Verdict_ACCEPTED {
+				l.wantIn(string(l.read("look").Result.Value), string(read.Result.Value))
+			}
 		}
 		for i, v := range verdicts {
 			if kind := wire.Pass_APPLY + wire.Pass_Kind(dice.IntN(4)/3); v.Kind == wire.Verdict_ACCEPTED {
