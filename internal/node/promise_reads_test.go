@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"sluice/internal/gateway/driver/drivers"
 	"sluice/internal/replica"
 )
 
@@ -91,6 +92,11 @@ func TestALostPromiseIsReplayedWithoutItsReads(t *testing.T) {
 	c, db := prepareLossyPromising(t)
 	c.text += promisedStatements
 	c.configure()
+	for _, mistake := range drivers.Check(t.Context(), c.config.Catalog) { // a SQL read is promised only with the guard
+		if _, sql, found := strings.Cut(mistake, "run: "); found {
+			c.db.Run(t, sql)
+		}
+	}
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	c.shipment("seated", "1").commit().has("outcome.state", "COMMITTED")
 	db.detach()
