@@ -634,9 +634,15 @@ def test_open_close_open_ends_open_unless_opening_does_more_than_write(adapter, 
         if also == "charges":
             tx.call("charge", order.text(to))
 
-    play(adapter.workflow(turn), *([("turn", {"to": to})] for to in ("open", "closed", "open", "open")), "Done.")
-    state = app.run(lambda tx: doors.get(tx, order.id)).value, order.settled()[1]
-    assert state == (("open", []) if also == "nothing" else ("closed", ["charge(open)", "charge(closed)"]))
+    turns = [[("turn", {"to": to})] for to in ("open", "closed", "open", "open")]
+    if also == "nothing":
+        play(adapter.workflow(turn), *turns, "Done.")
+    else:
+        with pytest.raises(sluice.AbortedError, match="a repeat or a new call"):
+            play(adapter.workflow(turn), *turns, "Done.")
+    state = app.run(lambda tx: doors.get(tx, order.id, None)).value, sorted(order.settled()[1])
+    undone = ["charge(closed)", "charge(open)", "refund(closed)", "refund(open)"]
+    assert state == (("open", []) if also == "nothing" else (None, undone))
 
 
 def test_a_write_of_another_record_does_not_make_a_repeat_run(adapter, play, app, add, order):
