@@ -1,6 +1,6 @@
 # one-401-spends-the-token-quota: one endpoint still takes a valid token from all others
 
-**Open.** Found by a model that tried to break the fixes of delivery.
+**Fixed.** Found by a model that tried to break the fixes of delivery.
 
 One effect always gets a 401, and its renewals use up the provider's quota of tokens. The latest token is good for an hour, but a booking at the same service is not sent in the script's 30 s, and nothing is parked.
 [one-401-stops-the-service](one-401-stops-the-service.md) chose to send nothing after a failed renewal.
@@ -8,6 +8,8 @@ ae0300e5 has it too.
 
 **Cause.** `isUsable` in `access/bearer.go` withholds a rejected token from every tool once its renewal has failed. By reading, an outage of the provider does the same.
 
-**Proposed rule.** Until it expires, withhold a rejected token only from the kinds of request that have drawn a 401 with it.
+**Fix.** A token is used until it expires or there is another. We first meant to withhold it from the tools that had drawn a 401, but one forbidden account would then stop all other calls of its tool.
 
-**Test.** The script `connectors/one_401_spends_the_token_quota.py` is expected to fail.
+**Test.** `TestOneRejectionLeavesTheOthersATokenThatCannotBeRenewed`, and the script `connectors/one_401_spends_the_token_quota.py`.
+
+**Cost.** If a token is revoked while its provider is down, probes leave with it, as they do with a fixed token. Their keys start to age.

@@ -12,7 +12,7 @@ A 401 discarded the token, and renewals were up to a minute apart.
 
 ## Fix
 
-A rejected token stays in use while its renewal is put off. If the renewal has failed, nothing is sent, as before, so no key starts to age.
+A rejected token stays in use while its renewal is put off. If the renewal had failed, nothing was sent, so that no key would start to age. [That was a mistake](one-401-spends-the-token-quota.md).
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # purchase-waits-behind-its-own-writes: a hold expires behind its own workflow's notes
 
-**Open.** Found by a model that tried to break the fixes of delivery.
+**Fixed.** Found by a model that tried to break the fixes of delivery.
 
 There is no fault and no other workflow. An order makes eight notes on one customer, which may be refused and take 1.5 s each, and buys a seat whose hold lasts 10 s.
 It commits. The notes are made, the seat goes to somebody else, and the purchase is parked. D13 says that such a commit is refused.
@@ -8,6 +8,9 @@ ae0300e5 has it too.
 
 **Cause.** `lead` in `run/purchase.go` counts one time-out for all of a run's refusable writes, though these go one after another. So `tooManyPurchases` and `queueForPurchases` admit the seal.
 
-**Proposed rule.** Add up the time-outs of the leading writes that go in series, and count a run's own writes against their service's rate and concurrency.
+**Fix.** `run/lead.go` works out a lead from the same list of writes that it marks as leading. Chained writes add up, and the others take a time-out for each round of their service's `concurrency`. Writes and purchases also count against a configured rate.
+The workflow aborts with `INVALID` before any write is made.
 
-**Test.** The script `connectors/purchase_waits_behind_its_own_writes.py` is expected to fail.
+**Test.** `TestAWorkflowWhoseOwnWritesCouldOutlastItsHoldIsRefusedBeforeItCommits`, and the script `connectors/purchase_waits_behind_its_own_writes.py`.
+
+**Cost.** The estimate goes by time-outs, so a workflow whose writes are quick may be refused until its service's `timeout` is lowered.

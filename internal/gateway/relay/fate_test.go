@@ -78,6 +78,8 @@ func TestABacklogOfWritesReachesAStoreThatLimitsItsRequests(t *testing.T) {
 	for _, store := range []smallStore{
 		{most: batchWrites, tooMany: driver.Answer{Kind: driver.Refused, Status: http.StatusBadRequest}},
 		{most: batchWrites, tooMany: driver.Answer{Particular: true}},
+		{most: 200, tooMany: driver.Answer{Kind: driver.Retry, Throttled: true}},
+		{most: 10, tooMany: driver.Answer{Kind: driver.Retry, Throttled: true}},
 		{most: 10, tooMany: driver.Answer{Kind: driver.Refused, Status: http.StatusRequestEntityTooLarge}},
 	} {
 		w := newWorld(t, "none", false)
@@ -87,7 +89,12 @@ func TestABacklogOfWritesReachesAStoreThatLimitsItsRequests(t *testing.T) {
 			w.job.Effects[0].Writes = append(w.job.Effects[0].Writes, &wire.Write{Resource: "rows/a", Version: version, Value: fmt.Append(nil, version)})
 			want = append(want, fmt.Sprint("a=", version))
 		}
-		result, _, err := w.relayTo(store).Deliver(t.Context(), w.job)
+		c := w.relayTo(store)
+		c.config.Log, c.config.AtLevel = leaderlessLog{worldLog{w}, new(time.Time)}, func(uint32) bool { return true }
+		ctx, giveUp := context.WithCancel(t.Context())
+		w.interrupt = map[int]func(){100_000: giveUp}
+		result, _, err := c.Deliver(ctx, w.job)
+		giveUp()
 		if err != nil || result.Kind != wire.Result_DONE || !slices.Equal(w.written, want) {
 			t.Errorf("%+v: %d writes, and %v, %v", store.tooMany, len(w.written), result, err)
 		}
@@ -169,4 +176,51 @@ func TestASpentQuotaGetsOneProbeAtATimeHoweverLongItLasts(t *testing.T) {
 		w.locked(func() { w.limit = unlimited })
 		w.drainsBy(11 * time.Minute)
 	})
+}
+
+// refusing gives one answer to every request that its world does not turn away.
+type refusing struct {
+	*world
+	refusal driver.Answer
+}
+
+func (r refusing) Send(_ context.Context, deadline time.Time, _ *driver.Call) driver.Answer {
+	return r.request(deadline, func(bool) driver.Answer { return r.refusal })
+}
+
+func (r refusing) Store(ctx context.Context, deadline time.Time, _ *catalog.Records, _ []driver.Write) driver.Answer {
+	return r.Send(ctx, deadline, nil)
+}
+
+func TestAfterA429OnlyTheServicesOwnRefusalIsAVerdict(t *testing.T) {
+	for name, throttle := range map[string]func(*world, *wire.Effect){
+		"in this relay":    func(w *world, _ *wire.Effect) { w.fates = []fate{unavailable} },
+		"in another relay": func(_ *world, e *wire.Effect) { e.Failing = &wire.Failing{Count: 3, Sent: true} },
+		"of a write": func(w *world, e *wire.Effect) {
+			w.fates, e.Writes = []fate{unavailable}, []*wire.Write{{Resource: "rows/a"}}
+		},
+	} {
+		for _, c := range []struct {
+			status     int
+			statusOnly bool
+			want       wire.Result_Kind
+		}{{400, true, wire.Result_IN_DOUBT}, {400, false, wire.Result_REFUSED}, {402, true, wire.Result_REFUSED}, {422, true, wire.Result_REFUSED}} {
+			w := newWorld(t, "key", false)
+			throttle(w, w.job.Effects[0])
+			service := refusing{w, driver.Answer{Kind: driver.Refused, Status: c.status, StatusOnly: c.statusOnly}}
+			if result, _, err := w.relayTo(service).Deliver(t.Context(), w.job); err != nil || result.Kind != c.want {
+				t.Errorf("a 429 %s, and then %+v: got %v, %v", name, c, result, err)
+			}
+		}
+	}
+}
+
+func TestAPurchaseThatLeftAndThenLostItsHoldIsInDoubt(t *testing.T) {
+	w := newWorld(t, "key", true)
+	w.job.Effects[0].HoldExpiresWallMs, w.fates, w.retryAfter = w.now.Add(time.Minute).UnixMilli(), []fate{unavailable}, 2*time.Minute
+	w.expect(t, wire.Result_IN_DOUBT, "")
+
+	w = newWorld(t, "key", true)
+	w.job.Effects[0].RenewedHold, w.job.Effects[0].Failing, w.fates = []byte(`{}`), &wire.Failing{Sent: true}, []fate{refused}
+	w.expect(t, wire.Result_IN_DOUBT, "")
 }

@@ -34,7 +34,7 @@ func (c *Relay) HearStatus(status *api.Status) {
 
 // awaitPermit returns when the service's rate allows the next request.
 func (e *retryLoop) awaitPermit(ctx context.Context) error {
-	e.permit = nil
+	e.permit, e.callerHasHold = nil, ctx.Value(holderKey{}) != nil
 	returning := e.job != nil && e.job.Effects[0].Failing != nil || e.failing.Count > 0
 	for ; e.hasPermits() && (e.service.Rate.PerSecond != 0 || !e.health.throttle.admitsFreely(e.now())); returning = true {
 		ask := e.permitRequest(returning)
@@ -81,6 +81,11 @@ func ForCall(ctx context.Context, call *catalog.Call) context.Context {
 	return context.WithValue(ctx, argumentsKey{}, call.Arguments)
 }
 
+type holderKey struct{}
+
+// ForHolder returns the context for the requests of a workflow that has a hold which is growing old: see reach.
+func ForHolder(ctx context.Context) context.Context { return context.WithValue(ctx, holderKey{}, true) }
+
 func (e *retryLoop) rateKey() uint64 { return e.service.Rate.KeyOf(e.arguments) }
 
 func (e *retryLoop) permitRequest(returning bool) *wire.AskPermit {
@@ -108,11 +113,15 @@ func (e *retryLoop) permitRequest(returning bool) *wire.AskPermit {
 
 // reach returns how far ahead an urgent request takes a permit. When more are asked for than that, those who reach furthest get them.
 // So a purchase reaches further than any call, and the more so the older its hold is. A write that a purchase follows,
-// and the undo of a hold, must leave before a hold ends too, and reach as far as a new purchase. Otherwise:
+// the undo of a hold, and any request of a workflow that has a hold must leave before a hold ends too, and reach as far as a new purchase. Otherwise:
 //
 //	a thousand workflows wait for holds, and take each permit that comes into reach     a committed purchase has one chance in a thousand
+//	so has an order's second hold, and its first grows old meanwhile                    the order makes its holds again, and again
 func (e *retryLoop) reach() time.Duration {
 	reach := reachOfCalls(e.service)
+	if e.callerHasHold {
+		return 2 * reach
+	}
 	if e.job == nil {
 		return reach
 	}

@@ -46,9 +46,10 @@ type retryLoop struct {
 	seed           uint64    // of its jitter
 	giveUp         time.Time // zero for never
 
-	arguments []byte       // of its call, from which a rate takes its key
-	urgent    bool         // a workflow may be waiting for it
-	permit    *wire.Permit // of its present request, or nil if that needs none
+	arguments     []byte       // of its call, from which a rate takes its key
+	urgent        bool         // a workflow may be waiting for it
+	callerHasHold bool         // see ForHolder
+	permit        *wire.Permit // of its present request, or nil if that needs none
 
 	waits      []*api.ServiceWait
 	failing    wire.Failing  // carried on from the job's earlier relays

@@ -58,9 +58,6 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	if result.GetHoldExpired() && effect.Undo {
 		return d.withholdLateUndo(effect, result)
 	}
-	if result.GetHoldExpired() && call.Tool.Decides && e.mayHaveBeenCopied() { // a purchase keeps its key, but a deciding call's next attempt has another
-		result = parkWithoutHold(true)
-	}
 	if result.GetHoldExpired() {
 		result.HoldUnused = effect.RenewedHold != nil && !e.holdUsed
 	}
@@ -184,14 +181,19 @@ func (d *delivery) underKey(ctx context.Context, copyInFlight bool) (*wire.Resul
 			d.breaker().forgo()
 			return ended(wire.Result_IN_DOUBT, "there was no answer within the key's lifetime of %s%s", d.keyLifetime(), d.tries()), nil
 		}
+		copied := d.mayHaveBeenCopied()
 		if now := d.now(); d.isTooLateToSend(now) || !copyInFlight && d.needsNewHold(now) {
 			d.breaker().forgo()
-			return parkWithoutHold(copyInFlight), nil
+			return parkWithoutHold(copyInFlight || copied), nil
 		}
 		answer := d.sendOnce(ctx, deadline)
 		switch {
 		case answer.Kind == driver.Refused && copyInFlight && !d.remembered(answer):
 			return ended(wire.Result_IN_DOUBT, "a resend was refused, but an earlier copy may have taken effect: %s", answer.Reason), nil
+		case answer.Kind == driver.Refused && copied && d.namesAnotherHold():
+			return ended(wire.Result_IN_DOUBT, "a resend with a new hold was refused, but an earlier copy may have taken effect: %s", answer.Reason), nil
+		case answer.Kind == driver.Refused && copied && mayBeAProxys(answer):
+			return doubtRefusal(answer), nil
 		case answered(answer):
 			d.confirm(answer)
 		case answer.Kind == driver.NoAnswer:
@@ -234,12 +236,14 @@ func (d *delivery) deadlineIfOurs(ctx context.Context) (time.Time, error) {
 // remembered reports whether a refusal binds every copy under the key, as only one from the service
 // itself does. If a charge's reply is lost and an ingress answers the resend with 404, the charge stands.
 // The service's own refusal has an account's balance, or else a body that the configuration describes.
-// A purchase that an earlier copy made with another hold may be refused just for that difference.
 func (d *delivery) remembered(refusal driver.Answer) bool {
-	if e := d.job.Effects[0]; e.RenewedHold != nil && d.call.Tool.Held() || e.InheritedSend != 0 && e.HoldExpiresWallMs != 0 && !e.Undo {
-		return false
-	}
-	return d.service.RemembersRefusals && (refusal.Balance != nil || !refusal.StatusOnly)
+	return d.service.RemembersRefusals && (refusal.Balance != nil || !refusal.StatusOnly) && !d.namesAnotherHold()
+}
+
+// namesAnotherHold reports whether an earlier copy may have made a purchase with another hold. A resend may be refused just for that difference.
+func (d *delivery) namesAnotherHold() bool {
+	e := d.job.Effects[0]
+	return e.RenewedHold != nil && d.call.Tool.Held() || e.InheritedSend != 0 && e.HoldExpiresWallMs != 0 && !e.Undo
 }
 
 func (e *retryLoop) keyLifetime() time.Duration {

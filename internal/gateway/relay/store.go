@@ -3,6 +3,7 @@ package relay
 import (
 	"context"
 	"fmt"
+	"math/bits"
 	"net/http"
 	"slices"
 	"time"
@@ -69,7 +70,7 @@ func (e *retryLoop) store(ctx context.Context, job *wire.Job) (*wire.Result, err
 func (e *retryLoop) storeBatch(ctx context.Context, b writeSet, begun bool) (*wire.Result, error) {
 	records, writes := b.records, b.writes
 	e.aim(records.Service)
-	most := len(writes)
+	most, taken := len(writes), 0
 	for len(writes) > 0 {
 		if err := e.awaitRetry(ctx); err != nil {
 			return nil, err
@@ -78,9 +79,16 @@ func (e *retryLoop) storeBatch(ctx context.Context, b writeSet, begun bool) (*wi
 		if e.failing.Count > e.failing.Throttled {
 			part = firstBatch(part)
 		}
+		part = withinRate(part, e.failing.Throttled, taken)
+		copied := e.failing.Sent
 		answer := e.ask(ctx, e.deadline(), func(deadline time.Time) driver.Answer {
 			return e.driver.Store(ctx, deadline, records, part)
 		})
+		if answered(answer) {
+			taken++
+		} else if answer.Throttled {
+			taken = 0
+		}
 		switch answer.Kind {
 		case driver.Done:
 			writes, begun = writes[len(part):], true
@@ -91,6 +99,9 @@ func (e *retryLoop) storeBatch(ctx context.Context, b writeSet, begun bool) (*wi
 			}
 			if begun {
 				return ended(wire.Result_IN_DOUBT, "some of the writes may have been applied, and then %s", answer.Reason), nil
+			}
+			if copied && mayBeAProxys(answer) {
+				return doubtRefusal(answer), nil
 			}
 			return resultOf(answer), nil
 		case driver.NoAnswer:
@@ -120,6 +131,17 @@ func firstBatch(writes []driver.Write) []driver.Write {
 		}
 	}
 	return writes
+}
+
+// withinRate returns the writes to send after a job has drawn so many 429s, and has had so many requests taken since the last.
+// A store may count writes, and never allow that many at once. So from the third 429 a request is a batch, which each further one halves.
+// But it may as well count requests, so each request that it takes doubles the next, up to a batch.
+func withinRate(writes []driver.Write, throttled uint32, taken int) []driver.Write {
+	if throttled < strikesToSlow {
+		return writes
+	}
+	most := max(batchWrites>>(throttled-strikesToSlow), 1) << min(taken, bits.Len(batchWrites))
+	return firstBatch(writes[:min(most, len(writes))])
 }
 
 // fewerAfter returns how many writes to send after a refusal that may be for their number, or 0 if it is for the writes themselves.

@@ -179,6 +179,9 @@ func (w *world) sendCommand(command *wire.Command) {
 		return
 	}
 	report := command.GetReport()
+	if report == nil {
+		return // news of a rate
+	}
 	if w.report == nil && report.Grant == w.job.Grant {
 		w.report = report
 	}

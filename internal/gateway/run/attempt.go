@@ -50,9 +50,10 @@ type Attempt struct {
 	failedRead      *wire.Payload                 // that stopped an earlier attempt, until it is answered: see obstacle.go
 	listings        map[listingName]*listing
 	pendingCalls    pendingCalls
-	approvalRequest string // the digest of the approval request that was open when the attempt came here, until its first commit
-	rereadAfter     uint64 // the position of the last yes after which the opaque reads were made again
-	fetches         int    // rises whenever a call has waited for a fact
+	holdsAt         []string // the services at which it has made a hold that expires
+	approvalRequest string   // the digest of the approval request that was open when the attempt came here, until its first commit
+	rereadAfter     uint64   // the position of the last yes after which the opaque reads were made again
+	fetches         int      // rises whenever a call has waited for a fact
 	seals           uint32
 	verdicts        verdicts
 	hindrances      map[string]driver.Hindrance // by tool

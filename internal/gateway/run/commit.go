@@ -261,7 +261,7 @@ func (t *Attempt) footprint() (seal *wire.Seal, opaqueReads []callName) {
 	t.addUnchangedRecords(seal)
 	t.putWritesFirst(seal.Held)
 	t.putPurchasesFirst(seal.Held)
-	t.markLeadingWrites(seal)
+	t.timePurchases(seal)
 	t.addSearches(seal)
 	if !t.runner.tracesTouchAll() {
 		seal.Told = t.toldAtTheEnd(t.calls)

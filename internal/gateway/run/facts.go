@@ -309,6 +309,9 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 		return t.loadBalance(ctx, c) // the refusal may be due to debits that will never commit
 	}
 	t.pendingCalls.add(made)
+	if p.FreshForMs != 0 && made.Result != nil && made.Result.Kind == wire.Result_DONE {
+		t.holdsAt = append(t.holdsAt, p.Service)
+	}
 	if made.Exclusive && made.Result.GetKind() == wire.Result_REFUSED {
 		// If the attempt has aborted meanwhile, others have been let in, and may have caused the refusal.
 		_, err = t.log(ctx, &wire.Command{Body: t.keepAliveBody()})
@@ -327,7 +330,8 @@ func (t *Attempt) awaitMove(ctx context.Context) error {
 // After an error the attempt must abort.
 func (t *Attempt) deliver(c *Call, job *wire.Job) (result *wire.Result, err error) {
 	var waits []*api.ServiceWait
-	t.unlocked(func() { result, waits, err = t.runner.Relay.Call(t.asCaller(t.runner.life, c.reversible), job) })
+	ctx := t.asHolder(t.asCaller(t.runner.life, c.reversible), c.reversible.Tool.Service.Name)
+	t.unlocked(func() { result, waits, err = t.runner.Relay.Call(ctx, job) })
 	c.waits = append(c.waits, waits...)
 	if bug, ok := errors.AsType[relay.KeepsRaising](err); ok {
 		failure := api.Errorf(api.Error_SERVICE_FAILED, "%s; it will be run until it returns, and then undone", bug.Reason)

@@ -1,13 +1,14 @@
 package run
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"sluice/api"
+	"sluice/internal/gateway/relay"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/overlap"
-	"sluice/internal/txn/record"
 )
 
 // A purchase goes first (I28). It follows only its run's decider, the writes that may be refused, and earlier purchases. Otherwise:
@@ -63,7 +64,7 @@ func (t *Attempt) isLeadingWrite(c *Call) bool {
 	return true
 }
 
-// putPurchasesFirst follows putWritesFirst. It moves a seal's purchases to just behind its leading writes, and says how long each may take.
+// putPurchasesFirst follows putWritesFirst. It moves a seal's purchases to just behind its leading writes.
 func (t *Attempt) putPurchasesFirst(all []*wire.Held) {
 	if !slices.ContainsFunc(all, (*wire.Held).IsPurchase) {
 		return
@@ -76,58 +77,13 @@ func (t *Attempt) putPurchasesFirst(all []*wire.Held) {
 			place = i + 1
 		}
 	}
-	var purchasesMs int64
-	lead := t.lead()
 	for i, held := range all {
 		if held.IsPurchase() {
-			held.LeadMs = purchasesMs + allowanceMs(t.calls[held.Index], lead)
-			purchasesMs += held.RequestMs
 			copy(all[place+1:], all[place:i])
 			all[place] = held
 			place++
 		}
 	}
-}
-
-// markLeadingWrites follows putPurchasesFirst. It marks all that a purchase will follow after the commit, which must not wait behind other runs either.
-func (t *Attempt) markLeadingWrites(seal *wire.Seal) {
-	first := slices.IndexFunc(seal.Held, (*wire.Held).IsPurchase)
-	if first < 0 || !t.runner.marksLeadingWrites() {
-		return
-	}
-	requestMs := func(c *Call) int64 {
-		return max(1, allowanceMs(t.calls[seal.Held[first].Index], c.Tool.Service.Timeout))
-	}
-	followsRefusable := slices.ContainsFunc(seal.Held, func(held *wire.Held) bool { return held.IsPurchase() && held.Irreversible })
-	for i, held := range seal.Held {
-		if !held.Decided && (held.Chained && i < first || !held.Chained && held.Refusable && followsRefusable) {
-			c := t.calls[held.Index]
-			held.LeadingMs, held.RateKey = requestMs(c), c.Tool.Service.Rate.KeyOf(c.Arguments)
-		}
-	}
-	for _, a := range seal.Records {
-		if followsRefusable && a.Refusable && slices.ContainsFunc(a.Ops, record.Writes) {
-			i := slices.IndexFunc(t.calls, func(c *Call) bool { return c.counts() && c.Tool.Service.Name == a.Service })
-			a.LeadingMs = requestMs(t.calls[i])
-		}
-	}
-}
-
-// lead returns how long the run's decider may take, and then the slowest service of its writes that may be refused.
-func (t *Attempt) lead() time.Duration {
-	var call, decider, writes time.Duration
-	for _, c := range t.calls {
-		switch {
-		case !c.counts():
-		case c.Tool.Decides:
-			call = c.Tool.Service.Timeout
-		case c.Tool.Decider() != "":
-			decider = max(decider, c.Tool.Service.Timeout)
-		case c.Tool.Refusable() && !c.isPurchase():
-			writes = max(writes, c.Tool.Service.Timeout)
-		}
-	}
-	return call + decider + writes
 }
 
 // describePurchase marks a held call if it is one.
@@ -142,4 +98,13 @@ func (t *Attempt) describePurchase(held *wire.Held, c *Call) {
 // allowanceMs counts a time-out as no more than a sixth of a purchase's lifetime, so that a long one cannot make every hold useless.
 func allowanceMs(purchase *Call, timeout time.Duration) int64 {
 	return min(timeout, purchase.Tool.Hold.Lifetime/6).Milliseconds()
+}
+
+// asHolder lets an attempt that has made a hold at a service pass those that have none, under that service's rate.
+// It cannot keep them out for ever, since each holder was once one of them.
+func (t *Attempt) asHolder(ctx context.Context, service string) context.Context {
+	if slices.Contains(t.holdsAt, service) {
+		return relay.ForHolder(ctx)
+	}
+	return ctx
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 )
 
 // The hold names a hall, and its purchase only a ticket.
@@ -167,5 +168,46 @@ func TestAllThatAPurchaseFollowsIsSealedAsLeading(t *testing.T) {
 			}
 		}
 		r.want("the leading calls", leading, "[1 3 4]")
+	})
+}
+
+// The company's time-out of 10 s counts as 5 s, and a purchase must be answered within 15 s.
+func TestAWorkflowWhoseOwnWritesCouldOutlastItsHoldIsRefusedBeforeItCommits(t *testing.T) {
+	const service = "[services.company]\n"
+	for name, c := range map[string]struct {
+		limit     string
+		customers int
+		end       string
+	}{
+		"side by side":       {"", 4, "COMMITTED"},
+		"under a high rate":  {"rate = 100", 4, "COMMITTED"},
+		"on one customer":    {"", 1, "ABORTED INVALID"},
+		"in too few slots":   {"concurrency = 2", 4, "ABORTED INVALID"},
+		"under a small rate": {"rate = 0.5", 4, "ABORTED INVALID"},
+	} {
+		tools := strings.Replace(hallTools, `"1h"`, `"30s", late_undo = "send"`, 1)
+		onRigWith(t, strings.Replace(companyConfig, service, service+c.limit+"\n", 1)+tools, func(r *rig) {
+			a := r.begin("a")
+			for n := range 4 {
+				a.call("note", n%c.customers, n)
+			}
+			a.call("buy", 9, 0)
+			r.want(name, a.commit(), c.end)
+		})
+	}
+}
+
+func TestAnOrdersSecondHoldPassesARushOfFirstOnesUnderARate(t *testing.T) {
+	const service = "[services.company]\n"
+	tools := strings.Replace(hallTools, `"1h"`, `"16s", late_undo = "send"`, 1)
+	onRigWith(t, strings.Replace(companyConfig, service, service+"rate = 10\n", 1)+tools, func(r *rig) {
+		a := r.begin("a")
+		a.call("buy", "first", 0)
+		for order := range 300 {
+			r.begin(fmt.Sprint(order)).startCall("buy", order, 0)
+		}
+		second := a.startCall("buy", "second", 0)
+		time.Sleep(1200 * time.Millisecond) // a call takes its permit up to a second ahead
+		r.want("the second purchase", second.result(), "HELD")
 	})
 }

@@ -82,6 +82,7 @@ func (r *laneReads) silent(nowUs int64, closed []string) (services []string) {
 // readService is callService for a read that may give way. If the log lets its attempt go on after all, it is made again, to its end.
 func (t *Attempt) readService(ctx context.Context, c *Call, read func(context.Context) ([]*api.ServiceWait, *api.Error)) error {
 	under := func(ctx context.Context) error {
+		ctx = t.asHolder(ctx, c.Tool.Service.Name)
 		return t.callService(ctx, c, func() ([]*api.ServiceWait, *api.Error) { return read(ctx) })
 	}
 	rn, service := t.runner, c.Tool.Service.Name

@@ -92,11 +92,11 @@ func (b *Bearer) Token(ctx context.Context, deadline time.Time) (*Token, error) 
 	return nil, driver.Safe("its token has yet to be renewed")
 }
 
-// isUsable also holds for a rejected token while its renewal is put off, since a 401 may concern only one endpoint. Otherwise:
+// isUsable also holds for a rejected token until there is another, since a 401 may concern only one request. Otherwise:
 //
-//	one effect always gets a 401, and spoils each new token     renewals are a minute apart, and no other tool gets a token
+//	one effect always gets a 401, and spoils each new token     the provider's quota runs out, and no other effect gets a token
 func (b *Bearer) isUsable() bool {
-	return b.token != nil && !hasPassed(b.token.expires) && (!b.rejected || b.failure == nil)
+	return b.token != nil && !hasPassed(b.token.expires)
 }
 
 // renew leaves the old token in use if it fails.

@@ -148,3 +148,14 @@ func TestATokenWithNoSecondsLeftIsTakenOnlyIfItOutlivesThatSecond(t *testing.T) 
 		}
 	})
 }
+
+func TestOneRejectionLeavesTheOthersATokenThatCannotBeRenewed(t *testing.T) {
+	withProvider(t, func(p *provider, use func(int) string) {
+		use(200)
+		p.down.Store(true)
+		use(401)
+		if got := use(200); got != "1" || p.asked.Load() != 2 {
+			t.Errorf("got %q, after %d renewals", got, p.asked.Load())
+		}
+	})
+}

@@ -4,14 +4,9 @@ package stories
 
 // racy has the bugs that depend on timing, so that their scripts may pass while they are open.
 var racy = []string{
-	"bought-seat-is-parked-as-refused",
 	"fixture-passes-with-an-unfaked-call",
-	"one-401-spends-the-token-quota",
-	"purchase-waits-behind-its-own-writes",
 	"refusal-after-a-credit-collapses",
 	"reports-stall-the-whole-cluster",
-	"rush-under-a-rate-churns-holds",
-	"store-backlog-draws-429s-for-ever",
 }
 
 // slow has the scripts that take over 12 s, or need PostgreSQL 18. CI plays one only while its bug is open.
