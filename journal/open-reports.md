@@ -8,7 +8,6 @@
 | --- | --- |
 | [recover-commits-an-aborted-workflow](bugs/recover-commits-an-aborted-workflow.md) | An unconfirmed commit is named and parked, but its outcome and its embedded records can be read |
 | [commits-on-its-cancelled-order](bugs/commits-on-its-cancelled-order.md) | A hosted function that returns its cancelled order with another result is not caught |
-| [undo-is-refused-by-its-calls-validator](bugs/undo-is-refused-by-its-calls-validator.md) | An undo with no types of its own is still parked |
 | [agent-rounds-a-models-amount](bugs/agent-rounds-a-models-amount.md) | A provider's client that parses the arguments itself still rounds |
 | [removed-tokens-workflows-stay-open](bugs/removed-tokens-workflows-stay-open.md) | An attempt is missed if its gateway has restarted first |
 | [replay-repeats-what-a-dump-has](bugs/replay-repeats-what-a-dump-has.md) | A gateway that starts on a promoted server's empty database stores a mark whose key the dump may have |
@@ -33,15 +32,11 @@ Two things were seen and not traced. A `get` was twice repaired to an outdated v
 | row-and-balance-never-true-together | Another program moves money between a row and an account and back, and a workflow commits having seen both full |
 | two-clusters-one-id | A plain caller that lists two clusters' gateways commits one id in both |
 | schedule-runs-twice-across-zone-tables | Gateways with different tables of zones run a job at both hours |
-| hold-needs-right-clocks | With wrong clocks and no leader, a purchase can leave on an expired hold |
-| purchase-parked-after-its-hold-expires, purchase-parked-with-no-rival | An outage or a lost answer outlasts a hold. The charge stands, and the purchase is parked |
-| [long-401-or-quota-parks-effects](bugs/long-401-or-quota-parks-effects.md) | An effect that gets only 401 or 429 for all of `key_lifetime` is parked |
 | upgrade-switch-window | A worker of 0.2.0 that connects at the switch can pass a held call unchecked |
 | level-3-restore-panics-a-replica | Before `upgrade finish`, a report from a lost history stops a restored replica |
 | overfull-database-collapses, real-day-collapses, peak-day-collapses | Past a lane's capacity, commits fall and workflows fail |
 | crowded-drains-only-by-deadlines, dry-account-cliff, a convoy behind another program's writes | Waits grow without bound |
 | job-queue-gets-a-tenth, wide-claims-exceed-their-tenth | Rests give a queue too little time, or writers |
-| cut-off-gateway-fills-a-services-slots, one-key-delays-the-others | Unrelated work waits |
 | starved-gateway-aborts-a-waiter-as-idle, result-collector-thrashes, sick-gateway-unexplained-stall | Starved nodes waste or abort work |
 | sound-work-is-refused | A second put of a row that a trigger has normalized is refused |
 | the console | It says some false things, such as "Nothing is parked" on an emptied second page |

@@ -6,7 +6,8 @@ Or a lifetime, a permit or a time-out was judged long before the request left.
 | rule | where | bugs |
 | --- | --- | --- |
 | A declared sign ends a delivery, however its service deduplicates | `relay/fate.go` | [in-doubt-is-resent-under-a-lookup](bugs/in-doubt-is-resent-under-a-lookup.md) |
-| A keyed request that has left is in doubt until its service gives a verdict | the same | [proxy-429-pays-twice](bugs/proxy-429-pays-twice.md) |
+| A keyed request that has left is in doubt until its service gives a verdict | the same | [proxy-429-pays-twice](bugs/proxy-429-pays-twice.md), [refusal-after-a-429-hides-a-payment](bugs/refusal-after-a-429-hides-a-payment.md), [bought-seat-is-parked-as-refused](bugs/bought-seat-is-parked-as-refused.md) |
+| Calls that cannot leave yet get only half of the slots | `txn/slots.go` | [busy-key-blocks-other-keys](bugs/busy-key-blocks-other-keys.md), [cut-off-gateway-fills-a-services-slots](bugs/cut-off-gateway-fills-a-services-slots.md) |
 | A handshake's answer is read as a call's is | `mcpdriver/post.go`, `smtpdriver`, `access/certificate.go` | [mcp-429-slows-nothing](bugs/mcp-429-slows-nothing.md), [rejected-certificate](bugs/rejected-certificate.md) |
 | Time counts from when a request leaves | `driver/timeout.go`, `dateHold`, `renewPermit` | [slow-start-parks-an-mcp-call](bugs/slow-start-parks-an-mcp-call.md), [fresh-holds-undo-is-parked-as-late](bugs/fresh-holds-undo-is-parked-as-late.md) |
 | What a purchase follows is a purchase too | `txn/purchase.go` | [purchase-waits-behind-a-writes-backlog](bugs/purchase-waits-behind-a-writes-backlog.md) |

@@ -61,3 +61,23 @@ func (c *Call) CheckHold(hold []byte) error {
 	}
 	return nil
 }
+
+// NeededOf returns the paths that a tool's undo, and the tools whose hold it is, take from its result. The whole result is "".
+func (c *Catalog) NeededOf(tool *Tool) (paths []string) {
+	add := func(request *Request, name string) {
+		for _, hole := range request.holes {
+			if hole.Name == name {
+				paths = append(paths, strings.Join(hole.Parts()[1:], "."))
+			}
+		}
+	}
+	if tool.Undo != nil {
+		add(tool.Undo, "@result")
+	}
+	for _, other := range c.Tools {
+		if other.Hold != nil && other.Hold.Name == tool.Name {
+			add(other.Request, "@hold")
+		}
+	}
+	return paths
+}

@@ -160,7 +160,7 @@ func TestAPurchaseIsParkedAfterAnOutageIfItsServiceNeverEndsItsHold(t *testing.T
 	c.await("it is parked", func() bool { return c.status().Get("parked").Int() == 1 })
 	c.shop.fail("/book", 0)
 	parked := c.curl("ListParked", "{}")
-	parked.has("parked.0.tool", "book", "parked.0.in_doubt", "false")
+	parked.has("parked.0.tool", "book", "parked.0.in_doubt", "true") // since a proxy may have repeated what got a 429
 	c.curl("Resolve", "{'action':'RETRY','without_hold':true,'round':1,'effect':"+parked.Get("parked.0.effect").Raw+"}")
 	c.delivered("sit 7", "book 7")
 }

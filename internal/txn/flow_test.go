@@ -103,7 +103,11 @@ func (f *flow) step(verb string, a arguments) {
 		if a.named["payload"] == "encoded" {
 			text = string(payload(p.Tool))
 		}
-		f.logCall(&wire.LogCall{PendingCall: p}, text, nil)
+		logCall := &wire.LogCall{PendingCall: p, Unreachable: a.named["gateway"] == "cut-off"}
+		if key := a.named["rate-key"]; key != "" {
+			logCall.RateKey = new(uint64(f.number(key)))
+		}
+		f.logCall(logCall, text, nil)
 	case "undo":
 		id := f.named(a.words[0]).id
 		if f.hasEntries() {

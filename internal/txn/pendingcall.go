@@ -49,7 +49,7 @@ func (m *Machine) logCall(t *attempts.Attempt, gateway, command uint64, logCall 
 	if m.stopsAtBound(t) {
 		return nil, nil
 	}
-	refusal, o := m.admitCall(t, logCall, waited)
+	refusal, o := m.admitCall(t, gateway, logCall, waited)
 	if refusal != nil && (gateway != t.RefusedGateway || command > t.RefusedCommand) {
 		t.RefusedGateway, t.RefusedCommand = gateway, command
 	}
@@ -63,6 +63,9 @@ func (m *Machine) logCall(t *attempts.Attempt, gateway, command uint64, logCall 
 		c.MadeWallMs = m.log.WallMs
 	}
 	c.MadeClockUs = m.log.ClockUs
+	if logCall.RateKey != nil {
+		m.rates.ExpectCall(p.Service, *logCall.RateKey, m.log.Settings.LimitsOf(p.Service).GetPerSecond(), m.log.ClockUs)
+	}
 	m.claims.EndQuiet(t)
 	return m.sendFirst(c, gateway, command), nil
 }
@@ -100,12 +103,13 @@ func (m *Machine) unknownCall(t *attempts.Attempt, seal *wire.Seal) *api.Error {
 }
 
 // admitCall returns the reply that turns a new call down, or what the call must wait for, or neither.
-func (m *Machine) admitCall(t *attempts.Attempt, logCall *wire.LogCall, waited bool) (refusal *wire.Reply, o *claims.Blocker) {
+func (m *Machine) admitCall(t *attempts.Attempt, gateway uint64, logCall *wire.LogCall, waited bool) (refusal *wire.Reply, o *claims.Blocker) {
 	p := logCall.PendingCall
 	if reply := m.refuseAfterGiveUp(t, p.Service); reply != nil {
 		return reply, nil
 	}
-	if err := m.refusePendingCall(t, logCall, waited); err != nil {
+	sideQueue := m.sideQueue(t, gateway, logCall)
+	if err := m.refusePendingCall(t, logCall, sideQueue, waited); err != nil {
 		return &wire.Reply{Error: err}, nil
 	}
 	if o := m.admit(t, p); o != nil {
@@ -123,6 +127,9 @@ func (m *Machine) admitCall(t *attempts.Attempt, logCall *wire.LogCall, waited b
 	if o := m.earlierUndos(t, p.Service); o != nil {
 		return nil, o
 	}
+	if sideQueue != "" {
+		return nil, &claims.Blocker{Resource: sideQueue, InServiceQueue: true}
+	}
 	if !m.outbox.MayCall(p.Service) {
 		return nil, &claims.Blocker{Resource: p.Service, InServiceQueue: true}
 	}
@@ -135,7 +142,7 @@ func (m *Machine) askService(account string) *wire.Reply {
 
 // refusePendingCall holds a call to the backlog only when it arrives, as a seal is. Later the backlog may be
 // the very compensations that it waits for, and an attempt that yields would turn away all who made it yield.
-func (m *Machine) refusePendingCall(t *attempts.Attempt, logCall *wire.LogCall, waited bool) *api.Error {
+func (m *Machine) refusePendingCall(t *attempts.Attempt, logCall *wire.LogCall, sideQueue string, waited bool) *api.Error {
 	p := logCall.PendingCall
 	if err := m.dispatch.Rewound(); err != nil {
 		return err
@@ -148,12 +155,17 @@ func (m *Machine) refusePendingCall(t *attempts.Attempt, logCall *wire.LogCall, 
 			return m.resources.ExternalWrite(r, t.Id)
 		}
 	}
-	if !m.outbox.MayCall(p.Service) && m.serviceQueueFull(t, p.Service, waited) {
+	if sideQueue == "" && !m.outbox.MayCall(p.Service) && m.serviceQueueFull(t, p.Service, waited) {
 		return api.Errorf(api.Error_OVERLOADED, "service %s has %d requests in flight, and a full queue for more",
 			p.Service, m.outbox.InFlight(p.Service))
 	}
 	if waited {
 		return nil
+	}
+	if sideQueue != "" {
+		if err := m.refuseInSideQueue(t, sideQueue, p.Service); err != nil {
+			return err
+		}
 	}
 	return cmp.Or(m.backlogged(t, p.Service), m.debitQueueFull(t, logCall))
 }

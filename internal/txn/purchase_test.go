@@ -236,12 +236,7 @@ func TestARateThatIsLearnedForOneKeyBoundsOnlyThatKeysPurchases(t *testing.T) {
 				if w.step("limit seat rate=100"); withHome {
 					w.step("add-home")
 				}
-				permit := new(wire.Permit)
-				for range 3 {
-					ask := &wire.AskPermit{Service: "seat", Key: 7, PerSecond: 100, Taken: 1, Throttled: &wire.Throttled{SlowedUs: permit.SlowedUs, RetryAfterUs: 1e6}}
-					w.log(1, &wire.Command{Body: &wire.Command_AskPermit{AskPermit: ask}}, func(r *wire.Reply) { permit = wire.Copy(r.Permit) })
-					w.step("tick 1s")
-				}
+				permit := w.slowKey7()
 				if committed := buyForty(w, key); committed < want.least || committed > want.most {
 					w.t.Errorf("%d purchases must be made within 30 s, while key 7 has %.2f permits a second", committed, permit.PerSecond)
 				}
@@ -377,4 +372,15 @@ func TestASeatIsBoughtOnceWithOneHoldAtATime(t *testing.T) {
 			v.wantOneBooking()
 		})
 	}
+}
+
+// slowKey7 has 429s cut that key's rate from 100 requests a second to about one.
+func (w *world) slowKey7() *wire.Permit {
+	permit := new(wire.Permit)
+	for range 3 {
+		ask := &wire.AskPermit{Service: "seat", Key: 7, PerSecond: 100, Taken: 1, Throttled: &wire.Throttled{SlowedUs: permit.SlowedUs, RetryAfterUs: 1e6}}
+		w.log(1, &wire.Command{Body: &wire.Command_AskPermit{AskPermit: ask}}, func(r *wire.Reply) { permit = wire.Copy(r.Permit) })
+		w.step("tick 1s")
+	}
+	return permit
 }

@@ -32,6 +32,9 @@ func (m *Machine) submit(t *attempts.Attempt, w *wire.Wait) *wire.Reply {
 	if c := namedCall(t, w.Command.GetLogCall().GetPendingCall()); c != nil {
 		return m.logCallAgain(c, w.Gateway, w.Command.Id)
 	}
+	if logCall := w.Command.GetLogCall(); logCall != nil {
+		m.outbox.NoteReach(w.Gateway, logCall.PendingCall.GetService(), logCall.Unreachable)
+	}
 	if m.outgrowsMemory(t, w.Command) {
 		return &wire.Reply{Outcome: m.abort(t, m.log.KeepsTooMuch())}
 	}
@@ -84,6 +87,9 @@ func (m *Machine) queueMoves(queue string) bool {
 	if strings.HasPrefix(queue, purchasesQueue) {
 		first := m.claims.FirstInServiceQueue(queue)
 		return m.queueForPurchases(first, first.Seal()) != queue
+	}
+	if strings.HasPrefix(queue, sideQueues) {
+		return m.sideQueueMoves(queue)
 	}
 	return m.outbox.MayCall(queue)
 }

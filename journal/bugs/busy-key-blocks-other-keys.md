@@ -1,6 +1,6 @@
 # busy-key-blocks-other-keys: one key's reversible calls fill a service's slots
 
-**Open.**
+**Fixed.**
 
 ## Who found it, and how it showed
 
@@ -10,10 +10,20 @@ A model that tested the connectors from outside. With `concurrency = 16` and 60 
 
 A call gets its slot before its permit.
 
-## What was tried
+## Fix
 
-Nothing was built. A relay could hand the call back while it waits, but a call that is taken again passes the check of `concurrency`, so many busy keys would exceed that. The log needs the rate key of a call, so that it can queue the call for its key before it gives a slot.
+A call names its key to the log, which estimates when each key's latest call will have its permit. Once calls have half of the slots, a call whose key has one waiting joins a queue for that key, and takes no slot. The rule is in `txn/slots.go`, from level 5.
+
+| other option, on paper | why not |
+| --- | --- |
+| hand the call back while it waits | a call that is taken again passes the check of `concurrency` |
+| get the permit before the call is logged | a permit lapses while its call waits for a slot. The call then waits for another in its slot, which keeps the slots full at half of the rate |
+| never give a slot to a second waiting call | reads take their permits 10 s ahead, so a key with many reads would get one call in 10 s |
 
 ## Tests
 
-The script `busy_key_blocks_other_keys.py`.
+The state machine's script `busy_key_leaves_half_of_the_slots`, and `TestTheLogIsToldWhatACallMayWaitForInItsSlot`. In `busy_key_blocks_other_keys.py` the idle carrier's workflow now takes under 0.1 s.
+
+## What it cost
+
+Up to half of `concurrency` fewer of one key's calls may wait before more are refused. The log looks at each such queue after every command.

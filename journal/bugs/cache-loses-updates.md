@@ -14,6 +14,8 @@ Its answer is, byte for byte, one that the service could give, so only a differe
 
 We added a unique parameter to each GET. Three scripts with lenient mocks still passed. But a service may reject unknown parameters, and Kibana had to drop just such a one for Elasticsearch's sake (elastic/kibana#8539). A service that routes on the whole target would answer 404, which can read as "absent" or "not seen". So it is no safe default, and we took it out. A setting that names such a parameter remains to be tried.
 
+Nor can the write tell. It meets the next version with just its own value, which is also what it meets when a proxy has sent it twice.
+
 ## Tests
 
-Two loads through a mock that keeps its first answer for each address show it.
+`TestALoadIsNotAnsweredByACacheThatHidesItself` is expected to fail.

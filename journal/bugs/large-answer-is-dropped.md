@@ -1,11 +1,18 @@
 # large-answer-is-dropped: a mail is parked because its booking answered too much
 
-**Open.** Found by a model that read the documents.
+**Fixed.** Found by a model that read the documents.
 
 **How it showed.** A booking's answer had a tracking number and a label of 300 KB. The mail that quoted the number was parked.
 
 **Cause,** by reading. An answer over 256 KiB is dropped whole.
 
-**What is left to try.** No fix has been tried. The relay could keep the parts that placeholders and templates name.
+**Fix.** An effect's answer is read up to 16 MiB, so its signs are seen too. If it is over `max_answer`, the relay logs an excerpt: the parts that the run's placeholders, the tool's undo and its purchases name.
+No workflow or stage is shown an excerpt, since it would pass for the whole answer. Older nodes would show it, so this takes force at level 5.
 
-**Test.** The script `connectors/large_answer_is_dropped.py`, which CI expects to fail.
+**Rejected.** To drop the largest members until the rest fits, which needs no paths. A reference to an object would then get it with a member missing.
+
+**What remains.** The named parts must together fit in `max_answer`. A SQL statement's result and a hosted function's are still dropped whole.
+
+**Test.** `TestAnAnswerThatIsTooLongToKeepStillFillsAMailAPurchaseAndAnUndo`, `TestAnExcerptHasJustWhatItsPathsFind`, and the script `connectors/large_answer_is_dropped.py`.
+
+**Cost.** A referenced call's payload repeats its paths, and a gateway may hold 16 MiB for each effect in flight.

@@ -16,4 +16,4 @@ Nothing was built. The answers are the same as in [proxy-429-pays-twice](proxy-4
 
 ## Tests
 
-None.
+`TestAnEffectThatIsTurnedAwayForItsKeysLifetimeIsStillMade` is expected to fail.

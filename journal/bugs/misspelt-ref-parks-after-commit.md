@@ -6,6 +6,7 @@
 
 **Cause,** by reading. Nothing describes a held call's result before it is made.
 
-**What is left to try.** No fix has been tried. A path could be checked against `done.has`, or a hosted function's result type.
+**What is left to try.** Nothing was built. The script's file says nothing of the answer, so before the booking `trackng` and `tracking` look alike, and a rule that refuses one refuses both.
+`done.has` names only some members, so to refuse all others would stop sound programs. It takes a declared result, such as a hosted function's type.
 
 **Test.** The script `connectors/misspelt_ref_parks_after_commit.py`, which CI expects to fail.

@@ -110,6 +110,7 @@ const (
 type Answer struct {
 	Kind    Kind
 	Value   []byte // compact JSON, within the service's MaxAnswer
+	Long    []byte // in place of Value, an effect's result that is longer than that
 	Reason  string // unless Done
 	Status  int    // of a call's refusal over HTTP
 	Key     string
@@ -155,4 +156,13 @@ func WithCaller(ctx context.Context, lease uint64) context.Context {
 func CallerOf(ctx context.Context) (lease uint64, waiting bool) {
 	lease, waiting = ctx.Value(callerKey{}).(uint64)
 	return lease, waiting
+}
+
+// SetResult takes the result of a call that is Done.
+func (a *Answer) SetResult(result []byte, service *catalog.Service) {
+	if len(result) > service.MaxAnswer {
+		a.Long = result
+	} else {
+		a.Value = result
+	}
 }

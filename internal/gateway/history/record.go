@@ -116,7 +116,7 @@ func (k *Keeper) Delivered(job *wire.Job, result *wire.Result, took time.Duratio
 			Effect: e.Id, Round: e.Round(), EndedMs: time.Now().UnixMilli(), TookMs: uint32(took.Milliseconds()),
 			EarlierFailures: e.Failing.GetCount(), LastError: e.Failing.GetReason(),
 			Service: e.Service, Tool: payload.Tool, ArgumentsJson: string(payload.Arguments),
-			Compensation: e.Undo, Result: deliveryResults[result.Kind], ValueJson: string(result.Value), Reason: result.Reason,
+			Compensation: e.Undo, Result: deliveryResults[result.Kind], ValueJson: string(result.WholeValue()), Reason: result.Reason,
 		}})
 	}
 }

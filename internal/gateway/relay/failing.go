@@ -2,6 +2,7 @@ package relay
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice/internal/catalog"
@@ -55,6 +56,7 @@ type health struct {
 	// effects that always fail would keep the breaker open, and take its probes from sound ones.
 	firstAttempts, retries breaker
 	throttle               throttle
+	unreachable            atomic.Bool // see slots.go
 
 	mu         sync.Mutex
 	answered   map[requestKind]time.Time // when each was last answered

@@ -11,6 +11,7 @@ import (
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -223,4 +224,30 @@ func TestAPurchaseThatLeftAndThenLostItsHoldIsInDoubt(t *testing.T) {
 	w = newWorld(t, "key", true)
 	w.job.Effects[0].RenewedHold, w.job.Effects[0].Failing, w.fates = []byte(`{}`), &wire.Failing{Sent: true}, []fate{refused}
 	w.expect(t, wire.Result_IN_DOUBT, "")
+}
+
+func TestTheLogIsToldWhatACallMayWaitForInItsSlot(t *testing.T) {
+	w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "done =", "rate = { per_second = 1, key = '{k}' }\ndone =", 1)))
+	c, call := w.relayTo(w), &catalog.Call{Tool: w.catalog.Tools["ask"], Arguments: []byte(`{"k":1}`)}
+	c.config.Log, c.config.AtLevel = leaderlessLog{worldLog{w}, new(time.Time)}, func(uint32) bool { return true }
+	for _, cutOff := range []bool{true, false} {
+		w.fates, w.refusesConnections = slices.Repeat([]fate{unavailable}, 1000), cutOff
+		_, _, _ = c.Read(t.Context(), call)
+		logCall := new(wire.LogCall)
+		c.DescribeWait(call, logCall)
+		if logCall.Unreachable != cutOff || logCall.GetRateKey() == 0 {
+			t.Errorf("cut off: %t, but the log is told %v", cutOff, logCall)
+		}
+	}
+}
+
+func TestAnEffectThatIsTurnedAwayForItsKeysLifetimeIsStillMade(t *testing.T) {
+	if knownbug.Open(t, "long-401-or-quota-parks-effects", "within the key's lifetime") {
+		return
+	}
+	w := newWorld(t, "key", true)
+	w.fates, w.retryAfter = []fate{unavailable}, w.service.KeyLifetime
+	if result, err := w.deliver(); err != nil || w.applied != 1 {
+		t.Errorf("it ended with %s, %v", result.GetReason(), err)
+	}
 }

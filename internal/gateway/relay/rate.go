@@ -206,6 +206,9 @@ func (e *retryLoop) noteRate(answer driver.Answer) {
 	news := &wire.AskPermit{}
 	if answer.Throttled {
 		news.Throttled = &wire.Throttled{SlowedUs: e.permit.GetSlowedUs(), RetryAfterUs: answer.RetryAfter.Microseconds()}
+		if e.countsTurnedAway() {
+			news.Throttled.TurnedAway = strikesToSlow
+		}
 	}
 	e.config.Log.Send(e.withNews(news))
 }

@@ -174,6 +174,7 @@ func (e *retryLoop) ask(ctx context.Context, deadline time.Time, request func(de
 		e.noteFailure(answer, end)
 	}
 	e.noteRate(answer)
+	e.health.noteReach(answer)
 	if answer.Kind == driver.NoAnswer {
 		e.noteUnanswered(answer, start, deadline)
 	}

@@ -30,6 +30,7 @@ type delivery struct {
 	sends         uint32    // logged, by any relay
 	logged        time.Time // the deadline of the last of them
 	holdEnds      time.Time // unless zero, nothing is sent from then on
+	longAnswer    []byte    // its result, if that is longer than max_answer
 }
 
 func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, error) {
@@ -54,6 +55,9 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	result, err := d.deliverOnce(ctx, effect)
 	if errors.Is(err, holdExpired{}) {
 		result, err = parkWithoutHold(false), nil
+	}
+	if d.longAnswer != nil && err == nil && result.Kind == wire.Result_DONE {
+		d.keepExcerpt(result)
 	}
 	if result.GetHoldExpired() && effect.Undo {
 		return d.withholdLateUndo(effect, result)
@@ -311,6 +315,7 @@ func (d *delivery) resolve(ctx context.Context) (*wire.Result, error) {
 		})
 		switch {
 		case answer.Kind == driver.Done:
+			d.longAnswer = answer.Long
 			return resultOf(answer), nil
 		case answer.Kind == driver.Refused:
 			return ended(wire.Result_IN_DOUBT, "it was not answered, and the lookup was refused: %s", answer.Reason), nil
@@ -461,5 +466,6 @@ func (d *delivery) sendOnce(ctx context.Context, deadline time.Time) driver.Answ
 		})
 	})
 	d.noteUseOfHold(answer)
+	d.longAnswer = answer.Long
 	return answer
 }

@@ -227,7 +227,7 @@ func (t *Attempt) evaluateHeld(c *Call) (*api.Answer, need) {
 }
 
 func resultAnswer(call *catalog.Call, result *wire.Result) *api.Answer {
-	answer := ok(result.Value)
+	answer := ok(result.WholeValue())
 	if result.Kind != wire.Result_DONE {
 		answer = refused(result.Value, "%s", cmp.Or(result.Reason, "an operator gave it up"))
 		if result.Status != 0 {

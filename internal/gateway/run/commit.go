@@ -288,18 +288,22 @@ func (t *Attempt) addAccess(seal *wire.Seal, c *Call) {
 	seal.Records = append(seal.Records, a)
 }
 
-func (t *Attempt) payload(c *Call) []byte {
+// payload takes the parts of the call's result that later calls use.
+func (t *Attempt) payload(c *Call, referenced ...string) []byte {
 	payload := &wire.Payload{Tool: c.Tool.Name, Arguments: c.Arguments, Strings: t.runner.Relay.StringsFor(c.Tool)}
 	payload.KeyForm = t.runner.Relay.KeyFormFor(c.Tool.Service)
 	if c.reversible != nil {
 		payload.Hold = t.pendingCall(c).GetResult().GetValue()
+	}
+	if len(referenced) > 0 && t.runner.Relay.KeepsExcerpts() {
+		payload.ReferencedPaths = referenced
 	}
 	return encode(payload)
 }
 
 func (t *Attempt) held(c *Call) *wire.Held {
 	held := &wire.Held{
-		Service: c.Tool.Service.Name, Payload: t.payload(c), Resources: c.Resources, Index: uint32(c.index),
+		Service: c.Tool.Service.Name, Resources: c.Resources, Index: uint32(c.index),
 		OrderingKey: c.OrderingKey, Ordered: c.Tool.Ordered, Irreversible: c.Tool.Tier == catalog.Irreversible,
 		Decided: c.Tool.Decider() != "", Refusable: c.Tool.Refusable(), TouchesRecords: c.Tool.TouchesPromises() && t.runner.makesPromises(),
 	}
@@ -307,6 +311,7 @@ func (t *Attempt) held(c *Call) *wire.Held {
 		held.Hold = t.pendingCall(c).Effect
 	}
 	held.ReferencedPaths = t.referencedPaths(c)
+	held.Payload = t.payload(c, held.ReferencedPaths...)
 	held.Referenced = len(held.ReferencedPaths) > 0
 	held.Chained = c.Tool.Tier == catalog.Irreversible || held.Referenced || len(c.References) > 0 || t.entangled(c)
 	t.describePurchase(held, c)

@@ -272,6 +272,7 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 	p.Exclusive, p.Origin = exclusive, t.origin
 	logCall := &wire.Command{Body: &wire.Command_LogCall{LogCall: &wire.LogCall{PendingCall: p, Informed: t.informed(p)}}}
 	t.describeTrace(c, logCall.GetLogCall())
+	t.runner.Relay.DescribeWait(c.reversible, logCall.GetLogCall())
 	reply, err := t.log(t.runner.life, logCall)
 	if err != nil {
 		return err

@@ -127,7 +127,7 @@ func TestAnUndoIsNotSentWithoutItsID(t *testing.T) {
 	t.Parallel()
 	for name, body := range map[string]string{
 		"absent": `{}`, "null": `{"hold":null}`, "empty": `{"hold":""}`, "cut short": `{"hold":"H-`,
-		"over max_answer": fmt.Sprintf(`{"hold":"H-1","terms":%q}`, strings.Repeat("x", 300<<10)),
+		"over max_answer": fmt.Sprintf(`{"hold":%q}`, strings.Repeat("x", 300<<10)),
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, "", anyAnswerIsDone+"services.carrier.refused = 'REMOVE'")

@@ -17,5 +17,14 @@ func (s *Signal) ResultIn(reply *Reply) api.SignalResponse_Result {
 
 // HeardValue copies as much of an answer as a stage is told, and one byte more to show that it is too large.
 func (r *Result) HeardValue() []byte {
-	return bytes.Clone(r.Value[:min(len(r.Value), MaxHeardBytes+1)])
+	value := r.WholeValue()
+	return bytes.Clone(value[:min(len(value), MaxHeardBytes+1)])
+}
+
+// WholeValue returns the answer as a workflow or a stage may be told it. That is nothing if only an excerpt has been kept.
+func (r *Result) WholeValue() []byte {
+	if r.Excerpt {
+		return nil
+	}
+	return r.Value
 }

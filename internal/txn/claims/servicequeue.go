@@ -1,7 +1,9 @@
 package claims
 
 import (
+	"iter"
 	"slices"
+	"strings"
 
 	"github.com/google/btree"
 
@@ -37,6 +39,16 @@ func (c *Table) FirstInServiceQueue(service string) *attempts.Attempt {
 	}
 	first, _ := c.serviceQueues[service].Min()
 	return first.Attempt
+}
+
+// ServiceQueuesFrom lists the queues in which somebody waits, and whose names have a prefix.
+func (c *Table) ServiceQueuesFrom(prefix string) iter.Seq[string] {
+	start, _ := slices.BinarySearch(c.queuedServices, prefix)
+	end := start
+	for end < len(c.queuedServices) && strings.HasPrefix(c.queuedServices[end], prefix) {
+		end++
+	}
+	return slices.Values(c.queuedServices[start:end])
 }
 
 // InServiceQueues counts the waits for room at any service.

@@ -28,7 +28,7 @@ func (o *Outbox) EndCall(service string, gateway uint64) {
 }
 
 func (o *Outbox) countCall(s *service, gateway uint64, n int) {
-	s.calls += n
+	s.countDirect(gateway, n)
 	o.countJob(s, gateway, n)
 }
 

@@ -197,7 +197,7 @@ func (o *Outbox) index(s *service, job *wire.JobRow) {
 	}
 	if job.Direct {
 		workflow := o.get(job.Effect).Workflow
-		s.calls++
+		s.countDirect(job.Gateway, +1)
 		o.direct[workflow] = append(o.direct[workflow], job.Effect)
 	}
 }
@@ -210,7 +210,7 @@ func (o *Outbox) unindex(s *service, job *wire.JobRow) {
 	}
 	if job.Direct {
 		workflow := o.get(job.Effect).Workflow
-		s.calls--
+		s.countDirect(job.Gateway, -1)
 		o.direct[workflow] = slices.DeleteFunc(o.direct[workflow], func(id uint64) bool { return id == job.Effect })
 		if len(o.direct[workflow]) == 0 {
 			delete(o.direct, workflow)

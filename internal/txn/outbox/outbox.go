@@ -103,6 +103,8 @@ type service struct {
 	inFlight int // its jobs
 	calls    int // those that are direct
 	passed   int // the others that take no place in its window
+
+	callsOf map[uint64]int // by gateway
 }
 
 // effect is a row with room for its links, since the two are always used together.

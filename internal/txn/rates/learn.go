@@ -48,12 +48,12 @@ func (l limit) perSecond() float64 {
 
 func (l limit) learn(ask *wire.AskPermit) {
 	if l.paused() && (ask.Taken > 0 || l.hasLostItsProbes()) {
-		l.ProbeUs, l.QueueEndUs = 0, 0
+		l.ProbeUs, l.QueueEndUs, l.LastCallUs = 0, 0, 0
 		l.restart(0)
 	}
 	l.Taken += uint64(ask.Taken)
 	if ask.Throttled != nil && ask.Throttled.SlowedUs == l.SlowedUs { // otherwise its requests went at a rate that has been cut since
-		l.cut()
+		l.cut(ask.Throttled.TurnedAway)
 		l.restart(max(min(ask.Throttled.RetryAfterUs, maxPauseUs), l.ProbeUs))
 	}
 	if l.learned() && l.Configured == 0 {
@@ -70,7 +70,7 @@ func (l limit) hasLostItsProbes() bool {
 	return int64(l.Probes)-ahead >= maxSilentProbes
 }
 
-func (l limit) cut() {
+func (l limit) cut(turnedAway uint32) {
 	switch {
 	case !l.learned():
 		l.Ceiling = cmp.Or(l.Configured, leastFirstCeiling)
@@ -88,7 +88,8 @@ func (l limit) cut() {
 		before := l.Ceiling
 		l.Ceiling = max(min(took, l.perSecond()), l.perSecond()/deepestCut, leastCeiling)
 		l.Confirmed = min(l.Confirmed+1, mostConfirmed)
-		if max(before, l.Ceiling) > agreement*min(before, l.Ceiling) {
+		// A service that has turned away more than it took may as well have had a quota, however often that looks the same.
+		if max(before, l.Ceiling) > agreement*min(before, l.Ceiling) || l.Taken < uint64(turnedAway) {
 			l.Confirmed = 0
 		}
 	}

@@ -94,7 +94,7 @@ func (t *Table) Ask(ask *wire.AskPermit, nowUs int64) *wire.Permit {
 // configure lets a changed rate apply at once. The next permit of the old one may be an hour away.
 func (l limit) configure(perSecond float64) {
 	if perSecond > l.Configured && l.Configured != 0 && !l.learned() {
-		l.NextUs, l.QueueEndUs = min(l.NextUs, l.nowUs+burstUs), 0
+		l.NextUs, l.QueueEndUs, l.LastCallUs = min(l.NextUs, l.nowUs+burstUs), 0, 0
 	}
 	l.Configured = perSecond
 }
@@ -158,12 +158,31 @@ func (l limit) permitDelivery(ask *wire.AskPermit) *wire.Permit {
 	return &wire.Permit{WaitUs: l.QueueEndUs - l.nowUs}
 }
 
+// ExpectCall takes a reversible call that has been logged, and is about to ask for a permit.
+func (t *Table) ExpectCall(service string, key uint64, perSecond float64, nowUs int64) {
+	if perSecond == 0 {
+		return // the rate has been lifted since its gateway looked
+	}
+	l := limit{t.edit(service, key), nowUs}
+	l.configure(perSecond)
+	if l.LastCallUs != 0 {
+		l.LastCallUs += l.intervalUs()
+	}
+	l.LastCallUs = max(l.LastCallUs, l.NextUs, nowUs, 1)
+}
+
+// BusyKey reports whether a reversible call is waiting for one of a key's permits. It also returns the key whose rate that is.
+func (t *Table) BusyKey(service string, key uint64, nowUs int64) (uint64, bool) {
+	key = t.countsAs(service, key)
+	return key, t.rows.Get(nameOf(service, key)).GetLastCallUs() > nowUs+burstUs
+}
+
 // Sweep forgets the rows that hold nobody back. That lifts a learned rate.
 func (t *Table) Sweep(nowUs int64) {
 	var idle []string
 	for row := range t.rows.All() {
 		l := limit{row, nowUs}
-		if max(l.NextUs, l.QueueEndUs) <= nowUs && (!l.learned() || nowUs-max(l.WaitedUs, l.SlowedUs) > calmUs) {
+		if max(l.NextUs, l.QueueEndUs, l.LastCallUs) <= nowUs && (!l.learned() || nowUs-max(l.WaitedUs, l.SlowedUs) > calmUs) {
 			idle = append(idle, nameOf(row.Service, row.Key))
 			t.keys[row.Service]--
 		}

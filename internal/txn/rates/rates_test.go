@@ -53,3 +53,13 @@ func TestALearnedRateIsLiftedAfterACalmMinute(t *testing.T) {
 		t.Errorf("the rate is %v, and then %v", soon, later)
 	}
 }
+
+func TestCutsAfterOneRequestConfirmNoRate(t *testing.T) {
+	for taken, want := range map[uint64]uint32{1: 0, 3: 2} {
+		spanUs := int64(taken) * 5 * secondUs
+		l := limit{&wire.RateRow{Ceiling: 0.2, Confirmed: 1, Taken: taken, BusyUs: spanUs}, spanUs}
+		if l.cut(3); l.Confirmed != want {
+			t.Errorf("after %d requests the row is %v", taken, l.RateRow)
+		}
+	}
+}

@@ -146,7 +146,7 @@ func (s *Table) EffectEnded(effect uint64, result *wire.Result) {
 	}
 	e := s.blobs.Get(slotKey(row, l.Slot)).Ending
 	if result.Kind == wire.Result_DONE {
-		e = &api.Ending{State: api.Ending_DONE, ResultJson: string(result.Value)}
+		e = &api.Ending{State: api.Ending_DONE, ResultJson: string(result.WholeValue())}
 	} else if e.State != api.Ending_FAILED {
 		e = &api.Ending{State: api.Ending_DROPPED}
 	}

@@ -153,7 +153,7 @@ func (d *Driver) result(r response) []byte {
 	if !utf8.Valid(r.body) || isCutShort(r.body) || mayBeCut(r) {
 		return nil
 	}
-	return d.bounded(d.credentials.Redact(compact(r)))
+	return d.credentials.Redact(compact(r))
 }
 
 // isCutShort reports whether a body is the start of a JSON object or list.

@@ -184,7 +184,7 @@ func TestABodyThatEndsWithItsConnectionIsAResultOnlyIfItIsWholeJSON(t *testing.T
 
 func TestALongAnswerIsDoneUnlessASignWithItsStatusReadsTheBody(t *testing.T) {
 	overEachProtocol(t, func(r *rig) {
-		r.reply(200, `{"pdf":"`+strings.Repeat("x", 3000)+`"}`)
+		r.reply(200, `{"pdf":"`+strings.Repeat("x", maxEffectAnswer)+`"}`)
 		for refused, want := range map[string]driver.Kind{
 			"{ status = [422] }": driver.Done, "{ status = [422], has = ['why'] }": driver.Done, "{ has = ['why'] }": driver.NoAnswer,
 		} {

@@ -35,10 +35,12 @@ func TestARefusalThatCannotBeReadIsNotASuccess(t *testing.T) {
 	overEachProtocol(t, func(r *rig) {
 		for _, done := range []string{`done = "2xx"`, `done.status = [200]`} {
 			call := r.write(done + "\nrefused.has = ['error']")
-			for _, body := range []string{gzipped(refusal), refusal[:12], `{"error":"` + strings.Repeat("x", 2000) + `"}`} {
+			for _, body := range []string{gzipped(refusal), refusal[:12], `{"error":"` + strings.Repeat("x", maxEffectAnswer) + `"}`} {
 				r.reply(200, body)
 				r.expect(r.Send(r.Context(), never, call), driver.NoAnswer, ``, 0)
 			}
+			r.reply(200, `{"error":"`+strings.Repeat("x", 2000)+`"}`) // which is over max_answer
+			r.expect(r.Send(r.Context(), never, call), driver.Refused, ``, 0)
 			r.reply(200, `OK`)
 			r.expect(r.Send(r.Context(), never, call), driver.Done, `"OK"`, 0)
 		}

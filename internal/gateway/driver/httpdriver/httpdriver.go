@@ -145,10 +145,14 @@ func (d *Driver) Store(ctx context.Context, deadline time.Time, records *catalog
 
 // Send implements driver.Driver.
 func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
-	answer, response := d.exchangeAs(ctx, deadline, call.Request(), call.Values(), call.Unrepeatable(), d.dedupeHeaders(call, deadline))
+	how := handling{headers: d.dedupeHeaders(call, deadline), unrepeatable: call.Unrepeatable()}
+	if call.Tool.Tier != catalog.Read {
+		how.maxBody = maxEffectAnswer
+	}
+	answer, response := d.exchangeAs(ctx, deadline, call.Request(), call.Values(), how)
 	switch answer.Kind {
 	case driver.Done:
-		answer.Value = d.result(response)
+		answer.SetResult(d.result(response), d.service)
 		if answer.Value == nil && !response.tooLong && call.Tool.Tier == catalog.Read {
 			return unreadable(answer, response)
 		}
@@ -194,7 +198,7 @@ func (d *Driver) keyHeader(key string) header {
 
 // Lookup implements driver.Driver.
 func (d *Driver) Lookup(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
-	answer, response := d.exchange(ctx, deadline, d.service.HTTP.Lookup, &template.Values{Key: call.Key})
+	answer, response := d.exchangeAs(ctx, deadline, d.service.HTTP.Lookup, &template.Values{Key: call.Key}, handling{maxBody: maxEffectAnswer})
 	switch path := d.service.HTTP.Lookup.ResultPath; answer.Kind {
 	case driver.NotSeen:
 		answer.ServiceClock, _ = http.ParseTime(response.date) // zero if there is none
@@ -203,7 +207,7 @@ func (d *Driver) Lookup(ctx context.Context, deadline time.Time, call *driver.Ca
 			response.body = []byte(gjson.GetBytes(driver.Mend(response.body), path).Raw)
 			response.unframed = response.unframed && len(response.body) == 0
 		}
-		answer.Value = d.result(response)
+		answer.SetResult(d.result(response), d.service)
 	case driver.Refused: // by a status alone, perhaps an ingress's during a deployment: ask again
 		answer.Kind, answer.Particular = driver.NoAnswer, isFromService(response)
 	}
@@ -213,10 +217,20 @@ func (d *Driver) Lookup(ctx context.Context, deadline time.Time, call *driver.Ca
 // exchange makes one request, and reads its fate from the answer. The response
 // is zero if there was none.
 func (d *Driver) exchange(ctx context.Context, deadline time.Time, pattern *catalog.Request, values *template.Values, extra ...header) (driver.Answer, response) {
-	return d.exchangeAs(ctx, deadline, pattern, values, false, extra)
+	return d.exchangeAs(ctx, deadline, pattern, values, handling{headers: extra})
 }
 
-func (d *Driver) exchangeAs(ctx context.Context, deadline time.Time, pattern *catalog.Request, values *template.Values, unrepeatable bool, extra []header) (driver.Answer, response) {
+// maxEffectAnswer is how much of an effect's answer is read. Unlike a read, it cannot be asked for again in smaller parts.
+const maxEffectAnswer = 16 << 20
+
+// handling is what a request needs besides its template.
+type handling struct {
+	headers      []header
+	unrepeatable bool
+	maxBody      int // if more than max_answer
+}
+
+func (d *Driver) exchangeAs(ctx context.Context, deadline time.Time, pattern *catalog.Request, values *template.Values, how handling) (driver.Answer, response) {
 	request, err := d.render(pattern, values)
 	if err != nil {
 		return driver.Answer{Kind: driver.Refused, NotSent: true, Reason: "the request cannot be made: " + err.Error()}, response{}
@@ -229,7 +243,7 @@ func (d *Driver) exchangeAs(ctx context.Context, deadline time.Time, pattern *ca
 	if token != nil {
 		request.headers = append(request.headers, header{"Authorization", token.Header})
 	}
-	request.headers, request.unrepeatable = append(request.headers, extra...), unrepeatable
+	request.headers, request.unrepeatable, request.maxBody = append(request.headers, how.headers...), how.unrepeatable, how.maxBody
 	if pattern == d.service.HTTP.Decide {
 		request.maxBody = maxVerdictBytes
 	}

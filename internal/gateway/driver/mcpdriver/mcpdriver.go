@@ -155,7 +155,9 @@ func (d *Driver) answer(call *driver.Call, result *mcp.CallToolResult, value []b
 	case !refused && !failed && mayHideRefusal(&evidence, result, value):
 		what = "answered with text around its JSON"
 	case !refused && (done || evidence.Done == nil && !failed && (value != nil || evidence.Refused == nil)):
-		return driver.Answer{Kind: driver.Done, Value: d.bounded(d.credentials.Redact(value))}
+		answer = driver.Answer{Kind: driver.Done}
+		answer.SetResult(d.credentials.Redact(value), d.service)
+		return answer
 	case !failed:
 		what = "answered"
 	}

@@ -96,6 +96,7 @@ var slow = []string{
 	"token-with-no-seconds-left",
 	"two-services-one-database",
 	"undo-is-refused-by-its-calls-validator",
+	"untyped-undo-is-parked",
 	"unused-home-blocks-all-homes",
 	"unvalidated-not-null",
 	"upgrade-silently-changes-bytes",

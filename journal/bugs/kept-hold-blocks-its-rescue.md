@@ -1,0 +1,12 @@
+# kept-hold-blocks-its-rescue: a purchase is parked though only its own hold has the seat
+
+**Open.** Found by a model that read the tests' history: a test's shop had been changed to end its holds.
+
+**How it shows.** A venue keeps a hold for over twice its declared `lifetime`. After an outage it refuses the next hold for the old one's sake, and the purchase is parked. `retry --without-hold` then makes it.
+
+**Cause.** No hold is undone after its commit.
+
+**What is left to try.** To undo the old hold first, if its `late_undo` is `send`. That is safe only if no request for the purchase has left, since the undo of a used hold may cancel the sale.
+In the test that was changed, the purchase had left and drawn 429s, and [those prove nothing](bought-seat-is-parked-as-refused.md). So it was not built.
+
+**Test.** `TestAPurchaseIsMadeAfterAnOutageThoughItsVenueKeepsTheOldHold` has the old test's story and demand, and is expected to fail.
