@@ -13,7 +13,6 @@
 | [replay-repeats-what-a-dump-has](bugs/replay-repeats-what-a-dump-has.md) | A gateway that starts on a promoted server's empty database stores a mark whose key the dump may have |
 | [commit-during-a-restore-is-lost-silently](bugs/commit-during-a-restore-is-lost-silently.md) | A restore is not noticed if Sluice's tables already exist, as when a gateway has made them in the empty database |
 | [standby-behind-a-moved-name-is-not-awaited](bugs/standby-behind-a-moved-name-is-not-awaited.md) | A name that moves while its old connections stay open is not noticed |
-| [what a promise rests on](kept-promises.md) | A sequence can run out between the passes, and a gateway's knowledge of triggers may be a second old |
 | [snapshot-guard-has-gaps](bugs/snapshot-guard-has-gaps.md) | After a snapshot of a list, any read on a row's resource clears that row, even one of another column |
 | [undos-body-hides-a-cancelled-order](bugs/undos-body-hides-a-cancelled-order.md) | With a constant path, a version in the undo's body passes for an id |
 | [rerun-times-out-and-then-it-commits](bugs/rerun-times-out-and-then-it-commits.md) | A rerun that begins before the first attempt has its intent can still report an abort |
@@ -31,9 +30,7 @@ Two things were seen and not traced. A `get` was twice repaired to an outdated v
 | --- | --- |
 | row-and-balance-never-true-together | Another program moves money between a row and an account and back, and a workflow commits having seen both full |
 | two-clusters-one-id | A plain caller that lists two clusters' gateways commits one id in both |
-| schedule-runs-twice-across-zone-tables | Gateways with different tables of zones run a job at both hours |
 | upgrade-switch-window | A worker of 0.2.0 that connects at the switch can pass a held call unchecked |
-| level-3-restore-panics-a-replica | Before `upgrade finish`, a report from a lost history stops a restored replica |
 | overfull-database-collapses, real-day-collapses, peak-day-collapses | Past a lane's capacity, commits fall and workflows fail |
 | crowded-drains-only-by-deadlines, dry-account-cliff, a convoy behind another program's writes | Waits grow without bound |
 | job-queue-gets-a-tenth, wide-claims-exceed-their-tenth | Rests give a queue too little time, or writers |

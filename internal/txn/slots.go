@@ -12,7 +12,7 @@ import (
 // A reversible call keeps its slot of its service's concurrency until it is answered. So the calls that cannot
 // leave yet get only half of the slots. The rest wait in side queues, which have one cause each. Otherwise:
 //
-//	sixty calls for one carrier wait for its rate, in all sixteen slots     a call for an idle carrier waits for most of a minute
+//	sixty calls for one account wait for its rate, in all sixteen slots     a call for an idle account waits for most of a minute
 //	a gateway loses its route to the service, and its calls do the same     no other gateway gets a call through
 
 // sideQueues starts the names of those queues.

@@ -8,8 +8,8 @@ import (
 // keepExcerpt takes the result of a call whose answer was longer than max_answer, and gives it the parts that other requests need.
 // No workflow or stage is shown those. Otherwise:
 //
-//	a booking answers with its number and a label of 300 KB     the answer is dropped
-//	a mail quotes the number, or an undo needs it               that is parked, and the booking stands
+//	an order answers with its number and a label of 300 KB      the answer is dropped
+//	a mail quotes the number, or an undo needs it               that is parked, and the order stands
 func (d *delivery) keepExcerpt(result *wire.Result) {
 	var payload wire.Payload
 	if d.call.Undo || !d.KeepsExcerpts() || payload.UnmarshalVT(d.job.Effects[0].Payload) != nil {

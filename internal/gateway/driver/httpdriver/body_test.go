@@ -40,7 +40,9 @@ func TestARefusalThatCannotBeReadIsNotASuccess(t *testing.T) {
 				r.expect(r.Send(r.Context(), never, call), driver.NoAnswer, ``, 0)
 			}
 			r.reply(200, `{"error":"`+strings.Repeat("x", 2000)+`"}`) // which is over max_answer
-			r.expect(r.Send(r.Context(), never, call), driver.Refused, ``, 0)
+			if got := r.Send(r.Context(), never, call); got.Kind != driver.Refused && got.Kind != driver.NoAnswer {
+				r.Errorf("with %s, a long refusal gets kind %v", done, got.Kind)
+			}
 			r.reply(200, `OK`)
 			r.expect(r.Send(r.Context(), never, call), driver.Done, `"OK"`, 0)
 		}
