@@ -29,8 +29,8 @@ One thing was seen and not traced. A `get` was twice repaired to an outdated val
 | hold-needs-right-clocks | With wrong clocks and no leader, a purchase can leave on an expired hold |
 | purchase-parked-after-its-hold-expires, purchase-parked-with-no-rival | An outage or a lost answer outlasts a hold. The charge stands, and the purchase is parked |
 | [long-401-or-quota-parks-effects](bugs/long-401-or-quota-parks-effects.md) | An effect that gets only 401 or 429 for all of `key_lifetime` is parked |
-| overfull-database-collapses, real-day-collapses, peak-day-collapses | Past a lane's capacity, commits fall and workflows fail |
-| crowded-drains-only-by-deadlines, dry-account-cliff | Waits grow without bound |
+| real-day-collapses, peak-day-collapses | [A host that is short of CPU](bugs/overfull-database-collapses.md#what-is-not-shown) commits less when it is offered more. The peak day has not been run again |
+| crowded-drains-only-by-deadlines | Waits grow without bound |
 | job-queue-gets-a-tenth, wide-claims-exceed-their-tenth | Rests give a queue too little time, or writers |
 | cut-off-gateway-fills-a-services-slots, one-key-delays-the-others | Unrelated work waits |
 | starved-gateway-aborts-a-waiter-as-idle, result-collector-thrashes, sick-gateway-unexplained-stall | Starved nodes waste or abort work |

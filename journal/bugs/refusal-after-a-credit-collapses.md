@@ -27,8 +27,10 @@ Each row is one run of `_short-payers.toml --scale 0.4` for 8 to 10 s, on five c
 | rehearsals outside the lane first queue on advisory locks, so only one waits for a row | no folds, every refusal rehearsed | 340 for those orders, where the run had not ended after 45 s |
 | the same | folds, every refusal rehearsed | 229 for those orders |
 
-So the first step passed the script, and would have left the collapse to any table that does not fold.
+So the first step mended this load, and would have left the collapse to any table that does not fold.
 A refusal also no longer rehearses writes to other rows whose triggers only stamp them, as for `updated_at`.
+
+At the full 1,000 a second for 15 s, on the same five cores, the median was 3.8 s and none failed. The script asks for 16 idle cores.
 
 ## Tests
 

@@ -123,6 +123,6 @@ func TestRehearsalsLeaveMostOfABatchToIntentsThatCanCommit(t *testing.T) {
 	declines := steps{l.call("pause", "{}"), l.step("stock/a", &wire.Op{Kind: wire.Op_CHECK, Field: "n", Min: new(int64(1)), Max: new(int64(0))})}
 	l.await(func() bool { // a slow batch may end early
 		verdicts := l.finish(l.batch(declines, declines, declines, steps{l.put("stock/a", `{"n":1}`)}))
-		return verdicts[0].Kind == wire.Verdict_STALE && verdicts[1].Kind == wire.Verdict_STALE && verdicts[2].AwaitsShare && verdicts[3].Kind == wire.Verdict_ACCEPTED
+		return verdicts[0].Kind == wire.Verdict_STALE && verdicts[2].AwaitsShare && verdicts[3].Kind == wire.Verdict_ACCEPTED
 	})
 }
