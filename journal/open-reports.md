@@ -8,31 +8,25 @@
 | --- | --- |
 | [recover-commits-an-aborted-workflow](bugs/recover-commits-an-aborted-workflow.md) | An unconfirmed commit is named and parked, but its outcome and its embedded records can be read |
 | [commits-on-its-cancelled-order](bugs/commits-on-its-cancelled-order.md) | A hosted function that returns its cancelled order with another result is not caught |
-| [agent-rounds-a-models-amount](bugs/agent-rounds-a-models-amount.md) | A provider's client that parses the arguments itself still rounds |
 | [removed-tokens-workflows-stay-open](bugs/removed-tokens-workflows-stay-open.md) | An attempt is missed if its gateway has restarted first |
 | [replay-repeats-what-a-dump-has](bugs/replay-repeats-what-a-dump-has.md) | A gateway that starts on a promoted server's empty database stores a mark whose key the dump may have |
 | [commit-during-a-restore-is-lost-silently](bugs/commit-during-a-restore-is-lost-silently.md) | A restore is not noticed if Sluice's tables already exist, as when a gateway has made them in the empty database |
 | [standby-behind-a-moved-name-is-not-awaited](bugs/standby-behind-a-moved-name-is-not-awaited.md) | A name that moves while its old connections stay open is not noticed |
-| [snapshot-guard-has-gaps](bugs/snapshot-guard-has-gaps.md) | After a snapshot of a list, any read on a row's resource clears that row, even one of another column |
 | [undos-body-hides-a-cancelled-order](bugs/undos-body-hides-a-cancelled-order.md) | With a constant path, a version in the undo's body passes for an id |
-| [rerun-times-out-and-then-it-commits](bugs/rerun-times-out-and-then-it-commits.md) | A rerun that begins before the first attempt has its intent can still report an abort |
-| [old-worker-refunds-twice](bugs/old-worker-refunds-twice.md) | A stage on a worker of 0.3.0 may still end without reading its refusal |
 | [replaced-token-aborts-a-moved-workflow](bugs/replaced-token-aborts-a-moved-workflow.md) | A workflow that has resumed on another gateway still aborts |
 | [drain-times-out-a-neighbour](bugs/drain-times-out-a-neighbour.md) | A neighbour that needs a function or a keyless call can still time out |
 
 The fixes of the bugs that the attempts to break the first fixes found have had no such attempt themselves. Nor has any fix whose entry records none.
 
-Two things were seen and not traced. A `get` was twice repaired to an outdated value, just after a statement had changed its row. And `on_failure` once ran after an operator had aborted a raced workflow.
+One thing was seen and not traced. A `get` was twice repaired to an outdated value, just after a statement had changed its row.
 
 ## Not taken up yet
 
 | name | what is reported |
 | --- | --- |
 | row-and-balance-never-true-together | Another program moves money between a row and an account and back, and a workflow commits having seen both full |
-| two-clusters-one-id | A plain caller that lists two clusters' gateways commits one id in both |
-| upgrade-switch-window | A worker of 0.2.0 that connects at the switch can pass a held call unchecked |
-| overfull-database-collapses, real-day-collapses, peak-day-collapses | Past a lane's capacity, commits fall and workflows fail |
-| crowded-drains-only-by-deadlines, dry-account-cliff, a convoy behind another program's writes | Waits grow without bound |
+| real-day-collapses, peak-day-collapses | [A host that is short of CPU](bugs/overfull-database-collapses.md#what-is-not-shown) commits less when it is offered more. The peak day has not been run again |
+| crowded-drains-only-by-deadlines | Waits grow without bound |
 | job-queue-gets-a-tenth, wide-claims-exceed-their-tenth | Rests give a queue too little time, or writers |
 | starved-gateway-aborts-a-waiter-as-idle, result-collector-thrashes, sick-gateway-unexplained-stall | Starved nodes waste or abort work |
 | sound-work-is-refused | A second put of a row that a trigger has normalized is refused |

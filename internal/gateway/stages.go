@@ -22,12 +22,15 @@ func (g *Gateway) Signal(ctx context.Context, r *api.SignalRequest) (*api.Signal
 	if err := g.checkLeaderBacklog(); err != nil {
 		return nil, err
 	}
-	signal := &wire.Signal{ValueJson: value, Digest: g.Runner.InputDigest(r.Workflow, "", value)}
+	inexact, exact := g.Runner.DigestsToLog(r.Workflow, "", value)
+	signal := &wire.Signal{ValueJson: value, Digest: cmp.Or(exact, inexact)}
 	reply, err := wire.UnlessRefused(g.LeaderClient.Do(ctx, &wire.Command{Attempt: &wire.Attempt{Workflow: r.Workflow}, Body: &wire.Command_Signal{Signal: signal}}))
 	if err != nil {
 		return nil, err
 	}
-	return &api.SignalResponse{Result: signal.ResultIn(reply)}, nil
+	_, exact = g.Runner.InputDigests(r.Workflow, "", value) // since another gateway may have heard of level 5 first
+	result := signal.ResultIn(reply, inexact, exact)
+	return &api.SignalResponse{Result: result, Early: result == api.SignalResponse_ACCEPTED && reply.SignalIsEarly}, nil
 }
 
 // checkHandlers keeps failures from going round in a circle, and from making names that no worker offers.

@@ -141,7 +141,10 @@ func (f *flow) step(verb string, a arguments) {
 		}
 	case "seal":
 		f.run.Ask, f.run.Snapshot, f.firm = f.ask(a), a.named["is"] == "snapshot", a.named["clock"] == "runs"
+		f.run.PassingPauseMs = uint32(f.duration(a.named["passing"]).Milliseconds())
 		f.seal(f.duration(a.named["budget"]))
+	case "read-in-lane":
+		f.run.OpaqueReads = append(f.run.OpaqueReads, &wire.OpaqueRead{Resources: a.words, Rechecked: true})
 	case "decline":
 		f.run.Decline = api.Errorf(api.Error_REQUESTED, "it declines")
 		f.seal(0)
@@ -149,6 +152,9 @@ func (f *flow) step(verb string, a arguments) {
 		f.do(&wire.Command{Body: &wire.Command_KeepAlive{KeepAlive: &wire.KeepAlive{Absent: verb != "keep-alive"}}}, func(*wire.Reply) {})
 	case "abort":
 		f.do(&wire.Command{Body: &wire.Command_Abort{Abort: &wire.Abort{Reason: api.Errorf(api.Error_REQUESTED, "on request")}}}, nil)
+	case "is-aborted":
+		f.id.Grant = 0
+		f.do(&wire.Command{Body: &wire.Command_Abort{Abort: &wire.Abort{Reason: api.Errorf(api.Error_REQUESTED, "by an operator")}}}, nil)
 	case "asks-its-homes":
 		f.say("may start: %t", f.askHomes() == nil)
 	case "has-a-fresh-lookup-of-the-old-map":

@@ -4,7 +4,9 @@ package stories
 
 // racy has the bugs that depend on timing, so that their scripts may pass while they are open.
 var racy = []string{
-	"fixture-passes-with-an-unfaked-call",
+	"bought-seat-is-parked-as-refused",
+	"one-401-spends-the-token-quota",
+	"purchase-waits-behind-its-own-writes",
 	"refusal-after-a-credit-collapses",
 	"reports-stall-the-whole-cluster",
 }
@@ -52,7 +54,6 @@ var slow = []string{
 	"quota-pause-lapses",
 	"raised-outcome-memory-forgets-early",
 	"rate-exceeded-after-a-leaderless-spell",
-	"reader-starves-behind-sql-tools",
 	"ready-hangs-after-an-mcp-change",
 	"recover-commits-an-aborted-workflow",
 	"recovered-statement-stays-lost",
@@ -73,6 +74,7 @@ var slow = []string{
 	"rerun-says-no-and-then-it-commits",
 	"rerun-times-out-and-then-it-commits",
 	"resend-takes-second-hold",
+	"restore-frees-a-promised-row",
 	"restored-dump-loses-statements-silently",
 	"restored-participant-goes-unnoticed",
 	"retry-does-not-end-a-long-pause",
@@ -83,6 +85,7 @@ var slow = []string{
 	"scopes-escape-max-kept-mib",
 	"sdk-refusal-disowns-a-booking",
 	"searches-escape-a-tokens-memory-bound",
+	"second-snapshot-keeps-a-caught-obstacle",
 	"slow-read-hides-the-obstacle",
 	"slow-start-parks-an-mcp-call",
 	"smtp-throttled-greeting-slows-nothing",
