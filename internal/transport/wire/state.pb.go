@@ -1049,9 +1049,12 @@ type SubmissionRow struct {
 	Winner            uint32                 `protobuf:"varint,1046,opt,name=winner,proto3" json:"winner,omitempty"`                                           // the attempt that has won its race by asking a person, if one has
 	DropsStepsOf      uint64                 `protobuf:"varint,1044,opt,name=drops_steps_of,json=dropsStepsOf,proto3" json:"drops_steps_of,omitempty"`         // the last grant of which a step was dropped for want of memory
 	Stage             *Stage                 `protobuf:"bytes,1370,opt,name=stage,proto3" json:"stage,omitempty"`
-	Joins             []*Listener            `protobuf:"bytes,1371,rep,name=joins,proto3" json:"joins,omitempty"`                          // the stages that wait for its end
-	OnFailure         string                 `protobuf:"bytes,1372,opt,name=on_failure,json=onFailure,proto3" json:"on_failure,omitempty"` // as in the Offer of the worker that was last given it
-	Derived           bool                   `protobuf:"varint,7400,opt,name=derived,proto3" json:"derived,omitempty"`                     // as in its request
+	Joins             []*Listener            `protobuf:"bytes,1371,rep,name=joins,proto3" json:"joins,omitempty"`                                                  // the stages that wait for its end
+	OnFailure         string                 `protobuf:"bytes,1372,opt,name=on_failure,json=onFailure,proto3" json:"on_failure,omitempty"`                         // as in the Offer of the worker that was last given it
+	Derived           bool                   `protobuf:"varint,7400,opt,name=derived,proto3" json:"derived,omitempty"`                                             // as in its request
+	ExactDigest       uint64                 `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"`                 // as in Attempt
+	Cancelled         string                 `protobuf:"bytes,8401,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                                          // why an operator has stopped it, while another branch had an intent
+	AbortedUnheard    []uint32               `protobuf:"fixed32,8402,rep,packed,name=aborted_unheard,json=abortedUnheard,proto3" json:"aborted_unheard,omitempty"` // the latest attempts that were aborted with no grant, before the log knew whose they were
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1469,6 +1472,27 @@ func (x *SubmissionRow) GetDerived() bool {
 		return x.Derived
 	}
 	return false
+}
+
+func (x *SubmissionRow) GetExactDigest() uint64 {
+	if x != nil {
+		return x.ExactDigest
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetCancelled() string {
+	if x != nil {
+		return x.Cancelled
+	}
+	return ""
+}
+
+func (x *SubmissionRow) GetAbortedUnheard() []uint32 {
+	if x != nil {
+		return x.AbortedUnheard
+	}
+	return nil
 }
 
 // Stage is what a submission waits for, or was run for.
@@ -2448,22 +2472,24 @@ func (x *BlobRow) GetListener() *Listener {
 
 // ClaimsRow is the claims of an attempt that has made some.
 type ClaimsRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"` // its birth
-	Scope         []*Claim               `protobuf:"bytes,2,rep,name=scope,proto3" json:"scope,omitempty"`      // until the decision
-	Claims        []*Claim               `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`    // until the decision or the end of their budget
-	ClaimedUs     int64                  `protobuf:"varint,4,opt,name=claimed_us,json=claimedUs,proto3" json:"claimed_us,omitempty"`
-	ClaimsUntilUs int64                  `protobuf:"varint,5,opt,name=claims_until_us,json=claimsUntilUs,proto3" json:"claims_until_us,omitempty"`
-	Overruns      uint32                 `protobuf:"varint,6,opt,name=overruns,proto3" json:"overruns,omitempty"`                               // how often a budget has run out
-	Advisory      []string               `protobuf:"bytes,7,rep,name=advisory,proto3" json:"advisory,omitempty"`                                // the records on which its queued reads hold up other queued reads
-	Horizons      []*Unchanged           `protobuf:"bytes,910,rep,name=horizons,proto3" json:"horizons,omitempty"`                              // by resource: see txn/claims/horizon.go
-	HorizonsUs    int64                  `protobuf:"varint,911,opt,name=horizons_us,json=horizonsUs,proto3" json:"horizons_us,omitempty"`       // when those were last renewed
-	Wanted        string                 `protobuf:"bytes,1300,opt,name=wanted,proto3" json:"wanted,omitempty"`                                 // a resource that it could not claim, because that rests
-	RestedUs      int64                  `protobuf:"varint,1301,opt,name=rested_us,json=restedUs,proto3" json:"rested_us,omitempty"`            // how far such waits have moved its deadline
-	NeedUs        int64                  `protobuf:"varint,1520,opt,name=need_us,json=needUs,proto3" json:"need_us,omitempty"`                  // for how long its runs need a claim, by their slowest step
-	TurnUntilUs   int64                  `protobuf:"varint,1521,opt,name=turn_until_us,json=turnUntilUs,proto3" json:"turn_until_us,omitempty"` // until when its claims earn a rest
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Attempt             uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"` // its birth
+	Scope               []*Claim               `protobuf:"bytes,2,rep,name=scope,proto3" json:"scope,omitempty"`      // until the decision
+	Claims              []*Claim               `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`    // until the decision or the end of their budget
+	ClaimedUs           int64                  `protobuf:"varint,4,opt,name=claimed_us,json=claimedUs,proto3" json:"claimed_us,omitempty"`
+	ClaimsUntilUs       int64                  `protobuf:"varint,5,opt,name=claims_until_us,json=claimsUntilUs,proto3" json:"claims_until_us,omitempty"`
+	Overruns            uint32                 `protobuf:"varint,6,opt,name=overruns,proto3" json:"overruns,omitempty"`                                   // how often a budget has run out
+	Advisory            []string               `protobuf:"bytes,7,rep,name=advisory,proto3" json:"advisory,omitempty"`                                    // the records on which its queued reads hold up other queued reads
+	Horizons            []*Unchanged           `protobuf:"bytes,910,rep,name=horizons,proto3" json:"horizons,omitempty"`                                  // by resource: see txn/claims/horizon.go
+	HorizonsUs          int64                  `protobuf:"varint,911,opt,name=horizons_us,json=horizonsUs,proto3" json:"horizons_us,omitempty"`           // when those were last renewed
+	Wanted              string                 `protobuf:"bytes,1300,opt,name=wanted,proto3" json:"wanted,omitempty"`                                     // a resource that it could not claim, because that rests
+	RestedUs            int64                  `protobuf:"varint,1301,opt,name=rested_us,json=restedUs,proto3" json:"rested_us,omitempty"`                // how far such waits have moved its deadline
+	NeedUs              int64                  `protobuf:"varint,1520,opt,name=need_us,json=needUs,proto3" json:"need_us,omitempty"`                      // for how long its runs need a claim, by their slowest step
+	TurnUntilUs         int64                  `protobuf:"varint,1521,opt,name=turn_until_us,json=turnUntilUs,proto3" json:"turn_until_us,omitempty"`     // until when its claims earn a rest
+	StaleVerdicts       uint32                 `protobuf:"varint,8500,opt,name=stale_verdicts,json=staleVerdicts,proto3" json:"stale_verdicts,omitempty"` // see txn/claims/unnamed.go
+	StaleUnderAllClaims uint32                 `protobuf:"varint,8501,opt,name=stale_under_all_claims,json=staleUnderAllClaims,proto3" json:"stale_under_all_claims,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ClaimsRow) Reset() {
@@ -2583,6 +2609,20 @@ func (x *ClaimsRow) GetNeedUs() int64 {
 func (x *ClaimsRow) GetTurnUntilUs() int64 {
 	if x != nil {
 		return x.TurnUntilUs
+	}
+	return 0
+}
+
+func (x *ClaimsRow) GetStaleVerdicts() uint32 {
+	if x != nil {
+		return x.StaleVerdicts
+	}
+	return 0
+}
+
+func (x *ClaimsRow) GetStaleUnderAllClaims() uint32 {
+	if x != nil {
+		return x.StaleUnderAllClaims
 	}
 	return 0
 }
@@ -2714,6 +2754,7 @@ type ApprovalRow struct {
 	Unchanged          []*Unchanged           `protobuf:"bytes,8,rep,name=unchanged,proto3" json:"unchanged,omitempty"`                                                // for the opaque reads of the seal that put its latest request, or of its pause
 	UnchangedUs        int64                  `protobuf:"varint,9,opt,name=unchanged_us,json=unchangedUs,proto3" json:"unchanged_us,omitempty"`                        // when those were last renewed
 	Turn               *Turn                  `protobuf:"bytes,1000,opt,name=turn,proto3" json:"turn,omitempty"`
+	Unused             *ExpiredRequest        `protobuf:"bytes,8400,opt,name=unused,proto3" json:"unused,omitempty"` // from level 5, that yes as a later attempt may use it: see txn/approvals/late.go
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -2814,6 +2855,13 @@ func (x *ApprovalRow) GetUnchangedUs() int64 {
 func (x *ApprovalRow) GetTurn() *Turn {
 	if x != nil {
 		return x.Turn
+	}
+	return nil
+}
+
+func (x *ApprovalRow) GetUnused() *ExpiredRequest {
+	if x != nil {
+		return x.Unused
 	}
 	return nil
 }
@@ -5299,11 +5347,12 @@ type OutcomeRow struct {
 	LastEffect uint64                 `protobuf:"varint,90,opt,name=last_effect,json=lastEffect,proto3" json:"last_effect,omitempty"` // of a commit, whose effects have the ids from its epoch to this. It is kept while one is owed
 	// Only on the way to the row's home, which lists the decision with these:
 	WallMs        int64     `protobuf:"varint,5,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
-	Era           uint32    `protobuf:"varint,860,opt,name=era,proto3" json:"era,omitempty"`     // as in Listed
-	Tools         []byte    `protobuf:"bytes,6,opt,name=tools,proto3" json:"tools,omitempty"`    // as in Seal
-	Name          string    `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`      // of a submitted workflow
-	Trace         *TraceRow `protobuf:"bytes,1000,opt,name=trace,proto3" json:"trace,omitempty"` // in place of an outcome, what the undos of an id have left
-	Page          []byte    `protobuf:"bytes,8,opt,name=page,proto3" json:"page,omitempty"`      // in place of an outcome, a part of that list: see txn/outcome/list.go
+	Era           uint32    `protobuf:"varint,860,opt,name=era,proto3" json:"era,omitempty"`                                      // as in Listed
+	Tools         []byte    `protobuf:"bytes,6,opt,name=tools,proto3" json:"tools,omitempty"`                                     // as in Seal
+	Name          string    `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`                                       // of a submitted workflow
+	Trace         *TraceRow `protobuf:"bytes,1000,opt,name=trace,proto3" json:"trace,omitempty"`                                  // in place of an outcome, what the undos of an id have left
+	Page          []byte    `protobuf:"bytes,8,opt,name=page,proto3" json:"page,omitempty"`                                       // in place of an outcome, a part of that list: see txn/outcome/list.go
+	ExactDigest   uint64    `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"` // as in Attempt
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5413,6 +5462,13 @@ func (x *OutcomeRow) GetPage() []byte {
 		return x.Page
 	}
 	return nil
+}
+
+func (x *OutcomeRow) GetExactDigest() uint64 {
+	if x != nil {
+		return x.ExactDigest
+	}
+	return 0
 }
 
 // Pointer names an effect: the last with an ordering key, one in a service's queue, or a parked one.
@@ -6604,7 +6660,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x122\n" +
 	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12\x19\n" +
 	"\ayielded\x18\xae\x03 \x01(\tR\ayielded\x120\n" +
-	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xde\r\n" +
+	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xcb\x0e\n" +
 	"\rSubmissionRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1e\n" +
 	"\n" +
@@ -6680,7 +6736,10 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"on_failure\x18\xdc\n" +
 	" \x01(\tR\tonFailure\x12\x19\n" +
-	"\aderived\x18\xe89 \x01(\bR\aderived\"\x95\x02\n" +
+	"\aderived\x18\xe89 \x01(\bR\aderived\x12\"\n" +
+	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\x12\x1d\n" +
+	"\tcancelled\x18\xd1A \x01(\tR\tcancelled\x12(\n" +
+	"\x0faborted_unheard\x18\xd2A \x03(\aR\x0eabortedUnheard\"\x95\x02\n" +
 	"\x05Stage\x12&\n" +
 	"\x05after\x18\x01 \x01(\x0e2\x10.sluice.v1.AfterR\x05after\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\rR\x05slots\x12\x18\n" +
@@ -6764,7 +6823,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06ending\x18\xda\n" +
 	" \x01(\v2\x11.sluice.v1.EndingR\x06ending\x122\n" +
 	"\blistener\x18\xdb\n" +
-	" \x01(\v2\x15.sluice.wire.ListenerR\blistener\"\xc7\x03\n" +
+	" \x01(\v2\x15.sluice.wire.ListenerR\blistener\"\xa5\x04\n" +
 	"\tClaimsRow\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12(\n" +
 	"\x05scope\x18\x02 \x03(\v2\x12.sluice.wire.ClaimR\x05scope\x12*\n" +
@@ -6782,7 +6841,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\trested_us\x18\x95\n" +
 	" \x01(\x03R\brestedUs\x12\x18\n" +
 	"\aneed_us\x18\xf0\v \x01(\x03R\x06needUs\x12#\n" +
-	"\rturn_until_us\x18\xf1\v \x01(\x03R\vturnUntilUs\"~\n" +
+	"\rturn_until_us\x18\xf1\v \x01(\x03R\vturnUntilUs\x12&\n" +
+	"\x0estale_verdicts\x18\xb4B \x01(\rR\rstaleVerdicts\x124\n" +
+	"\x16stale_under_all_claims\x18\xb5B \x01(\rR\x13staleUnderAllClaims\"~\n" +
 	"\vWideRestRow\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x19\n" +
 	"\bsince_us\x18\x02 \x01(\x03R\asinceUs\x12\x19\n" +
@@ -6790,7 +6851,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
 	"charged_us\x18\x04 \x01(\x03R\tchargedUs\"(\n" +
 	"\fReadQueueRow\x12\x18\n" +
-	"\areaders\x18\x01 \x01(\rR\areaders\"\xaa\x03\n" +
+	"\areaders\x18\x01 \x01(\rR\areaders\"\xe0\x03\n" +
 	"\vApprovalRow\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x126\n" +
 	"\arequest\x18\x02 \x01(\v2\x1c.sluice.wire.ApprovalRequestR\arequest\x12-\n" +
@@ -6802,7 +6863,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x14yeses_before_repeats\x18\a \x01(\rR\x12yesesBeforeRepeats\x124\n" +
 	"\tunchanged\x18\b \x03(\v2\x16.sluice.wire.UnchangedR\tunchanged\x12!\n" +
 	"\funchanged_us\x18\t \x01(\x03R\vunchangedUs\x12&\n" +
-	"\x04turn\x18\xe8\a \x01(\v2\x11.sluice.wire.TurnR\x04turn\"\xc8\x01\n" +
+	"\x04turn\x18\xe8\a \x01(\v2\x11.sluice.wire.TurnR\x04turn\x124\n" +
+	"\x06unused\x18\xd0A \x01(\v2\x1b.sluice.wire.ExpiredRequestR\x06unused\"\xc8\x01\n" +
 	"\x04Turn\x12-\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x17.sluice.wire.Turn.PhaseR\x05phase\x12\x1c\n" +
 	"\tresources\x18\x02 \x03(\tR\tresources\x12\x19\n" +
@@ -7073,7 +7135,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1f\n" +
 	"\vanswered_at\x18\x02 \x01(\x04R\n" +
 	"answeredAt\x12\x1a\n" +
-	"\basked_at\x18\xe8\a \x01(\x04R\aaskedAt\"\xe4\x02\n" +
+	"\basked_at\x18\xe8\a \x01(\x04R\aaskedAt\"\x88\x03\n" +
 	"\n" +
 	"OutcomeRow\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12\x16\n" +
@@ -7089,7 +7151,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x05tools\x18\x06 \x01(\fR\x05tools\x12\x12\n" +
 	"\x04name\x18\a \x01(\tR\x04name\x12,\n" +
 	"\x05trace\x18\xe8\a \x01(\v2\x15.sluice.wire.TraceRowR\x05trace\x12\x12\n" +
-	"\x04page\x18\b \x01(\fR\x04page\"5\n" +
+	"\x04page\x18\b \x01(\fR\x04page\x12\"\n" +
+	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\"5\n" +
 	"\aPointer\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\rR\x04home\"\xf4\x02\n" +
@@ -7342,39 +7405,40 @@ var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	88,  // 36: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
 	53,  // 37: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
 	28,  // 38: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
-	0,   // 39: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
-	31,  // 40: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	88,  // 41: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	89,  // 42: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	88,  // 43: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	54,  // 44: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	90,  // 45: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	91,  // 46: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	92,  // 47: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	45,  // 48: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	93,  // 49: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
-	37,  // 50: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
-	1,   // 51: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
-	93,  // 52: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
-	69,  // 53: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
-	41,  // 54: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	94,  // 55: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
-	95,  // 56: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	96,  // 57: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	97,  // 58: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	52,  // 59: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	98,  // 60: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	42,  // 61: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	18,  // 62: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	99,  // 63: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	100, // 64: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	101, // 65: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	63,  // 66: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	67,  // [67:67] is the sub-list for method output_type
-	67,  // [67:67] is the sub-list for method input_type
-	67,  // [67:67] is the sub-list for extension type_name
-	67,  // [67:67] is the sub-list for extension extendee
-	0,   // [0:67] is the sub-list for field type_name
+	31,  // 39: sluice.wire.ApprovalRow.unused:type_name -> sluice.wire.ExpiredRequest
+	0,   // 40: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
+	31,  // 41: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
+	88,  // 42: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	89,  // 43: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	88,  // 44: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	54,  // 45: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	90,  // 46: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	91,  // 47: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	92,  // 48: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	45,  // 49: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	93,  // 50: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	37,  // 51: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
+	1,   // 52: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
+	93,  // 53: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
+	69,  // 54: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
+	41,  // 55: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
+	94,  // 56: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
+	95,  // 57: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	96,  // 58: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	97,  // 59: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	52,  // 60: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	98,  // 61: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	42,  // 62: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	18,  // 63: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
+	99,  // 64: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	100, // 65: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	101, // 66: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	63,  // 67: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	68,  // [68:68] is the sub-list for method output_type
+	68,  // [68:68] is the sub-list for method input_type
+	68,  // [68:68] is the sub-list for extension type_name
+	68,  // [68:68] is the sub-list for extension extendee
+	0,   // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }

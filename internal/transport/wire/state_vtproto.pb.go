@@ -879,6 +879,40 @@ func (m *SubmissionRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AbortedUnheard) > 0 {
+		for iNdEx := len(m.AbortedUnheard) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.AbortedUnheard[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AbortedUnheard)*4))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x8d
+		i--
+		dAtA[i] = 0x92
+	}
+	if len(m.Cancelled) > 0 {
+		i -= len(m.Cancelled)
+		copy(dAtA[i:], m.Cancelled)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Cancelled)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x8d
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.ExactDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExactDigest))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x8d
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.Derived {
 		i--
 		if m.Derived {
@@ -2312,6 +2346,24 @@ func (m *ClaimsRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StaleUnderAllClaims != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StaleUnderAllClaims))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.StaleVerdicts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StaleVerdicts))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.TurnUntilUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnUntilUs))
 		i--
@@ -2541,6 +2593,20 @@ func (m *ApprovalRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unused != nil {
+		size, err := m.Unused.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x8d
+		i--
+		dAtA[i] = 0x82
 	}
 	if m.Turn != nil {
 		size, err := m.Turn.MarshalToSizedBufferVT(dAtA[:i])
@@ -5064,6 +5130,16 @@ func (m *OutcomeRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExactDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExactDigest))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x8d
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.Trace != nil {
 		size, err := m.Trace.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6566,6 +6642,16 @@ func (m *SubmissionRow) SizeVT() (n int) {
 	if m.Derived {
 		n += 4
 	}
+	if m.ExactDigest != 0 {
+		n += 11
+	}
+	l = len(m.Cancelled)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.AbortedUnheard) > 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(len(m.AbortedUnheard)*4)) + len(m.AbortedUnheard)*4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7005,6 +7091,12 @@ func (m *ClaimsRow) SizeVT() (n int) {
 	if m.TurnUntilUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TurnUntilUs))
 	}
+	if m.StaleVerdicts != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.StaleVerdicts))
+	}
+	if m.StaleUnderAllClaims != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.StaleUnderAllClaims))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7095,6 +7187,10 @@ func (m *ApprovalRow) SizeVT() (n int) {
 	if m.Turn != nil {
 		l = m.Turn.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Unused != nil {
+		l = m.Unused.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8107,6 +8203,9 @@ func (m *OutcomeRow) SizeVT() (n int) {
 	if m.Trace != nil {
 		l = m.Trace.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExactDigest != 0 {
+		n += 11
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11915,6 +12014,100 @@ func (m *SubmissionRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Derived = bool(v != 0)
+		case 8400:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactDigest", wireType)
+			}
+			m.ExactDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExactDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8401:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Cancelled", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Cancelled = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 8402:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.AbortedUnheard = append(m.AbortedUnheard, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.AbortedUnheard) == 0 {
+					m.AbortedUnheard = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.AbortedUnheard = append(m.AbortedUnheard, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbortedUnheard", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14516,6 +14709,44 @@ func (m *ClaimsRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StaleVerdicts", wireType)
+			}
+			m.StaleVerdicts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StaleVerdicts |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8501:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StaleUnderAllClaims", wireType)
+			}
+			m.StaleUnderAllClaims = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StaleUnderAllClaims |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15051,6 +15282,42 @@ func (m *ApprovalRow) UnmarshalVT(dAtA []byte) error {
 				m.Turn = &Turn{}
 			}
 			if err := m.Turn.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 8400:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unused", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Unused == nil {
+				m.Unused = &ExpiredRequest{}
+			}
+			if err := m.Unused.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -21496,6 +21763,16 @@ func (m *OutcomeRow) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8400:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactDigest", wireType)
+			}
+			m.ExactDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExactDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
