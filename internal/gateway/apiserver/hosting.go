@@ -29,6 +29,7 @@ func (h *hosting) runsUnkeyed() bool { return h.host != nil && h.host.RunsUnkeye
 func (h *hosting) end() {
 	if h.host != nil {
 		h.host.End()
+		h.host = nil
 	}
 }
 

@@ -32,7 +32,7 @@ func TestAFullStreamRefusesRequestsAndStillReadsHeartbeats(t *testing.T) {
 		s.gateway.LeaderClient = new(leader)
 		s.heartbeatBatcher = &heartbeatBatcher{life: t.Context(), gateway: s.gateway, admitter: s.admitter}
 		st := &stream{session: s.sessionOf("", 0), conn: conn, room: make(chan struct{}, streamRoom)}
-		st.ctx = t.Context()
+		st.ctx, st.connected = t.Context(), t.Context()
 
 		for range maxWaits {
 			st.takeRoom()

@@ -35,10 +35,12 @@ type transport interface {
 // stream is one worker's connection.
 type stream struct {
 	*session
-	conn    transport
-	maxWait time.Duration // for one write
-	hangUp  context.CancelFunc
-	room    chan struct{} // a token for each request whose response is not written yet
+	conn transport
+	// connected may outlast the session's context: see narrowed.go.
+	connected context.Context
+	maxWait   time.Duration // for one write
+	hangUp    context.CancelFunc
+	room      chan struct{} // a token for each request whose response is not written yet
 
 	hosting hosting
 	old     oldWorker
@@ -66,7 +68,7 @@ type stream struct {
 func (st *stream) read() {
 	defer dieOfPanic()
 	var batch api.WorkRequest
-	for st.ctx.Err() == nil {
+	for st.connected.Err() == nil {
 		if st.conn.Read(&batch) != nil {
 			return
 		}
@@ -74,7 +76,10 @@ func (st *stream) read() {
 			st.hurry()
 		}
 		for _, request := range batch.Requests {
-			if st.ctx.Err() != nil || !st.takeRoom() {
+			if st.ctx.Err() != nil && !st.servesAfterSession(request) {
+				continue
+			}
+			if !st.takeRoom() {
 				return
 			}
 			st.serve(request)
@@ -93,7 +98,7 @@ func (st *stream) takeRoom() bool {
 	select {
 	case st.room <- struct{}{}:
 		return true
-	case <-st.ctx.Done():
+	case <-st.connected.Done():
 		return false
 	}
 }
@@ -136,7 +141,7 @@ func (st *stream) heartbeat(id uint64, h *api.Heartbeat) {
 		return
 	}
 	isNew := h.Lease == 0
-	st.heartbeatBatcher.add(st.ctx, h, st.caller.leaseOwner(), func(lease *api.Lease, err error) {
+	st.heartbeatBatcher.add(st.connected, h, st.caller.leaseOwner(), func(lease *api.Lease, err error) {
 		st.heartbeats.Add(-1)
 		if isNew && err == nil {
 			lease.Cluster = st.Identity
@@ -354,6 +359,8 @@ func (st *stream) flushLocked() {
 		st.out.Unlock()
 		if st.ctx.Err() == nil {
 			st.write(&st.batch)
+		} else {
+			st.writeLeases()
 		}
 		for range st.batch.Responses {
 			<-st.room

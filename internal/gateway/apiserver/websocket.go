@@ -42,18 +42,24 @@ func (s *server) serveStream(w http.ResponseWriter, r *http.Request) {
 		paced.stream.Store(true)
 	}
 	// The HTTP server has let go of the connection, so it ends with the caller's life and not with the request.
-	ctx, hangUp := context.WithCancel(context.WithValue(caller.life, callerKey{}, caller))
+	ctx, endSession := context.WithCancel(context.WithValue(caller.life, callerKey{}, caller))
+	connected, disconnect := context.WithCancel(s.life)
+	hangUp := func() {
+		disconnect()
+		endSession()
+	}
 	defer hangUp()
-	context.AfterFunc(ctx, conn.Close)
+	context.AfterFunc(connected, conn.Close)
 	screened := &screenedConn{Conn: conn, batch: charge{caller: caller}}
 	defer screened.batch.release()
 	st := &stream{
-		session: s.newSession(ctx, caller), conn: screened, hangUp: hangUp,
+		session: s.newSession(ctx, caller), conn: screened, connected: connected, hangUp: hangUp,
 		maxWait: 2 * s.gateway.Catalog().Runtime.Lease, room: make(chan struct{}, streamRoom),
 	}
 	if !caller.Anyone() {
 		st.unwritten.caller = caller
 	}
+	context.AfterFunc(ctx, st.hangUpOnceAnswered)
 	st.write(s.welcome(ctx))
 	st.read()
 	st.hosting.end()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"sluice/internal/transport/wire"
 )
@@ -53,6 +54,25 @@ func (rn *Runner) DeliveringNonIdempotent(stream context.Context) bool {
 	defer calls.mu.Unlock()
 	return calls.unanswered > 0 || calls.answeredAs > rn.logged.Load()
 }
+
+// AwaitNonIdempotent returns once the log has the answers to the non-idempotent calls that a stream has sent, or ctx ends.
+func (rn *Runner) AwaitNonIdempotent(ctx, stream context.Context) {
+	calls := streamCallsOf(stream)
+	isOut := func() bool {
+		calls.mu.Lock()
+		defer calls.mu.Unlock()
+		return calls.unanswered > 0
+	}
+	for isOut() && rn.Relay.Sleep(ctx, answerPollEvery) == nil {
+	}
+	if ctx.Err() == nil && rn.DeliveringNonIdempotent(stream) {
+		// Their reports are ahead of this in the connection. If it fails, the calls are parked as after a crash.
+		probe := &wire.Query{Body: &wire.Query_Probe{Probe: &wire.Probe{}}}
+		_, _ = rn.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Query{Query: probe}})
+	}
+}
+
+const answerPollEvery = 50 * time.Millisecond
 
 // startNonIdempotent reports whether such a call may be sent. If so, endNonIdempotent must follow.
 func (rn *Runner) startNonIdempotent(stream context.Context) bool {
