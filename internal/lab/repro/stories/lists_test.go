@@ -9,8 +9,6 @@ var racy = []string{
 	"purchase-waits-behind-its-own-writes",
 	"refusal-after-a-credit-collapses",
 	"reports-stall-the-whole-cluster",
-	"rush-under-a-rate-churns-holds",
-	"store-backlog-draws-429s-for-ever",
 }
 
 // slow has the scripts that take over 12 s, or need PostgreSQL 18. CI plays one only while its bug is open.
@@ -101,6 +99,7 @@ var slow = []string{
 	"token-with-no-seconds-left",
 	"two-services-one-database",
 	"undo-is-refused-by-its-calls-validator",
+	"untyped-undo-is-parked",
 	"unused-home-blocks-all-homes",
 	"unvalidated-not-null",
 	"upgrade-silently-changes-bytes",
