@@ -45,6 +45,7 @@ var slow = []string{
 	"mcp-429-slows-nothing",
 	"mcp-handshake-starves-its-call",
 	"mcp-server-rolled-back",
+	"old-backup-hides-a-databases-loss",
 	"old-backup-releases-booked-stock",
 	"old-sdk-loses-its-child",
 	"old-worker-refunds-twice",
