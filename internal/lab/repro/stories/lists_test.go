@@ -79,6 +79,7 @@ var slow = []string{
 	"rerun-says-no-and-then-it-commits",
 	"rerun-times-out-and-then-it-commits",
 	"resend-takes-second-hold",
+	"restart-makes-a-standby-a-rival",
 	"restored-dump-loses-statements-silently",
 	"restored-participant-goes-unnoticed",
 	"retry-does-not-end-a-long-pause",
