@@ -61,6 +61,7 @@ func Restore(config replica.Config, backup io.Reader) error {
 			return machine
 		}
 		machine := txn.Load(rows)
+		machine.FinishUpgrade(erasingTools)
 		machine.Restore(origin.Taken.UnixMilli(), time.Now().UnixMilli())
 		if origin.Cluster != nil {
 			machine.NoteOriginal(*origin.Cluster)

@@ -103,6 +103,7 @@ func (r *recovery) amendOrderer(rows replica.Store) (replica.Machine, error) {
 	lostSinceMs, err := r.replay(machine, machine.LastWallMs(), func() { certain = machine.EndConfirmed() })
 	if err == nil {
 		r.Unconfirmed = machine.Unconfirmed()
+		machine.FinishUpgrade(erasingTools)
 		machine.Recover(certain, lostSinceMs, time.Now().UnixMilli())
 	}
 	return machine, err
