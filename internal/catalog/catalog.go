@@ -313,6 +313,7 @@ func (c *Catalog) Settings() *wire.Settings {
 			KeyLifetimeMs: service.KeyLifetime.Milliseconds(),
 			Mixed:         c.isMixed(service),
 			Definition:    service.Definition,
+			Url:           service.Postgres.URLDigest,
 		})
 	}
 	return settings

@@ -53,7 +53,7 @@ func (m *Machine) configure(command uint64, c *wire.Configure) *wire.Reply {
 	}
 	changed := m.changedRoutes(c.Settings)
 	err := cmp.Or(m.checkLanesStay(c), m.checkResourcesStay(c), m.checkNothingOvertaken(c.DroppedTools),
-		m.checkUnused(changed, r.ParkUnroutable), m.checkNothingMovesIn(changed, c))
+		m.checkUnused(changed, r.ParkUnroutable), m.checkNothingMovesIn(changed, c), m.checkHistoriesStay(c))
 	if err != nil {
 		row.Refused = command
 		return &wire.Reply{Error: err}
@@ -94,6 +94,8 @@ func (m *Machine) install(row *wire.Configuration, text string, settings *wire.S
 	wire.RequireLevel(settings.Level)
 	m.extendOutcomes(settings)
 	m.outbox.EndPauses(m.log.Settings, settings)
+	m.tail.FollowRenames(m.log.Settings, settings, m.timelines)
+	m.widenGiveUps(settings)
 	m.log.Settings = settings
 	m.embedded.TakeSettings()
 	m.submissions.TakeSettings()
@@ -406,13 +408,21 @@ func (m *Machine) raiseLevel(level uint32, erasing *wire.ErasingTools) *wire.Rep
 		return cluster.Failure(api.Error_INVALID, "the cluster is at level %d, and can only go on to the next, not to %d", now, level)
 	default:
 		wire.RequireLevel(level)
-		m.log.Settings.Level = level
-		m.outbox.ExemptAtSwitch(now, level)
-		if now == 3 {
-			m.noteErasingTools(erasing)
-			m.submissions.LeaveLevel3()
-		}
+		m.enterNextLevel(erasing)
 		m.dispatch.ShareSettings()
 	}
 	return &wire.Reply{Status: m.summary()}
+}
+
+func (m *Machine) enterNextLevel(erasing *wire.ErasingTools) {
+	now := m.log.Level()
+	m.log.Settings.Level++
+	m.outbox.ExemptAtSwitch(now, now+1)
+	if now == 3 {
+		m.noteErasingTools(erasing)
+		m.submissions.LeaveLevel3()
+	}
+	if now == 4 {
+		m.tail.FollowRenames(m.log.Settings, m.log.Settings, m.timelines)
+	}
 }

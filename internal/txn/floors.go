@@ -95,11 +95,11 @@ func (m *Machine) rememberReceipts(e *wire.Effect, result *wire.Result) {
 }
 
 // Floor implements intents.Owner.
-func (m owner) Floor(database string) *wire.Floor { return m.tail.Floor(database) }
+func (m owner) Floor(database string) *wire.Floor { return m.tail.WholeFloor(database) }
 
 // floorOf returns a copy of a database's floor, with what is not stored.
 func (m *Machine) floorOf(database string) *wire.Floor {
-	floor := wire.Copy(cmp.Or(m.tail.Floor(database), &wire.Floor{Database: database}))
+	floor := wire.Copy(cmp.Or(m.tail.WholeFloor(database), &wire.Floor{Database: database}))
 	floor.Barred = m.losses.Get(database) != nil
 	floor.HoldsUp = floor.Barred && len(m.intents.HoldingUp(database)) > 0
 	return floor

@@ -43,6 +43,9 @@ func (m *Machine) refuseAfterGiveUp(t *attempts.Attempt, service string) *wire.R
 	}
 	row := m.givenUp.Get(t.Id.Workflow)
 	if !slices.Contains(row.GetServices(), service) {
+		service = row.GetDropped()
+	}
+	if service == "" {
 		return nil
 	}
 	reason := api.Errorf(api.Error_SERVICE_FAILED, "workflow %q cannot go on: %s", row.Workflow, callMayStand(service))
@@ -50,6 +53,20 @@ func (m *Machine) refuseAfterGiveUp(t *attempts.Attempt, service string) *wire.R
 	outcome := m.abort(t, reason)
 	m.parkIfSubmitted(row.Workflow, service)
 	return &wire.Reply{Outcome: outcome}
+}
+
+// widenGiveUps keeps an id from every service once the next settings drop one of its own, which may come back under any name.
+func (m *Machine) widenGiveUps(next *wire.Settings) {
+	for _, service := range m.log.Settings.GetServices() {
+		if next.Service(service.Name) != nil || m.renameLiftsGiveUps() {
+			continue
+		}
+		for _, row := range slices.Collect(m.givenUp.All()) {
+			if slices.Contains(row.Services, service.Name) {
+				m.givenUp.Edit(row.Workflow).Dropped = service.Name
+			}
+		}
+	}
 }
 
 func (m *Machine) parkIfSubmitted(workflow, service string) {

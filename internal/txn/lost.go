@@ -54,18 +54,24 @@ func (m *Machine) patienceForMs(database string) uint32 {
 //	A takes the last pallet, and the database loses that     B takes the same pallet
 //	A's replay finds none                                    both customers have been promised it
 func (m *Machine) takeLoss(loss *wire.Lacking) {
-	database, lacked := strings.Clone(loss.Database), m.tail.Lower(loss)
+	database, lacked := strings.Clone(m.tail.PresentName(loss.Database)), m.tail.Lower(loss)
+	park := func(c *wire.Confirmed, reason string) {
+		if database != loss.Database {
+			c.FormerName = loss.Database
+		}
+		m.parkLost(database, c, reason)
+	}
 	for _, r := range loss.Behind {
 		news, forgotten := m.tail.Report(r, r.In(lacked) != nil)
 		if news {
 			m.intents.EndLane(r.Lane, r.Incarnation, lossTrouble(database))
 		}
 		if forgotten > 0 {
-			m.parkLost(database, &wire.Confirmed{Lane: r.Lane, Incarnation: r.Incarnation, Number: r.Number + forgotten}, beyondTail(r, forgotten))
+			park(&wire.Confirmed{Lane: r.Lane, Incarnation: r.Incarnation, Number: r.Number + forgotten}, beyondTail(r, forgotten))
 		}
 	}
 	for _, c := range append(m.tail.Name(loss), m.tail.NameSurplus(loss)...) {
-		m.parkLost(database, c, m.whyParked(database, c))
+		park(c, m.whyParked(database, c))
 	}
 	if m.losses.Get(database) != nil {
 		m.losses.NoteServer(database, loss.Server)
@@ -172,6 +178,9 @@ func (m *Machine) startReplay(replayer uint64, start *wire.Replay) *wire.Reply {
 		lanes = m.intents.StoppedLanes(database)
 	}
 	for _, r := range m.losses.Get(database).Behind {
+		if m.tail.PresentName(r.Lane) != r.Lane { // that lane has ended with its name
+			continue
+		}
 		if !slices.ContainsFunc(lanes, func(l *wire.EndedLane) bool { return l.Service == r.Lane && l.Incarnation == r.Incarnation }) {
 			lanes = append(lanes, &wire.EndedLane{Service: r.Lane, Incarnation: r.Incarnation})
 		}
@@ -284,10 +293,10 @@ func (m *Machine) rememberMended(e *wire.Effect, step *wire.Replay) {
 	case !m.losses.IsOrdered(e.Service):
 		m.rememberWithoutCopies(e.Service, lost.Under(mark))
 	case lost.Surplus:
-		m.tail.Contest(e.Service, lost)
+		m.tail.Contest(lost.NameFor(lost, e.Service), lost)
 	case lost.Workflow == "": // it stands for all that is beyond the tail
-		m.tail.Require(e.Service, lost)
+		m.tail.Require(lost.NameFor(lost, e.Service), lost)
 	default:
-		m.rememberIn(e.Service, lost.Under(mark))
+		m.rememberIn(lost.NameFor(mark, e.Service), lost.Under(mark))
 	}
 }

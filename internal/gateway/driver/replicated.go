@@ -29,6 +29,12 @@ type Replicated interface {
 	StoreAnswer(ctx context.Context, deadline time.Time, key string, value []byte) Answer
 }
 
+// Renamable is a Replicated driver whose database may have commits from when its service had another name.
+type Renamable interface {
+	// Formerly returns the driver with a Progress and an Applied that tell of those commits.
+	Formerly(name string) Replicated
+}
+
 // Promotable is a Replicated driver whose servers can tell their timelines.
 type Promotable interface {
 	// Consult has the driver ask a witness before it first uses a server, and use none that has been succeeded.
@@ -51,6 +57,8 @@ type Witness func(ctx context.Context, timeline *wire.Timeline, onlyHost bool) (
 type Floor struct {
 	Lanes map[string]uint64 // the least Progress of each
 	Keys  []Key             // that must not be Unanswered
+	// Former has the floors of the names that its service has had before.
+	Former map[string]Floor
 }
 
 // Key is that of a call which a database has answered. A database forgets a key only when it takes a later call.

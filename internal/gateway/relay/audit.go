@@ -123,6 +123,18 @@ func (c *Relay) database(name string) (databaseClient, error) {
 	return databaseClient{e, replicated}, nil
 }
 
+// formerly returns a client that reads what the database has committed under one of its names.
+func (db databaseClient) formerly(name string) databaseClient {
+	renamable, ok := db.driver.(driver.Renamable)
+	if ok {
+		db.Replicated = renamable.Formerly(name)
+	}
+	e, service := &retryLoop{Relay: db.Relay}, *db.service
+	e.aim(db.service)
+	service.Name, e.service = name, &service
+	return databaseClient{e, db.Replicated}
+}
+
 // errorOf returns nil for Done.
 func (db databaseClient) errorOf(answer driver.Answer) error {
 	if answer.Kind == driver.Done {
@@ -167,10 +179,17 @@ type auditor struct {
 
 // audit returns how many entries it has found to be lost, of which earlier audits may have named some.
 func (c *Relay) audit(ctx context.Context, name string) (lost int, err error) {
-	a := &auditor{asked: &wire.Audit{Database: name}, loss: &wire.Lacking{Database: name}, named: map[string]bool{}}
-	if a.databaseClient, err = c.database(name); err != nil {
+	db, err := c.database(name)
+	if err != nil {
 		return 0, err
 	}
+	return db.auditAllNames(ctx)
+}
+
+// auditAllNames begins with the names that the database has had before, whose commits are the older ones.
+func (db databaseClient) auditAllNames(ctx context.Context) (lost int, err error) {
+	name := db.service.Name
+	a := &auditor{databaseClient: db, asked: &wire.Audit{Database: name}, loss: &wire.Lacking{Database: name}, named: map[string]bool{}}
 	// The log is asked first, or all that is committed between the two questions would seem lost.
 	reply, err := a.askLog(ctx)
 	if err == nil { // and the timeline is checked next, so that it is at least that of all those commits
@@ -179,6 +198,19 @@ func (c *Relay) audit(ctx context.Context, name string) (lost int, err error) {
 	if err != nil || reply.Last == 0 && len(reply.Contested) == 0 {
 		return 0, err
 	}
+	for _, former := range reply.Floor.GetFormer() {
+		older, err := db.formerly(former.Database).auditAllNames(ctx)
+		if err != nil {
+			return 0, err
+		}
+		lost += older
+	}
+	newer, err := a.compare(ctx, reply)
+	return lost + newer, err
+}
+
+// compare is given the log's first answer.
+func (a *auditor) compare(ctx context.Context, reply *wire.AuditReply) (lost int, err error) {
 	a.asked.Before, a.asked.Server = reply.Last+1, a.Server()
 	if a.asked.Reaches, err = a.reaches(ctx); err != nil {
 		return 0, err
@@ -189,7 +221,7 @@ func (c *Relay) audit(ctx context.Context, name string) (lost int, err error) {
 		return 0, err
 	}
 	for _, statement := range floor.GetStatements() {
-		statement.Databases = []string{name}
+		statement.Databases = []string{a.service.Name}
 	}
 	answered, err := a.askAboutStatements(ctx, floor.GetStatements())
 	if err != nil {
@@ -201,10 +233,10 @@ func (c *Relay) audit(ctx context.Context, name string) (lost int, err error) {
 		}
 		if reply.Page == nil {
 			a.checkForgotten(reply.Forgotten)
+			a.checkFloor(floor, answered)
 			if len(a.loss.Behind) > 0 {
 				a.loss.Ids = append(a.loss.Ids, a.unsure...)
 			}
-			a.checkFloor(floor, answered)
 			return len(a.loss.Ids), a.report(ctx)
 		}
 		if err := a.checkPage(ctx, reply.Page); err != nil {

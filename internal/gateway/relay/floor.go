@@ -31,6 +31,12 @@ func (e *retryLoop) bindFloor(floor *wire.Floor) (bound driver.Floor) {
 	for _, c := range floor.GetStatements() {
 		bound.Keys = append(bound.Keys, driver.Key{Name: c.Key, EndsWallMs: c.KeyEndsWallMs})
 	}
+	for _, former := range floor.GetFormer() {
+		if bound.Former == nil {
+			bound.Former = map[string]driver.Floor{}
+		}
+		bound.Former[former.Database] = e.bindFloor(former)
+	}
 	return bound
 }
 
@@ -63,7 +69,7 @@ func (e *retryLoop) aboveFloor(ctx context.Context, request func(driver.Floor) d
 // prove precedes a read that nothing will validate. It answers Done or Retry.
 func (e *retryLoop) prove(ctx context.Context) driver.Answer {
 	return e.aboveFloor(ctx, func(floor driver.Floor) driver.Answer {
-		if len(floor.Lanes)+len(floor.Keys) == 0 {
+		if len(floor.Lanes)+len(floor.Keys)+len(floor.Former) == 0 {
 			return driver.Answer{Kind: driver.Done}
 		}
 		answer := e.driver.(driver.Replicated).Prove(ctx, e.deadline(), floor)

@@ -136,7 +136,8 @@ func (r replayer) find(ctx context.Context, lost *wire.Confirmed) (*wire.Confirm
 		has, answer := false, driver.Answer{Kind: driver.Done}
 		if c.IsIntent() {
 			var applied map[uint64]bool
-			applied, answer = r.Applied(ctx, r.deadline(), r.laneName(c.Lane, c.Incarnation), []uint64{c.Number})
+			db := r.formerly(lost.NameFor(c, r.service.Name))
+			applied, answer = db.Applied(ctx, r.deadline(), r.laneName(c.Lane, c.Incarnation), []uint64{c.Number})
 			has = len(applied) == 0 || applied[c.Number] // a verdict is forgotten only once the log has it
 		} else if c.Key != "" {
 			var unanswered []string

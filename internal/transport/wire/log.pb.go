@@ -9020,6 +9020,7 @@ type ServiceLimits struct {
 	KeyLifetimeMs int64                  `protobuf:"varint,205,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"`
 	Definition    uint64                 `protobuf:"fixed64,7500,opt,name=definition,proto3" json:"definition,omitempty"` // a digest of its whole table
 	Mixed         bool                   `protobuf:"varint,300,opt,name=mixed,proto3" json:"mixed,omitempty"`             // it gets reversible calls or intents, which the built-in home sends, and committed effects too
+	Url           uint64                 `protobuf:"fixed64,8600,opt,name=url,proto3" json:"url,omitempty"`               // of a database, as in Reached
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9108,6 +9109,13 @@ func (x *ServiceLimits) GetMixed() bool {
 		return x.Mixed
 	}
 	return false
+}
+
+func (x *ServiceLimits) GetUrl() uint64 {
+	if x != nil {
+		return x.Url
+	}
+	return 0
 }
 
 // HeartbeatBatch renews the sender's relay lease and its workers' leases. The reply has
@@ -12893,7 +12901,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05since\x18f \x01(\x04R\x05since\x12\x1b\n" +
 	"\brestated\x18\x8e\a \x01(\bR\brestated\x129\n" +
 	"\x18inherits_other_resources\x18\xac\x1b \x01(\bR\x16inheritsOtherResources\x12&\n" +
-	"\x0edrops_resource\x18\xb6\x1b \x01(\bR\rdropsResource\"\x86\x02\n" +
+	"\x0edrops_resource\x18\xb6\x1b \x01(\bR\rdropsResource\"\x99\x02\n" +
 	"\rServiceLimits\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\x12\x1f\n" +
@@ -12907,7 +12915,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"definition\x18\xcc: \x01(\x06R\n" +
 	"definition\x12\x15\n" +
-	"\x05mixed\x18\xac\x02 \x01(\bR\x05mixed\"\x96\x03\n" +
+	"\x05mixed\x18\xac\x02 \x01(\bR\x05mixed\x12\x11\n" +
+	"\x03url\x18\x98C \x01(\x06R\x03url\"\x96\x03\n" +
 	"\x0eHeartbeatBatch\x12\x16\n" +
 	"\x06leases\x18\x01 \x03(\x04R\x06leases\x12\x1b\n" +
 	"\tclocks_us\x18\x02 \x03(\x03R\bclocksUs\x12\x16\n" +

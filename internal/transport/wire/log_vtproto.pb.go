@@ -9897,6 +9897,16 @@ func (m *ServiceLimits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Url != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Url))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x99
+		i--
+		dAtA[i] = 0xc1
+	}
 	if m.Definition != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Definition))
@@ -17074,6 +17084,9 @@ func (m *ServiceLimits) SizeVT() (n int) {
 		n += 10
 	}
 	if m.Definition != 0 {
+		n += 11
+	}
+	if m.Url != 0 {
 		n += 11
 	}
 	n += len(m.unknownFields)
@@ -40910,6 +40923,16 @@ func (m *ServiceLimits) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Definition = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8600:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Url", wireType)
+			}
+			m.Url = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Url = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -111,12 +111,13 @@ type Confirmed struct {
 	KeyEndsWallMs int64        `protobuf:"varint,10,opt,name=key_ends_wall_ms,json=keyEndsWallMs,proto3" json:"key_ends_wall_ms,omitempty"` // when the database may forget that key
 	Payload       []byte       `protobuf:"bytes,11,opt,name=payload,proto3" json:"payload,omitempty"`
 	Undo          bool         `protobuf:"varint,12,opt,name=undo,proto3" json:"undo,omitempty"`
-	Overwritten   []uint64     `protobuf:"fixed64,7100,rep,packed,name=overwritten,proto3" json:"overwritten,omitempty"` // as in Verdict
-	Place         uint64       `protobuf:"varint,7101,opt,name=place,proto3" json:"place,omitempty"`                     // its first id in the tail, which orders a replay. It is set once the entry is named or contested
-	Copies        []*Confirmed `protobuf:"bytes,7102,rep,name=copies,proto3" json:"copies,omitempty"`                    // the other numbers and keys under which a database may have it
-	Surplus       bool         `protobuf:"varint,7103,opt,name=surplus,proto3" json:"surplus,omitempty"`                 // it did not commit, so no database may have it
-	Issued        uint64       `protobuf:"varint,7900,opt,name=issued,proto3" json:"issued,omitempty"`                   // of a surplus in a stopped lane: the last number that the log gave out there
-	Others        []string     `protobuf:"bytes,7104,rep,name=others,proto3" json:"others,omitempty"`                    // the intent's other databases, if this entry is only about one
+	Overwritten   []uint64     `protobuf:"fixed64,7100,rep,packed,name=overwritten,proto3" json:"overwritten,omitempty"`        // as in Verdict
+	Place         uint64       `protobuf:"varint,7101,opt,name=place,proto3" json:"place,omitempty"`                            // its first id in the tail, which orders a replay. It is set once the entry is named or contested
+	Copies        []*Confirmed `protobuf:"bytes,7102,rep,name=copies,proto3" json:"copies,omitempty"`                           // the other numbers and keys under which a database may have it
+	Surplus       bool         `protobuf:"varint,7103,opt,name=surplus,proto3" json:"surplus,omitempty"`                        // it did not commit, so no database may have it
+	Issued        uint64       `protobuf:"varint,7900,opt,name=issued,proto3" json:"issued,omitempty"`                          // of a surplus in a stopped lane: the last number that the log gave out there
+	Others        []string     `protobuf:"bytes,7104,rep,name=others,proto3" json:"others,omitempty"`                           // the intent's other databases, if this entry is only about one
+	FormerName    string       `protobuf:"bytes,8600,opt,name=former_name,json=formerName,proto3" json:"former_name,omitempty"` // of a lost entry: that under which its database committed it, if that has been renamed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +283,13 @@ func (x *Confirmed) GetOthers() []string {
 		return x.Others
 	}
 	return nil
+}
+
+func (x *Confirmed) GetFormerName() string {
+	if x != nil {
+		return x.FormerName
+	}
+	return ""
 }
 
 type ConfirmedList struct {
@@ -1621,6 +1629,7 @@ type Floor struct {
 	Statements    []*Confirmed           `protobuf:"bytes,3,rep,name=statements,proto3" json:"statements,omitempty"`           // its last few, each with only its server and its key
 	Barred        bool                   `protobuf:"varint,4,opt,name=barred,proto3" json:"barred,omitempty"`                  // it has a LossRow. Neither this nor the next is stored
 	HoldsUp       bool                   `protobuf:"varint,5,opt,name=holds_up,json=holdsUp,proto3" json:"holds_up,omitempty"` // AuditReply.holding_up is not empty
+	Former        []*Floor               `protobuf:"bytes,8600,rep,name=former,proto3" json:"former,omitempty"`                // those of the names that it has had before. They are not stored here
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1690,11 +1699,20 @@ func (x *Floor) GetHoldsUp() bool {
 	return false
 }
 
+func (x *Floor) GetFormer() []*Floor {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
 // HistoryRow is what a database must show to prove that its history is the log's.
 type HistoryRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Floor         *Floor                 `protobuf:"bytes,1,opt,name=floor,proto3" json:"floor,omitempty"`
-	Contested     []*Confirmed           `protobuf:"bytes,2,rep,name=contested,proto3" json:"contested,omitempty"` // the intents that were under way when its server changed, which two servers may have judged
+	Contested     []*Confirmed           `protobuf:"bytes,2,rep,name=contested,proto3" json:"contested,omitempty"`                     // the intents that were under way when its server changed, which two servers may have judged
+	Url           uint64                 `protobuf:"fixed64,8600,opt,name=url,proto3" json:"url,omitempty"`                            // as in ServiceLimits, once its name has left the configuration
+	RenamedTo     string                 `protobuf:"bytes,8601,opt,name=renamed_to,json=renamedTo,proto3" json:"renamed_to,omitempty"` // the service that has that url now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1741,6 +1759,20 @@ func (x *HistoryRow) GetContested() []*Confirmed {
 		return x.Contested
 	}
 	return nil
+}
+
+func (x *HistoryRow) GetUrl() uint64 {
+	if x != nil {
+		return x.Url
+	}
+	return 0
+}
+
+func (x *HistoryRow) GetRenamedTo() string {
+	if x != nil {
+		return x.RenamedTo
+	}
+	return ""
 }
 
 // Gap is a part of its own history that the log has lost in a restore or a recovery.
@@ -1868,7 +1900,7 @@ var File_internal_transport_wire_lost_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/transport/wire/lost.proto\x12\vsluice.wire\x1a%internal/transport/wire/promise.proto\"\xbf\x04\n" +
+	"\"internal/transport/wire/lost.proto\x12\vsluice.wire\x1a%internal/transport/wire/promise.proto\"\xe1\x04\n" +
 	"\tConfirmed\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1c\n" +
 	"\tdatabases\x18\x02 \x03(\tR\tdatabases\x123\n" +
@@ -1890,7 +1922,9 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x06copies\x18\xbe7 \x03(\v2\x16.sluice.wire.ConfirmedR\x06copies\x12\x19\n" +
 	"\asurplus\x18\xbf7 \x01(\bR\asurplus\x12\x17\n" +
 	"\x06issued\x18\xdc= \x01(\x04R\x06issued\x12\x17\n" +
-	"\x06others\x18\xc07 \x03(\tR\x06others\"A\n" +
+	"\x06others\x18\xc07 \x03(\tR\x06others\x12 \n" +
+	"\vformer_name\x18\x98C \x01(\tR\n" +
+	"formerName\"A\n" +
 	"\rConfirmedList\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.sluice.wire.ConfirmedR\aentries\"\x89\x01\n" +
 	"\x05Reach\x12\x1a\n" +
@@ -2033,7 +2067,7 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"promotions\x18\x02 \x01(\x04R\n" +
 	"promotions\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\x06R\x03url\x123\n" +
-	"\x15configuration_version\x18\x04 \x01(\x04R\x14configurationVersion\"\xbc\x01\n" +
+	"\x15configuration_version\x18\x04 \x01(\x04R\x14configurationVersion\"\xe9\x01\n" +
 	"\x05Floor\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12,\n" +
 	"\areaches\x18\x02 \x03(\v2\x12.sluice.wire.ReachR\areaches\x126\n" +
@@ -2041,11 +2075,15 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"statements\x18\x03 \x03(\v2\x16.sluice.wire.ConfirmedR\n" +
 	"statements\x12\x16\n" +
 	"\x06barred\x18\x04 \x01(\bR\x06barred\x12\x19\n" +
-	"\bholds_up\x18\x05 \x01(\bR\aholdsUp\"l\n" +
+	"\bholds_up\x18\x05 \x01(\bR\aholdsUp\x12+\n" +
+	"\x06former\x18\x98C \x03(\v2\x12.sluice.wire.FloorR\x06former\"\x9f\x01\n" +
 	"\n" +
 	"HistoryRow\x12(\n" +
 	"\x05floor\x18\x01 \x01(\v2\x12.sluice.wire.FloorR\x05floor\x124\n" +
-	"\tcontested\x18\x02 \x03(\v2\x16.sluice.wire.ConfirmedR\tcontested\"=\n" +
+	"\tcontested\x18\x02 \x03(\v2\x16.sluice.wire.ConfirmedR\tcontested\x12\x11\n" +
+	"\x03url\x18\x98C \x01(\x06R\x03url\x12\x1e\n" +
+	"\n" +
+	"renamed_to\x18\x99C \x01(\tR\trenamedTo\"=\n" +
 	"\x03Gap\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -2121,13 +2159,14 @@ var file_internal_transport_wire_lost_proto_depIdxs = []int32{
 	14, // 28: sluice.wire.TimelineRow.newest:type_name -> sluice.wire.Timeline
 	3,  // 29: sluice.wire.Floor.reaches:type_name -> sluice.wire.Reach
 	1,  // 30: sluice.wire.Floor.statements:type_name -> sluice.wire.Confirmed
-	17, // 31: sluice.wire.HistoryRow.floor:type_name -> sluice.wire.Floor
-	1,  // 32: sluice.wire.HistoryRow.contested:type_name -> sluice.wire.Confirmed
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	17, // 31: sluice.wire.Floor.former:type_name -> sluice.wire.Floor
+	17, // 32: sluice.wire.HistoryRow.floor:type_name -> sluice.wire.Floor
+	1,  // 33: sluice.wire.HistoryRow.contested:type_name -> sluice.wire.Confirmed
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_lost_proto_init() }

@@ -49,6 +49,17 @@ func (m *Confirmed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FormerName) > 0 {
+		i -= len(m.FormerName)
+		copy(dAtA[i:], m.FormerName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerName)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x99
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.Issued != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Issued))
 		i--
@@ -1725,6 +1736,22 @@ func (m *Floor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Former) > 0 {
+		for iNdEx := len(m.Former) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Former[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0x99
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.HoldsUp {
 		i--
 		if m.HoldsUp {
@@ -1808,6 +1835,27 @@ func (m *HistoryRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RenamedTo) > 0 {
+		i -= len(m.RenamedTo)
+		copy(dAtA[i:], m.RenamedTo)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RenamedTo)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x99
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.Url != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Url))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x99
+		i--
+		dAtA[i] = 0xc1
 	}
 	if len(m.Contested) > 0 {
 		for iNdEx := len(m.Contested) - 1; iNdEx >= 0; iNdEx-- {
@@ -1960,6 +2008,10 @@ func (m *Confirmed) SizeVT() (n int) {
 	}
 	if m.Issued != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.Issued))
+	}
+	l = len(m.FormerName)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2573,6 +2625,12 @@ func (m *Floor) SizeVT() (n int) {
 	if m.HoldsUp {
 		n += 2
 	}
+	if len(m.Former) > 0 {
+		for _, e := range m.Former {
+			l = e.SizeVT()
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2592,6 +2650,13 @@ func (m *HistoryRow) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Url != 0 {
+		n += 11
+	}
+	l = len(m.RenamedTo)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3181,6 +3246,38 @@ func (m *Confirmed) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7165,6 +7262,40 @@ func (m *Floor) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HoldsUp = bool(v != 0)
+		case 8600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Former", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Former = append(m.Former, &Floor{})
+			if err := m.Former[len(m.Former)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7285,6 +7416,48 @@ func (m *HistoryRow) UnmarshalVT(dAtA []byte) error {
 			if err := m.Contested[len(m.Contested)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 8600:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Url", wireType)
+			}
+			m.Url = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Url = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8601:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenamedTo", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RenamedTo = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -6057,6 +6057,7 @@ type GivenUpRow struct {
 	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
 	Services      []string               `protobuf:"bytes,2,rep,name=services,proto3" json:"services,omitempty"`
 	SinceUs       int64                  `protobuf:"varint,3,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"` // when the last was given up
+	Dropped       string                 `protobuf:"bytes,8600,opt,name=dropped,proto3" json:"dropped,omitempty"`              // one of those services that has left the configuration since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6110,6 +6111,13 @@ func (x *GivenUpRow) GetSinceUs() int64 {
 		return x.SinceUs
 	}
 	return 0
+}
+
+func (x *GivenUpRow) GetDropped() string {
+	if x != nil {
+		return x.Dropped
+	}
+	return ""
 }
 
 // RateRow is the rate of a service, or of one of its keys. Its times are by the log's clock.
@@ -7168,12 +7176,13 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x04sick\x18\xfe\b \x01(\bR\x04sick\"8\n" +
 	"\x06Detour\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
-	"\x05probe\x18\x02 \x01(\x04R\x05probe\"_\n" +
+	"\x05probe\x18\x02 \x01(\x04R\x05probe\"z\n" +
 	"\n" +
 	"GivenUpRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1a\n" +
 	"\bservices\x18\x02 \x03(\tR\bservices\x12\x19\n" +
-	"\bsince_us\x18\x03 \x01(\x03R\asinceUs\"\xd0\x03\n" +
+	"\bsince_us\x18\x03 \x01(\x03R\asinceUs\x12\x19\n" +
+	"\adropped\x18\x98C \x01(\tR\adropped\"\xd0\x03\n" +
 	"\aRateRow\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x1e\n" +

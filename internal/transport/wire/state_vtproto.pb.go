@@ -5770,6 +5770,17 @@ func (m *GivenUpRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Dropped) > 0 {
+		i -= len(m.Dropped)
+		copy(dAtA[i:], m.Dropped)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Dropped)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x99
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.SinceUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceUs))
 		i--
@@ -8386,6 +8397,10 @@ func (m *GivenUpRow) SizeVT() (n int) {
 	}
 	if m.SinceUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceUs))
+	}
+	l = len(m.Dropped)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -23032,6 +23047,38 @@ func (m *GivenUpRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Dropped", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Dropped = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -138,7 +138,7 @@ func (in *Table) floorsFor(l *lane, attempts []*attempts.Attempt) (floors []*wir
 	for _, t := range attempts {
 		for _, database := range databasesOf(t.Seal().Decider) {
 			floor := in.owner.Floor(database)
-			if wire.FloorOf(floors, database) == nil && (len(floor.GetStatements()) > 0 || slices.ContainsFunc(floor.GetReaches(), isElsewhere)) {
+			if wire.FloorOf(floors, database) == nil && (len(floor.GetStatements())+len(floor.GetFormer()) > 0 || slices.ContainsFunc(floor.GetReaches(), isElsewhere)) {
 				floors = append(floors, wire.Copy(floor))
 			}
 		}

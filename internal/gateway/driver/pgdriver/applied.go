@@ -43,7 +43,7 @@ func (p *part) listWritten() []query {
 }
 
 // Applied implements driver.Replicated.
-func (d *Driver) Applied(ctx context.Context, deadline time.Time, lane string, numbers []uint64) (map[uint64]bool, driver.Answer) {
+func (d named) Applied(ctx context.Context, deadline time.Time, lane string, numbers []uint64) (map[uint64]bool, driver.Answer) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	applied, coordinates := map[uint64]bool{}, d.coordinates(lane)

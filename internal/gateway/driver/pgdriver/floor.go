@@ -25,15 +25,18 @@ const (
 var errBehind = errors.New("it lacks commits that it has confirmed; see `sluice replay --help`")
 
 // rowOf names the row that has this database's progress in a lane.
-func (d *Driver) rowOf(lane string) string {
+func (d named) rowOf(lane string) string {
 	if d.coordinates(lane) {
 		return lane
 	}
-	return voteName(d.service.Name, lane)
+	return voteName(d.name, lane)
 }
 
 // proofOf returns queries that fail with errBehind unless the database has a floor.
-func (d *Driver) proofOf(floor driver.Floor) (queries []query) {
+func (d named) proofOf(floor driver.Floor) (queries []query) {
+	for name, former := range floor.Former {
+		queries = append(queries, named{d.Driver, name}.proofOf(former)...)
+	}
 	for lane, least := range floor.Lanes {
 		queries = append(queries, query{sql: hasNumberSQL, params: texts(d.rowOf(lane), number(least)), guards: errBehind})
 	}
@@ -46,7 +49,7 @@ func (d *Driver) proofOf(floor driver.Floor) (queries []query) {
 
 // wholeProofOf also fails while a dump is being restored, since that may load Sluice's rows before the user's.
 func (d *Driver) wholeProofOf(floor driver.Floor) []query {
-	return append(d.proofOf(floor), query{sql: isRestoredSQL, guards: errBehind})
+	return append(d.underOwnName().proofOf(floor), query{sql: isRestoredSQL, guards: errBehind})
 }
 
 func (d *Driver) proofFor(batch *driver.Batch) []query {
@@ -77,7 +80,7 @@ func (d *Driver) Prove(ctx context.Context, deadline time.Time, floor driver.Flo
 		return d.failed(driver.Mismatch, err)
 	case err != nil:
 		return d.failed(driver.Retry, err)
-	case restored != "t" && len(d.proofOf(floor)) > 0:
+	case restored != "t" && len(d.underOwnName().proofOf(floor)) > 0:
 		return d.failed(driver.Retry, errBehind)
 	}
 	return driver.Answer{Kind: driver.Done}

@@ -25,7 +25,7 @@ const (
 var _ driver.Replicated = (*Driver)(nil)
 
 // Progress implements driver.Replicated.
-func (d *Driver) Progress(ctx context.Context, deadline time.Time) (map[string]driver.Progress, driver.Answer) {
+func (d named) Progress(ctx context.Context, deadline time.Time) (map[string]driver.Progress, driver.Answer) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	lanes := map[string]driver.Progress{}
@@ -36,18 +36,18 @@ func (d *Driver) Progress(ctx context.Context, deadline time.Time) (map[string]d
 	return lanes, driver.Answer{Kind: driver.Done}
 }
 
-func (d *Driver) readProgress(lanes map[string]driver.Progress) query {
+func (d named) readProgress(lanes map[string]driver.Progress) query {
 	return query{sql: allProgressSQL, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
-		if participant, lane := parseVote(string(c[0])); participant == d.service.Name || participant == "" && d.coordinates(lane) {
+		if participant, lane := parseVote(string(c[0])); participant == d.name || participant == "" && d.coordinates(lane) {
 			lanes[lane] = driver.Progress{Number: parseNumber(c[1]), ID: parseNumber(c[2])}
 		}
 	}}
 }
 
 // coordinates reports whether a lane is this service's. Another service may have the same database.
-func (d *Driver) coordinates(lane string) bool {
+func (d named) coordinates(lane string) bool {
 	_, rest, _ := strings.Cut(lane, "/")
-	return strings.HasPrefix(rest, d.service.Name+"/")
+	return strings.HasPrefix(rest, d.name+"/")
 }
 
 // Unanswered implements driver.Replicated.

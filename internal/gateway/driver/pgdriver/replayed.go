@@ -2,7 +2,9 @@ package pgdriver
 
 import (
 	"context"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -62,6 +64,11 @@ func (s *stepper) checkReplayed(ctx context.Context, w rowWrite) error {
 	case w.after == nil:
 		return s.checkReplayedDelete(ctx, u)
 	}
+	for i, c := range w.u.columns {
+		if (w.before == nil || slices.Contains(w.changed, i)) && c.mayReadClock(w.after[i]) {
+			return inexact("the column %s of %s is given a word such as now, and may get another time than it did", c.Name, w.u.resource())
+		}
+	}
 	var variable []string
 	list := query{sql: variableSQL, params: texts(w.u.Qualified), onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
 		variable = append(variable, string(c[0]))
@@ -73,6 +80,15 @@ func (s *stepper) checkReplayed(ctx context.Context, w rowWrite) error {
 		return inexact("the column %s of %s may get another default than it did", variable[i], w.u.resource())
 	}
 	return nil
+}
+
+// relativeTime matches the words that PostgreSQL reads by its clock, wherever they stand in a date or a time.
+var relativeTime = regexp.MustCompile(`(?i)now|today|tomorrow|yesterday`)
+
+// mayReadClock takes a column's JSON. Only strings, enums and JSON, and arrays of strings or JSON, are known to keep such a word as it is.
+func (c *column) mayReadClock(json string) bool {
+	keepsWords := c.Category == "S" || c.Category == "E" || slices.Contains([]string{"text", "varchar", "json", "jsonb"}, strings.TrimPrefix(c.BaseName, "_"))
+	return !keepsWords && relativeTime.MatchString(json)
 }
 
 func (w rowWrite) takesDefault(name string) bool {

@@ -51,7 +51,7 @@ func (d *Driver) OpenView(ctx context.Context, deadline time.Time) (driver.View,
 	v := &view{driver: d, lanes: map[string]driver.Progress{}, release: release, conn: conn}
 	session := conn.Conn().PgConn()
 	_, err = exchange(ctx, session, query{sql: "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"}, query{sql: waitForLocksSQL},
-		d.readProgress(v.lanes), query{sql: "SAVEPOINT reading"})
+		d.underOwnName().readProgress(v.lanes), query{sql: "SAVEPOINT reading"})
 	if err != nil {
 		v.end()
 		return nil, d.failed(driver.Retry, err)
