@@ -44,12 +44,8 @@ func TestARenamedDatabaseAnswersForItsEarlierCommits(t *testing.T) {
 			west.Restore(t, dump)
 			parked := c.awaitLost(lost)
 			service := parked.Get("parked.0.service").Str
-			if test.renamed == "east" {
-				c.replay(service).has("replayed", "1")
-			} else {
-				c.replay("ledger").has("kept", "1") // its tools have another service now
-				c.resolveListed(parked, 0, "DONE").has("code", "")
-			}
+			c.replay(service).has("kept", "1") // its tools have another service now
+			c.resolveListed(parked, 0, "DONE").has("code", "")
 			if test.after != nil {
 				c.replay(service).has("replayed", "1")
 			}

@@ -25,8 +25,11 @@ func (t *Tail) FollowRenames(before, next *wire.Settings, timelines *Timelines) 
 			url = t.URLOf(database, before, timelines)
 		}
 		heir := strings.Clone(next.DatabaseAt(url))
-		if heir != "" && before.Service(heir) == nil {
-			timelines.pass(t.PresentName(database), heir)
+		if heir != "" {
+			t.editHistory(heir) // so that heartbeats tell its floor before its first commit
+			if before.Service(heir) == nil {
+				timelines.pass(t.PresentName(database), heir)
+			}
 		}
 		h := t.editHistory(database)
 		h.Url, h.RenamedTo = url, heir

@@ -2,7 +2,6 @@ package pgdriver
 
 import (
 	"context"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -82,13 +81,10 @@ func (s *stepper) checkReplayed(ctx context.Context, w rowWrite) error {
 	return nil
 }
 
-// relativeTime matches the words that PostgreSQL reads by its clock, wherever they stand in a date or a time.
-var relativeTime = regexp.MustCompile(`(?i)now|today|tomorrow|yesterday`)
-
-// mayReadClock takes a column's JSON. Only strings, enums and JSON, and arrays of strings or JSON, are known to keep such a word as it is.
+// mayReadClock takes a column's JSON. A date or a time may also be within a range, a composite or an array.
 func (c *column) mayReadClock(json string) bool {
-	keepsWords := c.Category == "S" || c.Category == "E" || slices.Contains([]string{"text", "varchar", "json", "jsonb"}, strings.TrimPrefix(c.BaseName, "_"))
-	return !keepsWords && relativeTime.MatchString(json)
+	listsText := slices.Contains([]string{"_text", "_varchar", "_json", "_jsonb", "_bytea"}, c.BaseName)
+	return strings.Contains("DRCA", c.Category) && !listsText && relativeTime.MatchString(json)
 }
 
 func (w rowWrite) takesDefault(name string) bool {
