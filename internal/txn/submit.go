@@ -83,7 +83,7 @@ func (m *Machine) releaseGrant(r *api.Release, buried []*wire.BuriedRead) {
 	if row == nil {
 		return
 	}
-	if submissions.OperatorAborted(row, r.Attempt) && m.cancel(row, cmp.Or(r.Reason, "aborted on request")) {
+	if submissions.OperatorAborted(row, r.Attempt) && m.cancel(row, cmp.Or(r.Reason, "aborted on request")).GetCode() != api.Error_SEALED {
 		return
 	}
 	m.submissions.NoteReading(row, r.SawRefusal)
@@ -221,14 +221,14 @@ func (m *Machine) steer(r *api.SteerRequest) *wire.Reply {
 			return &wire.Reply{Error: err}
 		}
 	case api.SteerRequest_CANCEL:
-		if !m.cancel(row, r.Reason) {
-			return cluster.Failure(api.Error_SEALED, "workflow %q is being committed, which cannot be stopped now", r.Workflow)
+		if err := m.cancel(row, r.Reason); err != nil {
+			return &wire.Reply{Error: err}
 		}
 		return m.blank()
 	case api.SteerRequest_DONE:
 		return m.endAsCommitted(row, r.ResultJson)
 	case api.SteerRequest_RETRY:
-		m.submissions.RunNow(row)
+		m.submissions.RunNow(row, !r.InBulk)
 	}
 	return &wire.Reply{Submission: m.submissions.Describe(row)}
 }
