@@ -4585,12 +4585,14 @@ type Seal struct {
 	Unchecked    []string `protobuf:"bytes,1000,rep,name=unchecked,proto3" json:"unchecked,omitempty"` // of a decline: see Outcome.unchecked
 	Told         []*Told  `protobuf:"bytes,1001,rep,name=told,proto3" json:"told,omitempty"`           // the answers of its opaque reads and its refusals
 	// Accounts whose balances are not known to have been true together, so the seal is stale: see gateway/together.go.
-	Unsteady   []string `protobuf:"bytes,1220,rep,name=unsteady,proto3" json:"unsteady,omitempty"`
-	Snapshot   bool     `protobuf:"varint,1300,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                       // it only reads, and skips the gate
-	FoundStale bool     `protobuf:"varint,1301,opt,name=found_stale,json=foundStale,proto3" json:"found_stale,omitempty"` // set by the log: its decider has found it stale, and it waits for a rest before it asks again
-	SawRefusal bool     `protobuf:"varint,7400,opt,name=saw_refusal,json=sawRefusal,proto3" json:"saw_refusal,omitempty"` // as in CommitRequest
-	Caller     *Attempt `protobuf:"bytes,7000,opt,name=caller,proto3" json:"caller,omitempty"`                            // of a snapshot. `told` is then judged under that workflow's id
-	Covered    []string `protobuf:"bytes,7001,rep,name=covered,proto3" json:"covered,omitempty"`                          // in order: by this snapshot, or else by those of the run's that its gateway knows of
+	Unsteady []string `protobuf:"bytes,1220,rep,name=unsteady,proto3" json:"unsteady,omitempty"`
+	Snapshot bool     `protobuf:"varint,1300,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // it only reads, and skips the gate
+	// Set on a snapshot that only lanes validate, and that waits for no intent: for how long its gateway pauses if it is stale.
+	PassingPauseMs uint32   `protobuf:"varint,8500,opt,name=passing_pause_ms,json=passingPauseMs,proto3" json:"passing_pause_ms,omitempty"`
+	FoundStale     bool     `protobuf:"varint,1301,opt,name=found_stale,json=foundStale,proto3" json:"found_stale,omitempty"` // set by the log: its decider has found it stale, and it waits for a rest before it asks again
+	SawRefusal     bool     `protobuf:"varint,7400,opt,name=saw_refusal,json=sawRefusal,proto3" json:"saw_refusal,omitempty"` // as in CommitRequest
+	Caller         *Attempt `protobuf:"bytes,7000,opt,name=caller,proto3" json:"caller,omitempty"`                            // of a snapshot. `told` is then judged under that workflow's id
+	Covered        []string `protobuf:"bytes,7001,rep,name=covered,proto3" json:"covered,omitempty"`                          // in order: by this snapshot, or else by those of the run's that its gateway knows of
 	// The covered resources that its opaque calls change, and that it has not read. `since` is 0 unless the gateway knows when they were covered.
 	UnreadWrites  []*OpaqueRead `protobuf:"bytes,7002,rep,name=unread_writes,json=unreadWrites,proto3" json:"unread_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4842,6 +4844,13 @@ func (x *Seal) GetSnapshot() bool {
 		return x.Snapshot
 	}
 	return false
+}
+
+func (x *Seal) GetPassingPauseMs() uint32 {
+	if x != nil {
+		return x.PassingPauseMs
+	}
+	return 0
 }
 
 func (x *Seal) GetFoundStale() bool {
@@ -5279,8 +5288,9 @@ type Search struct {
 	Term          string                 `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`     // unless empty, a field and its value, as package txn/search spells them
 	After         string                 `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`   // only keys that are greater
 	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
-	Decided       bool                   `protobuf:"varint,6,opt,name=decided,proto3" json:"decided,omitempty"` // the seal's decider has the collection, and makes the search again. Otherwise it found
-	Keys          []string               `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`        // these
+	Decided       bool                   `protobuf:"varint,6,opt,name=decided,proto3" json:"decided,omitempty"`     // the seal's decider has the collection, and makes the search again. Otherwise it found
+	Keys          []string               `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`            // these
+	Replaced      []string               `protobuf:"bytes,8001,rep,name=replaced,proto3" json:"replaced,omitempty"` // only in a query: the keys, in order, whose values its run does not need
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5360,6 +5370,13 @@ func (x *Search) GetDecided() bool {
 func (x *Search) GetKeys() []string {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *Search) GetReplaced() []string {
+	if x != nil {
+		return x.Replaced
 	}
 	return nil
 }
@@ -12453,7 +12470,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"\b_ceiling\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\x84\v\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xaf\v\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -12488,7 +12505,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04told\x18\xe9\a \x03(\v2\x11.sluice.wire.ToldR\x04told\x12\x1b\n" +
 	"\bunsteady\x18\xc4\t \x03(\tR\bunsteady\x12\x1b\n" +
 	"\bsnapshot\x18\x94\n" +
-	" \x01(\bR\bsnapshot\x12 \n" +
+	" \x01(\bR\bsnapshot\x12)\n" +
+	"\x10passing_pause_ms\x18\xb4B \x01(\rR\x0epassingPauseMs\x12 \n" +
 	"\vfound_stale\x18\x95\n" +
 	" \x01(\bR\n" +
 	"foundStale\x12 \n" +
@@ -12538,7 +12556,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vreservation\x18\xa8\n" +
 	" \x01(\x0e2\x18.sluice.wire.ReservationR\vreservation\x12\x1e\n" +
 	"\n" +
-	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\"\xae\x01\n" +
+	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\"\xcb\x01\n" +
 	"\x06Search\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -12548,7 +12566,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05after\x18\x04 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x18\n" +
 	"\adecided\x18\x06 \x01(\bR\adecided\x12\x12\n" +
-	"\x04keys\x18\a \x03(\tR\x04keys\"\x82\x02\n" +
+	"\x04keys\x18\a \x03(\tR\x04keys\x12\x1b\n" +
+	"\breplaced\x18\xc1> \x03(\tR\breplaced\"\x82\x02\n" +
 	"\x02Op\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.sluice.wire.Op.KindR\x04kind\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x14\n" +

@@ -4962,6 +4962,15 @@ func (m *Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PassingPauseMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassingPauseMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.SawRefusal {
 		i--
 		if m.SawRefusal {
@@ -5923,6 +5932,19 @@ func (m *Search) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Replaced) > 0 {
+		for iNdEx := len(m.Replaced) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Replaced[iNdEx])
+			copy(dAtA[i:], m.Replaced[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Replaced[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xf4
+			i--
+			dAtA[i] = 0x8a
+		}
 	}
 	if len(m.Keys) > 0 {
 		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
@@ -15316,6 +15338,9 @@ func (m *Seal) SizeVT() (n int) {
 	if m.SawRefusal {
 		n += 4
 	}
+	if m.PassingPauseMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.PassingPauseMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -15543,6 +15568,12 @@ func (m *Search) SizeVT() (n int) {
 		for _, s := range m.Keys {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Replaced) > 0 {
+		for _, s := range m.Replaced {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -30047,6 +30078,25 @@ func (m *Seal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SawRefusal = bool(v != 0)
+		case 8500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassingPauseMs", wireType)
+			}
+			m.PassingPauseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassingPauseMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -31445,6 +31495,38 @@ func (m *Search) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Keys = append(m.Keys, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 8001:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaced", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Replaced = append(m.Replaced, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -2472,22 +2472,24 @@ func (x *BlobRow) GetListener() *Listener {
 
 // ClaimsRow is the claims of an attempt that has made some.
 type ClaimsRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"` // its birth
-	Scope         []*Claim               `protobuf:"bytes,2,rep,name=scope,proto3" json:"scope,omitempty"`      // until the decision
-	Claims        []*Claim               `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`    // until the decision or the end of their budget
-	ClaimedUs     int64                  `protobuf:"varint,4,opt,name=claimed_us,json=claimedUs,proto3" json:"claimed_us,omitempty"`
-	ClaimsUntilUs int64                  `protobuf:"varint,5,opt,name=claims_until_us,json=claimsUntilUs,proto3" json:"claims_until_us,omitempty"`
-	Overruns      uint32                 `protobuf:"varint,6,opt,name=overruns,proto3" json:"overruns,omitempty"`                               // how often a budget has run out
-	Advisory      []string               `protobuf:"bytes,7,rep,name=advisory,proto3" json:"advisory,omitempty"`                                // the records on which its queued reads hold up other queued reads
-	Horizons      []*Unchanged           `protobuf:"bytes,910,rep,name=horizons,proto3" json:"horizons,omitempty"`                              // by resource: see txn/claims/horizon.go
-	HorizonsUs    int64                  `protobuf:"varint,911,opt,name=horizons_us,json=horizonsUs,proto3" json:"horizons_us,omitempty"`       // when those were last renewed
-	Wanted        string                 `protobuf:"bytes,1300,opt,name=wanted,proto3" json:"wanted,omitempty"`                                 // a resource that it could not claim, because that rests
-	RestedUs      int64                  `protobuf:"varint,1301,opt,name=rested_us,json=restedUs,proto3" json:"rested_us,omitempty"`            // how far such waits have moved its deadline
-	NeedUs        int64                  `protobuf:"varint,1520,opt,name=need_us,json=needUs,proto3" json:"need_us,omitempty"`                  // for how long its runs need a claim, by their slowest step
-	TurnUntilUs   int64                  `protobuf:"varint,1521,opt,name=turn_until_us,json=turnUntilUs,proto3" json:"turn_until_us,omitempty"` // until when its claims earn a rest
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Attempt             uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"` // its birth
+	Scope               []*Claim               `protobuf:"bytes,2,rep,name=scope,proto3" json:"scope,omitempty"`      // until the decision
+	Claims              []*Claim               `protobuf:"bytes,3,rep,name=claims,proto3" json:"claims,omitempty"`    // until the decision or the end of their budget
+	ClaimedUs           int64                  `protobuf:"varint,4,opt,name=claimed_us,json=claimedUs,proto3" json:"claimed_us,omitempty"`
+	ClaimsUntilUs       int64                  `protobuf:"varint,5,opt,name=claims_until_us,json=claimsUntilUs,proto3" json:"claims_until_us,omitempty"`
+	Overruns            uint32                 `protobuf:"varint,6,opt,name=overruns,proto3" json:"overruns,omitempty"`                                   // how often a budget has run out
+	Advisory            []string               `protobuf:"bytes,7,rep,name=advisory,proto3" json:"advisory,omitempty"`                                    // the records on which its queued reads hold up other queued reads
+	Horizons            []*Unchanged           `protobuf:"bytes,910,rep,name=horizons,proto3" json:"horizons,omitempty"`                                  // by resource: see txn/claims/horizon.go
+	HorizonsUs          int64                  `protobuf:"varint,911,opt,name=horizons_us,json=horizonsUs,proto3" json:"horizons_us,omitempty"`           // when those were last renewed
+	Wanted              string                 `protobuf:"bytes,1300,opt,name=wanted,proto3" json:"wanted,omitempty"`                                     // a resource that it could not claim, because that rests
+	RestedUs            int64                  `protobuf:"varint,1301,opt,name=rested_us,json=restedUs,proto3" json:"rested_us,omitempty"`                // how far such waits have moved its deadline
+	NeedUs              int64                  `protobuf:"varint,1520,opt,name=need_us,json=needUs,proto3" json:"need_us,omitempty"`                      // for how long its runs need a claim, by their slowest step
+	TurnUntilUs         int64                  `protobuf:"varint,1521,opt,name=turn_until_us,json=turnUntilUs,proto3" json:"turn_until_us,omitempty"`     // until when its claims earn a rest
+	StaleVerdicts       uint32                 `protobuf:"varint,8500,opt,name=stale_verdicts,json=staleVerdicts,proto3" json:"stale_verdicts,omitempty"` // see txn/claims/unnamed.go
+	StaleUnderAllClaims uint32                 `protobuf:"varint,8501,opt,name=stale_under_all_claims,json=staleUnderAllClaims,proto3" json:"stale_under_all_claims,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ClaimsRow) Reset() {
@@ -2607,6 +2609,20 @@ func (x *ClaimsRow) GetNeedUs() int64 {
 func (x *ClaimsRow) GetTurnUntilUs() int64 {
 	if x != nil {
 		return x.TurnUntilUs
+	}
+	return 0
+}
+
+func (x *ClaimsRow) GetStaleVerdicts() uint32 {
+	if x != nil {
+		return x.StaleVerdicts
+	}
+	return 0
+}
+
+func (x *ClaimsRow) GetStaleUnderAllClaims() uint32 {
+	if x != nil {
+		return x.StaleUnderAllClaims
 	}
 	return 0
 }
@@ -6799,7 +6815,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06ending\x18\xda\n" +
 	" \x01(\v2\x11.sluice.v1.EndingR\x06ending\x122\n" +
 	"\blistener\x18\xdb\n" +
-	" \x01(\v2\x15.sluice.wire.ListenerR\blistener\"\xc7\x03\n" +
+	" \x01(\v2\x15.sluice.wire.ListenerR\blistener\"\xa5\x04\n" +
 	"\tClaimsRow\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12(\n" +
 	"\x05scope\x18\x02 \x03(\v2\x12.sluice.wire.ClaimR\x05scope\x12*\n" +
@@ -6817,7 +6833,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\trested_us\x18\x95\n" +
 	" \x01(\x03R\brestedUs\x12\x18\n" +
 	"\aneed_us\x18\xf0\v \x01(\x03R\x06needUs\x12#\n" +
-	"\rturn_until_us\x18\xf1\v \x01(\x03R\vturnUntilUs\"~\n" +
+	"\rturn_until_us\x18\xf1\v \x01(\x03R\vturnUntilUs\x12&\n" +
+	"\x0estale_verdicts\x18\xb4B \x01(\rR\rstaleVerdicts\x124\n" +
+	"\x16stale_under_all_claims\x18\xb5B \x01(\rR\x13staleUnderAllClaims\"~\n" +
 	"\vWideRestRow\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x19\n" +
 	"\bsince_us\x18\x02 \x01(\x03R\asinceUs\x12\x19\n" +

@@ -2346,6 +2346,24 @@ func (m *ClaimsRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StaleUnderAllClaims != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StaleUnderAllClaims))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.StaleVerdicts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StaleVerdicts))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.TurnUntilUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnUntilUs))
 		i--
@@ -7061,6 +7079,12 @@ func (m *ClaimsRow) SizeVT() (n int) {
 	}
 	if m.TurnUntilUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TurnUntilUs))
+	}
+	if m.StaleVerdicts != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.StaleVerdicts))
+	}
+	if m.StaleUnderAllClaims != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.StaleUnderAllClaims))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14665,6 +14689,44 @@ func (m *ClaimsRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TurnUntilUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StaleVerdicts", wireType)
+			}
+			m.StaleVerdicts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StaleVerdicts |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8501:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StaleUnderAllClaims", wireType)
+			}
+			m.StaleUnderAllClaims = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StaleUnderAllClaims |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
