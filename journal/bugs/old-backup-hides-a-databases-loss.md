@@ -1,6 +1,6 @@
 # old-backup-hides-a-databases-loss: after a backup of 0.3.0 is restored, a database's loss goes unnoticed
 
-**Open.** Found by a model that tested the operator's tools from outside.
+**Fixed.** Found by a model that tested the operator's tools from outside.
 
 One disaster takes the cluster and its database. Sluice's backup, which 0.3.0 took, has the sale of the last pallet, and the database's dump lacks it. The operator restores both with this release, and runs `upgrade finish`. The sale is called committed, nothing is parked, and the pallet is sold again.
 This is what remains of [recovery-hides-a-databases-loss](recovery-hides-a-databases-loss.md).
@@ -9,6 +9,8 @@ This is what remains of [recovery-hides-a-databases-loss](recovery-hides-a-datab
 
 **Cause.** `keepLosses` in `txn/floors.go` clears the tail if the backup is below level 5.
 
-**Proposed rule.** That of [old-backup-releases-booked-stock](old-backup-releases-booked-stock.md): a restore by this release keeps the tail at any level.
+**Fix.** [A restore finishes the upgrade first](../restoring-at-the-newest-level.md). A restore also lifted a bar of level 4. That now stays, with its entries in the order of their commits.
 
-**Test.** The script `admitted/old-backup-hides-a-databases-loss.py` is expected to fail.
+**Test.** `TestALossOfLevel4StillBarsAfterARestoreAndIsReplayedInOrder`, and the script `admitted/old-backup-hides-a-databases-loss.py`.
+
+**Cost.** A backup of 0.3.0 does not name its cluster. So a copy that is made from one also expects its databases to have the backup's commits. Level 3 kept no tail, so nothing can be named from its backups.

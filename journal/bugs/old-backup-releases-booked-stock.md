@@ -1,6 +1,6 @@
 # old-backup-releases-booked-stock: a restore of the backup from before the upgrade still releases booked stock
 
-**Open.** Found by a model that tested the operator's tools from outside.
+**Fixed.** Found by a model that tested the operator's tools from outside.
 
 The operator takes the backup that the upgrade's first step asks for, and upgrades. At level 5 a workflow holds the last pallet, its carrier books, and the cluster is lost. The operator restores that backup with the new binary, and runs `upgrade finish` before any work, as the runbook says. The next order releases the pallet and books it again. Nothing is parked.
 A promise that was open at such a backup is parked, and is released too. This is what remains of [restore-releases-booked-stock](restore-releases-booked-stock.md).
@@ -9,6 +9,8 @@ A promise that was open at such a backup is parked, and is released too. This is
 
 **Cause.** `noteLostPromises` in `txn/intents/restored.go` goes by the backup's level, and `upgrade finish` does not make up for it. By reading, `keepLosses` in `txn/floors.go` likewise clears the tail of such a backup.
 
-**Proposed rule.** A restore notes its lost promises at any level, as `Outbox.ExemptUnproved` does for resends, since no other replica has the state yet.
+**Fix.** [A restore finishes the upgrade first](../restoring-at-the-newest-level.md).
 
-**Test.** The script `admitted/old-backup-releases-booked-stock.py` is expected to fail.
+**Test.** `TestAnOldBackupIsRestoredByTheNewestRules`, and the script `admitted/old-backup-releases-booked-stock.py`.
+
+**Cost.** No node of an older release can join a cluster that this release has restored.

@@ -1,6 +1,6 @@
 # replay-moves-now: an exact replay stores another time
 
-**Open.** Found by a model that tested the operator's tools from outside.
+**Fixed.** Found by a model that tested the operator's tools from outside.
 
 A workflow puts a row with `"paid_at": "now"`, which PostgreSQL reads as the present time. The database loses that commit. A plain `sluice replay` stores the time of the replay, and reports success.
 
@@ -8,6 +8,8 @@ A workflow puts a row with `"paid_at": "now"`, which PostgreSQL reads as the pre
 
 **Cause.** `checkReplayed` in `pgdriver/replayed.go` takes every value that the workflow has given for a constant. By reading, `today`, `tomorrow` and `yesterday` do the same. See [replay-renumbers-serial-ids](replay-renumbers-serial-ids.md).
 
-**Proposed rule.** Such a word in a column of dates or times is refused at the call, or counts as inexact.
+**Fix.** A write counts as inexact if it gives such a word to a date or a time, or to a range, a composite or an array that may hold one. A refusal at the call would have broken programs that are sound without a replay.
 
-**Test.** The script `admitted/replay-moves-now.py` is expected to fail.
+**Test.** `TestAReplayStopsAtAWordThatReadsTheClock`, and the script `admitted/replay-moves-now.py`.
+
+**Cost.** The replay also stops at a composite whose text has one of those words, or a backslash.
