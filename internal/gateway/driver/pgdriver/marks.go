@@ -1,6 +1,7 @@
 package pgdriver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -33,6 +34,34 @@ func (p *primary) mark(ctx context.Context, conn *pgconn.PgConn, found server) e
 	if witness == nil || timeline.Number == 1 { // no promotion leads to the first
 		return nil
 	}
+	proposed, err := p.proposeMark(ctx, conn, timeline)
+	if err != nil {
+		return err
+	}
+	return p.storeMark(ctx, conn, timeline, proposed)
+}
+
+// proposeMark returns a new number, unless the server hides only its system identifier. All its starts on one timeline then share a mark. Otherwise:
+//
+//	a primary restarts while its standby is down, gets a new mark, and dies     the standby has every commit, and is taken for a rival
+func (p *primary) proposeMark(ctx context.Context, conn *pgconn.PgConn, found *wire.Timeline) (uint64, error) {
+	fresh, told := rand.Uint64()|1, &wire.Timeline{}
+	if found.Number != 0 {
+		return fresh, nil
+	}
+	_, err := exchange(ctx, conn, query{sql: `SELECT ` + timelineSQL, parseAgain: true, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
+		told.Number = uint32(parseNumber(c[0]))
+	}})
+	if err == nil {
+		err = p.storeMark(ctx, conn, told, fresh)
+	} else if causeOf(err) != causeSession {
+		err = nil
+	}
+	return cmp.Or(told.Mark, fresh), err
+}
+
+// storeMark gives a timeline the proposed mark unless the database has one for it, and reads those that it has inherited.
+func (p *primary) storeMark(ctx context.Context, conn *pgconn.PgConn, timeline *wire.Timeline, proposed uint64) error {
 	name := markName(timeline)
 	read := query{sql: marksSQL, parseAgain: true, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
 		if string(c[0]) == name && timeline.Mark == 0 {
@@ -43,7 +72,7 @@ func (p *primary) mark(ctx context.Context, conn *pgconn.PgConn, found server) e
 	}}
 	err := createOwnTables(ctx, conn)
 	if err == nil {
-		write := query{sql: markSQL, params: texts(name, number(rand.Uint64()|1)), parseAgain: true}
+		write := query{sql: markSQL, params: texts(name, number(proposed)), parseAgain: true}
 		_, err = exchange(ctx, conn, write, read, query{sql: flushOnlySQL, parseAgain: true})
 	}
 	if err != nil && causeOf(err) != causeIntent {

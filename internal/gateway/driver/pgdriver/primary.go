@@ -34,8 +34,8 @@ const (
 	serverSQL = `SELECT pg_catalog.current_setting('transaction_read_only'), extract(epoch FROM pg_catalog.pg_postmaster_start_time()),
 		pg_catalog.pg_backend_pid()`
 	// lineageSQL returns the system identifier, and the timeline, which rises with each promotion.
-	lineageSQL = `SELECT system_identifier, ('x' || pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()), 8))::bit(32)::int8
-		FROM pg_catalog.pg_control_system()`
+	lineageSQL  = `SELECT system_identifier, ` + timelineSQL + ` FROM pg_catalog.pg_control_system()`
+	timelineSQL = `('x' || pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()), 8))::bit(32)::int8`
 )
 
 // server is one run of a primary.
