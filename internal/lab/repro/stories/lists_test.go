@@ -79,6 +79,7 @@ var slow = []string{
 	"rerun-times-out-and-then-it-commits",
 	"resend-takes-second-hold",
 	"restart-makes-a-standby-a-rival",
+	"restore-frees-a-promised-row",
 	"restored-dump-loses-statements-silently",
 	"restored-participant-goes-unnoticed",
 	"retry-does-not-end-a-long-pause",
