@@ -8,7 +8,6 @@
 | --- | --- |
 | [recover-commits-an-aborted-workflow](bugs/recover-commits-an-aborted-workflow.md) | An unconfirmed commit is named and parked, but its outcome and its embedded records can be read |
 | [commits-on-its-cancelled-order](bugs/commits-on-its-cancelled-order.md) | A hosted function that returns its cancelled order with another result is not caught |
-| [undo-is-refused-by-its-calls-validator](bugs/undo-is-refused-by-its-calls-validator.md) | An undo with no types of its own is still parked |
 | [removed-tokens-workflows-stay-open](bugs/removed-tokens-workflows-stay-open.md) | An attempt is missed if its gateway has restarted first |
 | [replay-repeats-what-a-dump-has](bugs/replay-repeats-what-a-dump-has.md) | A gateway that starts on a promoted server's empty database stores a mark whose key the dump may have |
 | [commit-during-a-restore-is-lost-silently](bugs/commit-during-a-restore-is-lost-silently.md) | A restore is not noticed if Sluice's tables already exist, as when a gateway has made them in the empty database |
@@ -26,13 +25,9 @@ One thing was seen and not traced. A `get` was twice repaired to an outdated val
 | name | what is reported |
 | --- | --- |
 | row-and-balance-never-true-together | Another program moves money between a row and an account and back, and a workflow commits having seen both full |
-| hold-needs-right-clocks | With wrong clocks and no leader, a purchase can leave on an expired hold |
-| purchase-parked-after-its-hold-expires, purchase-parked-with-no-rival | An outage or a lost answer outlasts a hold. The charge stands, and the purchase is parked |
-| [long-401-or-quota-parks-effects](bugs/long-401-or-quota-parks-effects.md) | An effect that gets only 401 or 429 for all of `key_lifetime` is parked |
 | real-day-collapses, peak-day-collapses | [A host that is short of CPU](bugs/overfull-database-collapses.md#what-is-not-shown) commits less when it is offered more. The peak day has not been run again |
 | crowded-drains-only-by-deadlines | Waits grow without bound |
 | job-queue-gets-a-tenth, wide-claims-exceed-their-tenth | Rests give a queue too little time, or writers |
-| cut-off-gateway-fills-a-services-slots, one-key-delays-the-others | Unrelated work waits |
 | starved-gateway-aborts-a-waiter-as-idle, result-collector-thrashes, sick-gateway-unexplained-stall | Starved nodes waste or abort work |
 | sound-work-is-refused | A second put of a row that a trigger has normalized is refused |
 | the console | It says some false things, such as "Nothing is parked" on an emptied second page |

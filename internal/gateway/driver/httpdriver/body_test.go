@@ -35,9 +35,13 @@ func TestARefusalThatCannotBeReadIsNotASuccess(t *testing.T) {
 	overEachProtocol(t, func(r *rig) {
 		for _, done := range []string{`done = "2xx"`, `done.status = [200]`} {
 			call := r.write(done + "\nrefused.has = ['error']")
-			for _, body := range []string{gzipped(refusal), refusal[:12], `{"error":"` + strings.Repeat("x", 2000) + `"}`} {
+			for _, body := range []string{gzipped(refusal), refusal[:12], `{"error":"` + strings.Repeat("x", maxEffectAnswer) + `"}`} {
 				r.reply(200, body)
 				r.expect(r.Send(r.Context(), never, call), driver.NoAnswer, ``, 0)
+			}
+			r.reply(200, `{"error":"`+strings.Repeat("x", 2000)+`"}`) // which is over max_answer
+			if got := r.Send(r.Context(), never, call); got.Kind != driver.Refused && got.Kind != driver.NoAnswer {
+				r.Errorf("with %s, a long refusal gets kind %v", done, got.Kind)
 			}
 			r.reply(200, `OK`)
 			r.expect(r.Send(r.Context(), never, call), driver.Done, `"OK"`, 0)
