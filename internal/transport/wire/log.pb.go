@@ -4135,7 +4135,9 @@ type LogCall struct {
 	// The sender has the committed balance from the log, as after the service has refused this debit. So the debit waits
 	// while others' pending debits leave too little for it. If the committed balance falls short, the reply has only that.
 	Informed      bool    `protobuf:"varint,120,opt,name=informed,proto3" json:"informed,omitempty"`
-	Beneath       []*Told `protobuf:"bytes,1000,rep,name=beneath,proto3" json:"beneath,omitempty"` // with leaves_trace: the run's earlier answers that the trace would touch
+	Beneath       []*Told `protobuf:"bytes,1000,rep,name=beneath,proto3" json:"beneath,omitempty"`                        // with leaves_trace: the run's earlier answers that the trace would touch
+	RateKey       *uint64 `protobuf:"fixed64,8300,opt,name=rate_key,json=rateKey,proto3,oneof" json:"rate_key,omitempty"` // if its service has a rate for each key
+	Unreachable   bool    `protobuf:"varint,8301,opt,name=unreachable,proto3" json:"unreachable,omitempty"`               // its gateway has lately been unable to reach its service
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4189,6 +4191,20 @@ func (x *LogCall) GetBeneath() []*Told {
 		return x.Beneath
 	}
 	return nil
+}
+
+func (x *LogCall) GetRateKey() uint64 {
+	if x != nil && x.RateKey != nil {
+		return *x.RateKey
+	}
+	return 0
+}
+
+func (x *LogCall) GetUnreachable() bool {
+	if x != nil {
+		return x.Unreachable
+	}
+	return false
 }
 
 // ErasingTools names the tools that say undo_leaves_trace = false as level 3 ends.
@@ -9568,15 +9584,16 @@ func (x *Grant) GetOwner() string {
 
 // Payload is what the bytes of that name hold. The state machine never looks.
 type Payload struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tool          string                 `protobuf:"bytes,1,opt,name=tool,proto3" json:"tool,omitempty"`
-	Arguments     []byte                 `protobuf:"bytes,2,opt,name=arguments,proto3" json:"arguments,omitempty"`
-	Hold          []byte                 `protobuf:"bytes,3,opt,name=hold,proto3" json:"hold,omitempty"` // the result of the tool's hold
-	Strings       Payload_Strings        `protobuf:"varint,1070,opt,name=strings,proto3,enum=sluice.wire.Payload_Strings" json:"strings,omitempty"`
-	KeyForm       KeyForm                `protobuf:"varint,1190,opt,name=key_form,json=keyForm,proto3,enum=sluice.wire.KeyForm" json:"key_form,omitempty"`
-	Submits       string                 `protobuf:"bytes,7400,opt,name=submits,proto3" json:"submits,omitempty"` // of a failed read with no tool: the id whose home did not answer its lookup
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Tool            string                 `protobuf:"bytes,1,opt,name=tool,proto3" json:"tool,omitempty"`
+	Arguments       []byte                 `protobuf:"bytes,2,opt,name=arguments,proto3" json:"arguments,omitempty"`
+	Hold            []byte                 `protobuf:"bytes,3,opt,name=hold,proto3" json:"hold,omitempty"` // the result of the tool's hold
+	Strings         Payload_Strings        `protobuf:"varint,1070,opt,name=strings,proto3,enum=sluice.wire.Payload_Strings" json:"strings,omitempty"`
+	KeyForm         KeyForm                `protobuf:"varint,1190,opt,name=key_form,json=keyForm,proto3,enum=sluice.wire.KeyForm" json:"key_form,omitempty"`
+	Submits         string                 `protobuf:"bytes,7400,opt,name=submits,proto3" json:"submits,omitempty"`                                        // of a failed read with no tool: the id whose home did not answer its lookup
+	ReferencedPaths []string               `protobuf:"bytes,8300,rep,name=referenced_paths,json=referencedPaths,proto3" json:"referenced_paths,omitempty"` // as in Held
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Payload) Reset() {
@@ -9649,6 +9666,13 @@ func (x *Payload) GetSubmits() string {
 		return x.Submits
 	}
 	return ""
+}
+
+func (x *Payload) GetReferencedPaths() []string {
+	if x != nil {
+		return x.ReferencedPaths
+	}
+	return nil
 }
 
 // Effect is one thing owed to a service.
@@ -11068,6 +11092,7 @@ type Throttled struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SlowedUs      int64                  `protobuf:"varint,1,opt,name=slowed_us,json=slowedUs,proto3" json:"slowed_us,omitempty"` // of the last such request's permit
 	RetryAfterUs  int64                  `protobuf:"varint,2,opt,name=retry_after_us,json=retryAfterUs,proto3" json:"retry_after_us,omitempty"`
+	TurnedAway    uint32                 `protobuf:"varint,8300,opt,name=turned_away,json=turnedAway,proto3" json:"turned_away,omitempty"` // at least so many requests
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -11112,6 +11137,13 @@ func (x *Throttled) GetSlowedUs() int64 {
 func (x *Throttled) GetRetryAfterUs() int64 {
 	if x != nil {
 		return x.RetryAfterUs
+	}
+	return 0
+}
+
+func (x *Throttled) GetTurnedAway() uint32 {
+	if x != nil {
+		return x.TurnedAway
 	}
 	return 0
 }
@@ -11534,6 +11566,7 @@ type Result struct {
 	LoweredLifetimeMs int64    `protobuf:"varint,6530,opt,name=lowered_lifetime_ms,json=loweredLifetimeMs,proto3" json:"lowered_lifetime_ms,omitempty"` // with DONE, for a rescue: the longest lifetime that has been lowered since its version, if any
 	Verdict           *Verdict `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`                                                  // with DONE, from a store that decides
 	ByService         bool     `protobuf:"varint,7400,opt,name=by_service,json=byService,proto3" json:"by_service,omitempty"`                           // with REFUSED: the service said no. Otherwise Sluice did not send it, or stopped trying
+	Excerpt           bool     `protobuf:"varint,8300,opt,name=excerpt,proto3" json:"excerpt,omitempty"`                                                // with DONE: the answer was too long, and value has only the parts that other requests take from it
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -11683,6 +11716,13 @@ func (x *Result) GetVerdict() *Verdict {
 func (x *Result) GetByService() bool {
 	if x != nil {
 		return x.ByService
+	}
+	return false
+}
+
+func (x *Result) GetExcerpt() bool {
+	if x != nil {
+		return x.Excerpt
 	}
 	return false
 }
@@ -12421,11 +12461,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tpassed_at\x18\a \x01(\x04R\bpassedAt\x126\n" +
 	"\awritten\x18\b \x03(\v2\x1c.sluice.wire.ParticipantMarkR\awritten\x12\x18\n" +
 	"\aservers\x18\t \x03(\tR\aservers\x12\"\n" +
-	"\fbarred_alone\x18\xbc7 \x01(\bR\vbarredAlone\"\x90\x01\n" +
+	"\fbarred_alone\x18\xbc7 \x01(\bR\vbarredAlone\"\xe1\x01\n" +
 	"\aLogCall\x12;\n" +
 	"\fpending_call\x18\x01 \x01(\v2\x18.sluice.wire.PendingCallR\vpendingCall\x12\x1a\n" +
 	"\binformed\x18x \x01(\bR\binformed\x12,\n" +
-	"\abeneath\x18\xe8\a \x03(\v2\x11.sluice.wire.ToldR\abeneath\"&\n" +
+	"\abeneath\x18\xe8\a \x03(\v2\x11.sluice.wire.ToldR\abeneath\x12\x1f\n" +
+	"\brate_key\x18\xec@ \x01(\x06H\x00R\arateKey\x88\x01\x01\x12!\n" +
+	"\vunreachable\x18\xed@ \x01(\bR\vunreachableB\v\n" +
+	"\t_rate_key\"&\n" +
 	"\fErasingTools\x12\x16\n" +
 	"\x06routes\x18\x01 \x03(\tR\x06routes\"\xd5\a\n" +
 	"\vPendingCall\x12\x12\n" +
@@ -12969,14 +13012,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04send\x18\x02 \x01(\v2\x11.sluice.wire.SendR\x04send\"5\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\tR\x05owner\"\x8d\x02\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\"\xb9\x02\n" +
 	"\aPayload\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1c\n" +
 	"\targuments\x18\x02 \x01(\fR\targuments\x12\x12\n" +
 	"\x04hold\x18\x03 \x01(\fR\x04hold\x127\n" +
 	"\astrings\x18\xae\b \x01(\x0e2\x1c.sluice.wire.Payload.StringsR\astrings\x120\n" +
 	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\x12\x19\n" +
-	"\asubmits\x18\xe89 \x01(\tR\asubmits\"6\n" +
+	"\asubmits\x18\xe89 \x01(\tR\asubmits\x12*\n" +
+	"\x10referenced_paths\x18\xec@ \x03(\tR\x0freferencedPaths\"6\n" +
 	"\aStrings\x12\x10\n" +
 	"\fREAD_AS_JSON\x10\x00\x12\b\n" +
 	"\x04KEPT\x10\x01\x12\x0f\n" +
@@ -13166,10 +13210,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"\x06URGENT\x10\x01\x12\f\n" +
 	"\bDELIVERY\x10\x02\x12\r\n" +
-	"\tRETURNING\x10\x03\"N\n" +
+	"\tRETURNING\x10\x03\"p\n" +
 	"\tThrottled\x12\x1b\n" +
 	"\tslowed_us\x18\x01 \x01(\x03R\bslowedUs\x12$\n" +
-	"\x0eretry_after_us\x18\x02 \x01(\x03R\fretryAfterUs\"\x8f\x01\n" +
+	"\x0eretry_after_us\x18\x02 \x01(\x03R\fretryAfterUs\x12 \n" +
+	"\vturned_away\x18\xec@ \x01(\rR\n" +
+	"turnedAway\"\x8f\x01\n" +
 	"\x06Permit\x12\x18\n" +
 	"\agranted\x18\x01 \x01(\bR\agranted\x12\x17\n" +
 	"\await_us\x18\x02 \x01(\x03R\x06waitUs\x12\x1d\n" +
@@ -13215,7 +13261,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06grants\x18\xe7\x06 \x01(\rR\x06grants\x12*\n" +
 	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\x12\x1d\n" +
 	"\tthrottled\x18\xa6\t \x01(\rR\tthrottled\x12\x17\n" +
-	"\x06reason\x18\xa7\t \x01(\tR\x06reason\"\x9c\x05\n" +
+	"\x06reason\x18\xa7\t \x01(\tR\x06reason\"\xb7\x05\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -13235,7 +13281,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x13lowered_lifetime_ms\x18\x823 \x01(\x03R\x11loweredLifetimeMs\x12/\n" +
 	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\x12\x1e\n" +
 	"\n" +
-	"by_service\x18\xe89 \x01(\bR\tbyService\"?\n" +
+	"by_service\x18\xe89 \x01(\bR\tbyService\x12\x19\n" +
+	"\aexcerpt\x18\xec@ \x01(\bR\aexcerpt\"?\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04DONE\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\f\n" +
@@ -13801,6 +13848,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Query_OfferedBy)(nil),
 		(*Query_HasReached)(nil),
 	}
+	file_internal_transport_wire_log_proto_msgTypes[25].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[27].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[29].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[36].OneofWrappers = []any{}

@@ -4510,6 +4510,30 @@ func (m *LogCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Unreachable {
+		i--
+		if m.Unreachable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x86
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.RateKey != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.RateKey))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x86
+		i--
+		dAtA[i] = 0xe1
+	}
 	if len(m.Beneath) > 0 {
 		for iNdEx := len(m.Beneath) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Beneath[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -10506,6 +10530,19 @@ func (m *Payload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ReferencedPaths) > 0 {
+		for iNdEx := len(m.ReferencedPaths) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ReferencedPaths[iNdEx])
+			copy(dAtA[i:], m.ReferencedPaths[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReferencedPaths[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0x86
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if len(m.Submits) > 0 {
 		i -= len(m.Submits)
 		copy(dAtA[i:], m.Submits)
@@ -12081,6 +12118,15 @@ func (m *Throttled) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TurnedAway != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnedAway))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x86
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.RetryAfterUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryAfterUs))
 		i--
@@ -12503,6 +12549,20 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Excerpt {
+		i--
+		if m.Excerpt {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x86
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.UnsentMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsentMs))
@@ -15012,6 +15072,12 @@ func (m *LogCall) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RateKey != nil {
+		n += 11
+	}
+	if m.Unreachable {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -17335,6 +17401,12 @@ func (m *Payload) SizeVT() (n int) {
 	if l > 0 {
 		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.ReferencedPaths) > 0 {
+		for _, s := range m.ReferencedPaths {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -17905,6 +17977,9 @@ func (m *Throttled) SizeVT() (n int) {
 	if m.RetryAfterUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryAfterUs))
 	}
+	if m.TurnedAway != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.TurnedAway))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -18106,6 +18181,9 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.UnsentMs != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.UnsentMs))
+	}
+	if m.Excerpt {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -27943,6 +28021,37 @@ func (m *LogCall) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8300:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RateKey", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.RateKey = &v
+		case 8301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unreachable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unreachable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -42396,6 +42505,38 @@ func (m *Payload) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Submits = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8300:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReferencedPaths", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReferencedPaths = append(m.ReferencedPaths, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -46089,6 +46230,25 @@ func (m *Throttled) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnedAway", wireType)
+			}
+			m.TurnedAway = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnedAway |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -47374,6 +47534,26 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Excerpt", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Excerpt = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

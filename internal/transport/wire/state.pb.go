@@ -5937,7 +5937,8 @@ type RelayRow struct {
 	Leaving       bool                   `protobuf:"varint,3,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	Offers        *Offers                `protobuf:"bytes,260,opt,name=offers,proto3" json:"offers,omitempty"`
 	Detours       []*Detour              `protobuf:"bytes,4,rep,name=detours,proto3" json:"detours,omitempty"`
-	Sick          bool                   `protobuf:"varint,1150,opt,name=sick,proto3" json:"sick,omitempty"` // as its last HeartbeatBatch said
+	Sick          bool                   `protobuf:"varint,1150,opt,name=sick,proto3" json:"sick,omitempty"`              // as its last HeartbeatBatch said
+	Unreachable   []string               `protobuf:"bytes,8300,rep,name=unreachable,proto3" json:"unreachable,omitempty"` // the services that it cannot reach, as its latest LogCall for each said
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6012,6 +6013,13 @@ func (x *RelayRow) GetSick() bool {
 		return x.Sick
 	}
 	return false
+}
+
+func (x *RelayRow) GetUnreachable() []string {
+	if x != nil {
+		return x.Unreachable
+	}
+	return nil
 }
 
 // Detour says that a relay has handed back a job of a service, and has delivered none since.
@@ -6155,6 +6163,7 @@ type RateRow struct {
 	Probes         uint32                 `protobuf:"varint,15,opt,name=probes,proto3" json:"probes,omitempty"`                                        // the permits that it has had while paused,
 	BusyUs         int64                  `protobuf:"varint,12,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`                          // the time that its pause and its permits stand for, and
 	RisenUs        int64                  `protobuf:"varint,13,opt,name=risen_us,json=risenUs,proto3" json:"risen_us,omitempty"`                       // how far its rate has come along its curve
+	LastCallUs     int64                  `protobuf:"varint,8300,opt,name=last_call_us,json=lastCallUs,proto3" json:"last_call_us,omitempty"`          // when the latest reversible call that has been logged should have its permit
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -6297,6 +6306,13 @@ func (x *RateRow) GetBusyUs() int64 {
 func (x *RateRow) GetRisenUs() int64 {
 	if x != nil {
 		return x.RisenUs
+	}
+	return 0
+}
+
+func (x *RateRow) GetLastCallUs() int64 {
+	if x != nil {
+		return x.LastCallUs
 	}
 	return 0
 }
@@ -7183,7 +7199,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aSpanRow\x12\x12\n" +
 	"\x04span\x18\x01 \x01(\x04R\x04span\x12\x12\n" +
 	"\x04owed\x18\x02 \x01(\x03R\x04owed\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\x04R\x05first\"\xcf\x01\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\"\xf2\x01\n" +
 	"\bRelayRow\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x12\x1d\n" +
 	"\n" +
@@ -7191,7 +7207,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aleaving\x18\x03 \x01(\bR\aleaving\x12,\n" +
 	"\x06offers\x18\x84\x02 \x01(\v2\x13.sluice.wire.OffersR\x06offers\x12-\n" +
 	"\adetours\x18\x04 \x03(\v2\x13.sluice.wire.DetourR\adetours\x12\x13\n" +
-	"\x04sick\x18\xfe\b \x01(\bR\x04sick\"8\n" +
+	"\x04sick\x18\xfe\b \x01(\bR\x04sick\x12!\n" +
+	"\vunreachable\x18\xec@ \x03(\tR\vunreachable\"8\n" +
 	"\x06Detour\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\x04R\x05probe\"z\n" +
@@ -7200,7 +7217,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1a\n" +
 	"\bservices\x18\x02 \x03(\tR\bservices\x12\x19\n" +
 	"\bsince_us\x18\x03 \x01(\x03R\asinceUs\x12\x19\n" +
-	"\adropped\x18\x98C \x01(\tR\adropped\"\xd0\x03\n" +
+	"\adropped\x18\x98C \x01(\tR\adropped\"\xf3\x03\n" +
 	"\aRateRow\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x1e\n" +
@@ -7221,7 +7238,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x05taken\x18\v \x01(\x04R\x05taken\x12\x16\n" +
 	"\x06probes\x18\x0f \x01(\rR\x06probes\x12\x17\n" +
 	"\abusy_us\x18\f \x01(\x03R\x06busyUs\x12\x19\n" +
-	"\brisen_us\x18\r \x01(\x03R\arisenUs\"z\n" +
+	"\brisen_us\x18\r \x01(\x03R\arisenUs\x12!\n" +
+	"\flast_call_us\x18\xec@ \x01(\x03R\n" +
+	"lastCallUs\"z\n" +
 	"\bShelfRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06asleep\x18\x02 \x01(\x03R\x06asleep\x12\x16\n" +

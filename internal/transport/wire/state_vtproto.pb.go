@@ -5653,6 +5653,19 @@ func (m *RelayRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Unreachable) > 0 {
+		for iNdEx := len(m.Unreachable) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Unreachable[iNdEx])
+			copy(dAtA[i:], m.Unreachable[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unreachable[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0x86
+			i--
+			dAtA[i] = 0xe2
+		}
+	}
 	if m.Sick {
 		i--
 		if m.Sick {
@@ -5852,6 +5865,15 @@ func (m *RateRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastCallUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCallUs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x86
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Confirmed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Confirmed))
@@ -8382,6 +8404,12 @@ func (m *RelayRow) SizeVT() (n int) {
 	if m.Sick {
 		n += 3
 	}
+	if len(m.Unreachable) > 0 {
+		for _, s := range m.Unreachable {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8484,6 +8512,9 @@ func (m *RateRow) SizeVT() (n int) {
 	}
 	if m.Confirmed != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Confirmed))
+	}
+	if m.LastCallUs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.LastCallUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -22873,6 +22904,38 @@ func (m *RelayRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Sick = bool(v != 0)
+		case 8300:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unreachable", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unreachable = append(m.Unreachable, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23472,6 +23535,25 @@ func (m *RateRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Confirmed |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCallUs", wireType)
+			}
+			m.LastCallUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCallUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
