@@ -10,7 +10,7 @@ import (
 // The tail, the floors and a database's own rows all go by its service's name. So a history whose name has left the configuration
 // stays as it is, and passes to the service that has its url. That must show both floors, and answers for both losses. Otherwise:
 //
-//	A commits in "db", which is renamed "ledger"     B commits     a dump is restored     only B is named, and the replay succeeds
+//	A commits in "db", which is renamed "main"     B commits     a dump is restored     only B is named, and the replay succeeds
 
 // URLOf returns the digest of the url that a database has in some settings, or last had.
 func (t *Tail) URLOf(database string, settings *wire.Settings, timelines *Timelines) uint64 {
