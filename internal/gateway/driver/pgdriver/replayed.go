@@ -3,6 +3,7 @@ package pgdriver
 import (
 	"context"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -62,6 +63,11 @@ func (s *stepper) checkReplayed(ctx context.Context, w rowWrite) error {
 	case w.after == nil:
 		return s.checkReplayedDelete(ctx, u)
 	}
+	for i, c := range w.u.columns {
+		if (w.before == nil || slices.Contains(w.changed, i)) && c.mayReadClock(w.after[i]) {
+			return inexact("the column %s of %s is given a word such as now, and may get another time than it did", c.Name, w.u.resource())
+		}
+	}
 	var variable []string
 	list := query{sql: variableSQL, params: texts(w.u.Qualified), onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
 		variable = append(variable, string(c[0]))
@@ -73,6 +79,12 @@ func (s *stepper) checkReplayed(ctx context.Context, w rowWrite) error {
 		return inexact("the column %s of %s may get another default than it did", variable[i], w.u.resource())
 	}
 	return nil
+}
+
+// mayReadClock takes a column's JSON. A date or a time may also be within a range, a composite or an array.
+func (c *column) mayReadClock(json string) bool {
+	listsText := slices.Contains([]string{"_text", "_varchar", "_json", "_jsonb", "_bytea"}, c.BaseName)
+	return strings.Contains("DRCA", c.Category) && !listsText && relativeTime.MatchString(json)
 }
 
 func (w rowWrite) takesDefault(name string) bool {
