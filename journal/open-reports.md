@@ -30,7 +30,6 @@ One thing was seen and not traced. A `get` was twice repaired to an outdated val
 | job-queue-gets-a-tenth, wide-claims-exceed-their-tenth | Rests give a queue too little time, or writers |
 | starved-gateway-aborts-a-waiter-as-idle, result-collector-thrashes, sick-gateway-unexplained-stall | Starved nodes waste or abort work |
 | sound-work-is-refused | A second put of a row that a trigger has normalized is refused |
-| the console | It says some false things, such as "Nothing is parked" on an emptied second page |
 | the checks | Twenty-four tests and rules were loosened, or excuse too much. The worst lets any workflow end at its deadline |
 
 ## Checks that second readers found weaker

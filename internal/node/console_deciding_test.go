@@ -61,6 +61,9 @@ func TestADecisionShowsWhatItIsAndAwaitsItsOwnAnswer(t *testing.T) {
 	b.click("#confirm")
 	b.click("#cancel")
 	b.holds("it can be neither sent again nor taken back", `document.querySelectorAll("#judge[open] :is(#confirm, #cancel):disabled").length === 2`)
+	b.evaluate(`document.querySelector("#judge").addEventListener("close", () => window.wasClosed = true) ?? document.querySelector("#judge").close()`)
+	c.await("a second Escape has had its effect", func() bool { return b.evaluate("window.wasClosed") == "true" })
+	b.holds("it is open still", `document.querySelector("#judge[open]") !== null`)
 	b.evaluate("release()")
 	(<-decision).has("outcome.state", "COMMITTED")
 	c.await("its answer closes it", func() bool { return b.evaluate(`document.querySelector("dialog")`) == "null" })
@@ -97,10 +100,10 @@ func TestTheConsoleShowsAndSteersASubmissionInEachState(t *testing.T) {
 	}
 
 	open(longID("later"), ",'delay_ms':604800000")
-	b.sees("#state", "Submitted as book, and waiting, due at")
+	b.sees("#state", "Submitted as book, and waiting, due at", "needs a worker that offers book")
 	b.click("#state [data-action=CANCEL]")
 	b.enter("#steer [name=reason]", "withdrawn")
-	b.sees("#outcome", "withdrawn")
+	b.sees("#outcome", "failed: cancelled: withdrawn")
 
 	open(longID("now"), "")
 	b.sees("#state", "running")
@@ -141,6 +144,8 @@ func TestEveryParkedEffectCanBeReadAndReached(t *testing.T) {
 	b.click("#parked [data-action=DONE]")
 	b.sees("#resolve", "First ask pager", "in doubt", `page {"key":"two spaces 100"}`, c.curl("ListParked", "{'limit':101}").Get("parked.100.key").Str)
 	b.holds("it keeps both spaces", `document.querySelector("#resolve").innerText.includes("two  spaces")`)
+	b.click("#confirm")
+	b.sees("#parked", longID("99")) // since the second page is empty now
 }
 
 func TestNothingInTheConsoleMovesFromUnderItsUser(t *testing.T) {
@@ -162,6 +167,8 @@ func TestNothingInTheConsoleMovesFromUnderItsUser(t *testing.T) {
 		window.fetch = (url, request) => { asked += !!window.aims && url.endsWith("ListHistory"); return send(url, request) } })(setTimeout, fetch)`)
 	c.await("each list has had its turns", func() bool { return b.evaluate("turns > 30") == "true" })
 	b.holds("the list of finished workflows stands still", "asked <= 1")
+	b.evaluate(`setInterval(() => document.dispatchEvent(new PointerEvent("pointermove")), 50)`)
+	b.sees("#held-still", "Not updated")
 }
 
 func TestAMistypedTokenLeavesTheFormAndARightOneCanBeForgotten(t *testing.T) {
@@ -175,4 +182,31 @@ func TestAMistypedTokenLeavesTheFormAndARightOneCanBeForgotten(t *testing.T) {
 	if left := b.evaluate(`document.querySelector("#sign-out:not([hidden])").click() ?? sessionStorage.length`); left != "0" {
 		t.Error("the token is still kept")
 	}
+}
+
+func TestTheConsoleSaysNothingOfOneWorkflowThatIsAnothers(t *testing.T) {
+	t.Parallel()
+	c := startApproving(t)
+	b := c.browseOnALaptop()
+	for _, id := range []string{" sp ", "sp"} {
+		w := c.begin(id)
+		w.call("mail", fmt.Sprintf("{'key':'%d'}", len(id)))
+		w.ask()
+	}
+	b.sees("#approvals", `"key":"4"`, `"key":"2"`)
+	b.evaluate(`document.querySelector("#approvals [data-kind=APPROVE]").focus()`)
+	judge := func(more string) {
+		first := c.curl("ListApprovals", "{}").Get("pending.0")
+		c.curl("Judge", fmt.Sprintf("{'workflow':'%s','digest':'%s',%s}", first.Get("workflow").Str, first.Get("digest").Str, more))
+	}
+	judge("'kind':'APPROVE','by':'Ann'")
+	b.sees("#decisions", "Ann")
+	b.holds("Enter would not open the next request", `document.activeElement.tagName !== "BUTTON"`)
+	judge(`'kind':'DENY','reason':'no\u202eway'`)
+	b.enter("#find input", " sp ")
+	b.sees("#outcome", "approved by Ann")
+	b.enter("#find input", "sp")
+	b.sees("#outcome", `no\u{202e}way`)
+	b.evaluate(`location.hash = "workflow=" + "x".repeat(300)`)
+	b.sees("#outcome", "no id has over 256 bytes")
 }

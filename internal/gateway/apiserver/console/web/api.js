@@ -37,7 +37,13 @@ const troubles = new Map();
 // Nothing moves while somebody aims, or a click would land on another row.
 const aimMs = 1500;
 let aimedAt = -aimMs;
-document.addEventListener("pointermove", () => (aimedAt = performance.now()));
+let aimedSince;
+const aims = () => performance.now() - aimedAt < aimMs;
+document.addEventListener("pointermove", () => {
+  if (!aims()) aimedSince = performance.now();
+  aimedAt = performance.now();
+  $("held-still").hidden = aimedAt - aimedSince < refreshMs;
+});
 
 // keep runs refresh a second after it last ended, while the page is visible. It returns what runs it at once.
 export function keep(refresh) {
@@ -53,7 +59,10 @@ export function keep(refresh) {
     document.body.classList.toggle("stale", reasons !== "");
   };
   const loop = async () => {
-    if (!document.hidden && performance.now() - aimedAt >= aimMs) await once();
+    if (!document.hidden && !aims()) {
+      $("held-still").hidden = true;
+      await once();
+    }
     setTimeout(loop, refreshMs);
   };
   loop();

@@ -9,7 +9,7 @@ const pageSize = 20;
 const labels = { APPROVE: "Approve", DENY: "Deny" };
 
 function describe(e) {
-  const when = e.tier === "reversible" ? "made; a no undoes it" : `at the commit${e.hold ? `; ${e.hold} is made` : ""}`;
+  const when = e.tier === "reversible" ? "made; a no undoes it. If it has been undone for a rival, a yes makes it again" : `at the commit${e.hold ? `; ${e.hold} is made` : ""}`;
   return html("div", { class: "effect" }, html("b", { class: e.needs_approval ? "amber" : "" }, e.tool), e.referenced_as ? ` ${e.referenced_as} ` : " ",
     json(e.arguments), span("faint", ` ${when}`));
 }
@@ -22,8 +22,8 @@ const pages = pager("approvals-count", pageSize, (a) => a.position, () => refres
 
 const refresh = keep(async () => {
   const { pending, decisions } = await call("ListApprovals", { after: pages.after(), limit: pageSize });
-  const buttons = (a) => Object.entries(labels).map(([kind, label]) => button(label, { "data-kind": kind }, () => judge(a, kind, "")));
-  pages.shown(pending);
+  const buttons = (a) => Object.entries(labels).map(([kind, label]) => button(label, { "data-kind": kind, "data-about": a.digest }, () => judge(a, kind, "")));
+  if (!pages.shows(pending)) return;
   $("approvals-panel").hidden = pending.length + decisions.length === 0;
   table("approvals", ["Workflow", "Effects", "Waited", "Left", ""], pending.map((a) =>
     [link(a.workflow), a.preview.effects.map(describe), duration(a.age_ms), duration(a.left_ms), buttons(a)]), "Nothing waits for approval.");

@@ -25,7 +25,8 @@ export function decide({ id, verb, subject, colour, body, fields, act }) {
   const title = html("h2", { tabindex: -1, autofocus: "", class: colour }, `${verb}: ${subject}`);
   const form = html("form", {}, title, html("div", { class: "stake" }, ...body), controls);
   const dialog = html("dialog", { id }, form);
-  cancel.onclick = dialog.onclose = () => dialog.remove();
+  cancel.onclick = () => dialog.remove();
+  dialog.onclose = () => (controls.disabled && dialog.isConnected ? dialog.showModal() : dialog.remove()); // a second Escape cannot be refused
   dialog.oncancel = () => !controls.disabled;
   form.onsubmit = async (event) => {
     event.preventDefault();

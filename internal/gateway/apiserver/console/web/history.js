@@ -6,7 +6,7 @@ import { $, clock, duration, html, link, person, replace, row, span, table, visi
 const pageSize = 50;
 
 // ending uses the words of the filter by state.
-function ending({ state, declined, error }) {
+export function ending({ state, declined, error }) {
   if (state === "COMMITTED") return state;
   return declined ? "DECLINED" : ["DENIED", "FAILED"].includes(error?.code) ? "FAILED" : "ABORTED";
 }
@@ -72,7 +72,7 @@ const section = (title, headings, rows) =>
 
 function describeAnswer({ kind, value, error }, whenUnknown) {
   if (kind === "OK") return json(value ?? null);
-  if (kind === "HELD") return span("faint", "held until the commit");
+  if (kind === "HELD") return span("faint", "held: only a delivery shows that it was sent");
   return error ? span("long", word(kind), `: ${error.message ?? ""}`) : span("faint", whenUnknown);
 }
 
@@ -118,7 +118,7 @@ export function drawDetails({ outcome, runs, deliveries, parked, resolutions, mi
     ...runs.flatMap(describeRun),
     ...(deliveries.length > 0 ? section(["Deliveries"], ["Effect", "Call", "Arguments", "Result", "Took"], deliveries.map(describeDelivery)) : []),
     ...(late.owed.length > 0 ? section(["Still owed"], ["Effect", "Call", "State", "Failed tries", "Last error"], late.owed.map(describeOwed)) : []),
-    ...late.services.map((s) => note(`Service ${s.name}: `, describeTrouble(s))),
+    ...late.services.filter((s) => late.owed.some((e) => e.service === s.name)).map((s) => note(`Service ${s.name}: `, describeTrouble(s))),
     ...resolutions.map((r) => note(`At ${clock(r.wall_ms)}, ${person(r.by)} resolved effect ${r.effect}: `, word(r.action))),
     ...parked.map((e) => note(span("red", `Held up by effect ${e.effect} of `), link(e.workflow), span("red", `, which is parked: ${e.reason ?? ""}`))),
     ...(none ? [note("No details were found. They are recorded only for the workflows that the configuration names under [history].")] : []),

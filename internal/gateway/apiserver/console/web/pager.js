@@ -2,7 +2,8 @@
 
 import { $, html } from "./view.js";
 
-// pager adds its buttons to a heading. refresh must ask for `after()`, and tell `shown` what it got.
+// pager adds its buttons to a heading. refresh must ask for `after()`, and tell `shows` what it got.
+// That is false for a later page that has emptied, and turns back.
 export function pager(id, pageSize, position, refresh) {
   const starts = [];
   let last;
@@ -20,10 +21,16 @@ export function pager(id, pageSize, position, refresh) {
   return {
     after: () => starts.at(-1),
     reset: () => starts.splice(0),
-    shown(items) {
+    shows(items) {
+      if (items.length === 0 && starts.length > 0) {
+        starts.pop();
+        refresh();
+        return false;
+      }
       last = items.length > 0 && position(items.at(-1));
       previous.hidden = starts.length === 0;
       next.hidden = items.length < pageSize;
+      return true;
     },
   };
 }

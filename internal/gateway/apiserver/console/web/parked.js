@@ -40,9 +40,9 @@ function resolve(e, action) {
 const pages = pager("parked-count", pageSize, (e) => e.effect, () => refresh());
 
 const refresh = keep(async () => {
-  const buttons = (e) => span("choices", ...actionsFor(e).map((action) => button(actions[action].label, { "data-action": action }, () => resolve(e, action))));
+  const buttons = (e) => span("choices", ...actionsFor(e).map((action) => button(actions[action].label, { "data-action": action, "data-about": json(e.effect) }, () => resolve(e, action))));
   const { parked } = await call("ListParked", { after: pages.after(), limit: pageSize });
-  pages.shown(parked);
+  if (!pages.shows(parked)) return;
   table("parked", ["Effect", "Workflow", "Call", "Key", "Why", "Followers", ""], parked.map((e) => [
     e.effect, link(e.workflow), span("long", `${tool(e)} to ${e.service}\n`, json(e.arguments ?? null)),
     span("long", ...key(e)), span("long", ...why(e)), e.followers.length, buttons(e),

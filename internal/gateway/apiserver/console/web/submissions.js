@@ -36,10 +36,11 @@ function steer(s, action) {
 }
 
 const buttons = (s) => [listens(s) && s.after === "SIGNAL" && "SIGNAL", { PAUSED: "ANSWER", PARKED: "RETRY" }[s.state], "CANCEL"].filter(Boolean).map((action) =>
-  button(actions[action].verb, { "data-action": action }, () => steer(s, action)));
+  button(actions[action].verb, { "data-action": action, "data-about": s.workflow }, () => steer(s, action)));
 
 export const describeSubmission = (s) =>
-  [html("p", {}, `Submitted as ${s.name}, and `, state(s), ["ASLEEP", "WAITING"].includes(s.state) && s.due_ms > 0 ? `, due at ${clock(s.due_ms)} ` : " ", ...buttons(s)), note(s)];
+  [html("p", {}, `Submitted as ${s.name}, and `, state(s), ["ASLEEP", "WAITING"].includes(s.state) && s.due_ms > 0 ? `, due at ${clock(s.due_ms)}` : "",
+    s.state === "WAITING" ? `. It needs a worker that offers ${s.name}. ` : " ", ...buttons(s)), note(s)];
 
 const pages = pager("submissions-count", pageSize, (s) => s.position, () => refresh());
 
@@ -47,9 +48,9 @@ const refresh = keep(async () => {
   const onlyParked = $("parked-submissions").checked;
   const { submissions } = await call("ListSubmissions", { after: pages.after(), limit: pageSize, state: onlyParked ? "PARKED" : undefined });
   if (submissions.length > 0) $("submissions-panel").hidden = false;
-  pages.shown(submissions);
+  if (!pages.shows(submissions)) return;
   table("submissions", ["Workflow", "Name", "State", "Due", "Key", "Priority", "Worker", "Starts", "Steps", "Question, or last failure", ""], submissions.map((s) =>
-    [link(s.workflow), s.name, state(s), s.due_ms > 0 ? clock(s.due_ms) : "", visible(s.key ?? ""), priority(s), s.worker, s.starts, s.steps, note(s), buttons(s)]), "None is waiting or running.");
+    [link(s.workflow), s.name, state(s), s.due_ms > 0 ? clock(s.due_ms) : "", span("name", visible(s.key ?? "")), priority(s), s.worker, s.starts, s.steps, note(s), buttons(s)]), "None is waiting or running.");
 });
 
 $("parked-submissions").onchange = () => {

@@ -2,9 +2,12 @@
 
 export const $ = (id) => document.getElementById(id);
 
+const spell = (c) => `\\u{${c.codePointAt(0).toString(16)}}`;
+const inOrder = (child) => (typeof child === "string" ? child.replace(/\p{Bidi_Control}/gu, spell) : child);
+
 function fill(node, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) node.setAttribute(name, value);
-  node.append(...children);
+  node.append(...children.map(inOrder));
   return node;
 }
 
@@ -14,7 +17,7 @@ export const svg = (tag, attributes, ...children) =>
 export const span = (name, ...children) => html("span", { class: name }, ...children);
 
 // visible spells out the characters that would hide or reorder an agent's text.
-export const visible = (text) => text.replace(/(?! )[\p{C}\p{Z}]/gu, (c) => `\\u{${c.codePointAt(0).toString(16)}}`);
+export const visible = (text) => text.replace(/(?! )[\p{C}\p{Z}]/gu, spell);
 export const json = (value) => visible(JSON.stringify(value));
 export const link = (workflow) => (workflow ? html("a", { class: "name", href: `#${new URLSearchParams({ workflow })}` }, visible(workflow)) : "");
 export const button = (label, attributes, onclick) => Object.assign(html("button", attributes, label), { onclick });
@@ -33,6 +36,7 @@ export const clock = (ms) => `${new Date(ms).toLocaleString("sv")}.${String(ms %
 export const row = (tag, cells) => html("tr", {}, ...cells.map((cell) => html(tag, {}, ...[cell ?? ""].flat())));
 
 // patch changes only what differs, so that a selection, the focus, a scrolled box and a click all survive a refresh.
+// A button names its subject in data-about, so that it is replaced, and loses the focus, when another row takes its place.
 function patch(parent, fresh) {
   const shown = [...parent.childNodes];
   fresh.forEach((next, i) => {

@@ -1,9 +1,9 @@
 // Open workflows, and the panel of one workflow.
 
 import { call, keep } from "./api.js";
-import { drawDetails } from "./history.js";
+import { drawDetails, ending } from "./history.js";
 import { describeSubmission } from "./submissions.js";
-import { $, duration, html, json, link, replace, span, svg, table, visible, word } from "./view.js";
+import { $, duration, html, json, link, person, replace, span, svg, table, visible, word } from "./view.js";
 
 export const pageSize = 100;
 
@@ -34,10 +34,12 @@ async function stateOf(workflow) {
   return { summary: describeOutcome(outcome), more: outcome.result === undefined ? [] : [span("long", "Its result: ", json(outcome.result))] };
 }
 
-function describeOutcome({ state, epoch, error, approved_by }) {
-  if (state === "COMMITTED") return `committed at epoch ${epoch}${approved_by ? `, approved by ${approved_by}` : ""}`;
-  if (state === "ABORTED") return `aborted: ${error?.message ?? ""}`;
-  return state === "OPEN" ? "open" : "not in the log";
+const unknown = "not in the log";
+
+function describeOutcome({ state, epoch, error, declined, approved_by }) {
+  if (state === "COMMITTED") return `committed at epoch ${epoch}${approved_by ? `, approved by ${person(approved_by)}` : ""}`;
+  if (state === "ABORTED") return `${ending({ state, declined, error }).toLowerCase()}: ${error?.message ?? ""}`;
+  return state === "OPEN" ? "open" : unknown;
 }
 
 function drawTimeline({ events: seen, kept_ms }) {
@@ -76,11 +78,13 @@ async function followWaits(first) {
   return { attempts, parked: [...parked.values()] };
 }
 
+const maxIdBytes = 256;
 const chosen = () => new URLSearchParams(location.hash.slice(1)).get("workflow");
 
 const refreshWorkflow = keep(async () => {
   const workflow = chosen();
   if (!workflow) return;
+  if (new TextEncoder().encode(workflow).length > maxIdBytes) return replace("outcome", `no id has over ${maxIdBytes} bytes`);
   const show = (method, draw) => call(method, { workflow }).then((answer) => workflow === chosen() && draw(answer));
   await Promise.all([
     show("GetTimeline", drawTimeline),
@@ -110,7 +114,10 @@ function openWorkflow() {
 openWorkflow();
 window.onhashchange = openWorkflow;
 document.addEventListener("click", ({ target }) => target.hash && target.hash === location.hash && $("workflow").scrollIntoView());
-$("find").onsubmit = (event) => {
+// Spaces come with a pasted id, unless a workflow really has them.
+$("find").onsubmit = async (event) => {
   event.preventDefault();
-  location.hash = new URLSearchParams({ workflow: event.target.workflow.value.trim() });
+  const typed = event.target.workflow.value;
+  const exact = typed === typed.trim() || (await stateOf(typed).then(({ summary }) => summary !== unknown, () => false));
+  location.hash = new URLSearchParams({ workflow: exact ? typed : typed.trim() });
 };
