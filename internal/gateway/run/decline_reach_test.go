@@ -17,6 +17,12 @@ func (f *company) Reach(context.Context, time.Time, *catalog.Tool) driver.Reach 
 	return driver.Reach{Known: !f.reachesAll, RowsStandAlone: f.rowsStandAlone}
 }
 
+func (f *company) Overwrites(ctx context.Context, deadline time.Time, tool *catalog.Tool) driver.Reach {
+	return f.Reach(ctx, deadline, tool)
+}
+
+var _ driver.Surveyor = (*company)(nil)
+
 func TestADeclineIsRehearsedOnlyIfAWriteCanReachAnAnswer(t *testing.T) {
 	const tools = `restock = { records = "item", key = "{key}", op = "add", amount = "n" }`
 	for _, story := range []struct {

@@ -54,7 +54,13 @@ func (t *Attempt) askWhichAddsCallCode(ctx context.Context) {
 	}
 }
 
-func tableOf(records *catalog.Records) string { return records.Table.Name[len(records.Table.Name)-1] }
+// tableOf names a collection's table. A store without tables keeps each collection apart.
+func tableOf(records *catalog.Records) string {
+	if records.Table == nil {
+		return records.Name
+	}
+	return records.Table.Name[len(records.Table.Name)-1]
+}
 
 // sharedTables returns the tables that c may overwrite and a read may use. That is none until a review has asked about both.
 func (t *Attempt) sharedTables(c, read *Call) driver.Reach {
@@ -212,6 +218,10 @@ func (c *Call) isGivenKeyOf(read *Call) bool {
 // keySegments returns the values of the key columns of c's record.
 func (c *Call) keySegments() []string {
 	records := c.Tool.Records
-	segments, _ := records.Table.Segments(strings.TrimPrefix(c.Resources[0], records.Name+"/")) // a bound call's key has them all
+	key := strings.TrimPrefix(c.Resources[0], records.Name+"/")
+	if records.Table == nil {
+		return []string{key}
+	}
+	segments, _ := records.Table.Segments(key) // a bound call's key has them all
 	return segments
 }
