@@ -177,3 +177,9 @@ The worker loses its lease of three seconds before its first call, so the workfl
 
 The test was wrong to assume two starts. It now asks the cluster how many there were, and demands exactly one retraction for each after the first. Its lease and its other checks are unchanged.
 A lease that is lost later, after the charge, would still fail it.
+
+## Two conversations with one call id
+
+`test_conversations_side_by_side_are_told_apart_though_their_calls_have_one_id` once aborted on a starved machine, with "the result of buy was replaced". **The adapter was wrong.**
+If both calls had ended before either model was asked again, one conversation's result was taken for the other's, reworded. A result now belongs to the call in its own conversation.
+The test waits for both calls, so it always has that order.

@@ -361,7 +361,9 @@ def test_conversations_side_by_side_are_told_apart_though_their_calls_have_one_i
 
     def clerk(text):
         ask = asking(*[calling("buy", {"text": text})] * 2, "Done.")
-        loop = StateGraph(MessagesState).add_node("model", lambda state: (ask(state), abreast.wait())[0])
+        loop = StateGraph(MessagesState).add_node(
+            "model", lambda state: (abreast.wait(), ask(state), abreast.wait())[1]
+        )
         return looping(loop.add_node(ToolNode(tools(buy)))).compile()
 
     graph = StateGraph(MessagesState).add_node("done", lambda _: middleware.finish())

@@ -223,6 +223,9 @@ class AgentRun:
         self.responses.keep()
         with self.all.lock:
             for call in self.open_calls.misreported(prompt, self.spells):
+                known = self._conversation(prompt)
+                if call.turn not in known and any(turn.has(call.id) for turn in known):
+                    continue  # the result is that of a call with the same id, in a conversation beside its own
                 self.abort(
                     f"the result of {call.tool} was replaced, so the model cannot know what it changed. "
                     "Pass such a result on as it is, or reject the call before it is made"
