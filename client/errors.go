@@ -59,7 +59,8 @@ func (e *CommitRefusedError) Error() string { return e.Cause.Error() }
 func (e *CommitRefusedError) Unwrap() error { return e.Cause }
 
 // UnknownOutcomeError says that the context ended, or the client was closed, while
-// a commit was unanswered. The workflow may have committed, or may yet. Run the
+// a commit was unanswered, or that another run of the id waits to commit.
+// The workflow may have committed, or may yet. Run the
 // same id again to settle it, or ask [Client.Outcome].
 type UnknownOutcomeError struct {
 	Workflow string

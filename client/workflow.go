@@ -251,6 +251,11 @@ func (w *workflow) merge(endings []ending) ending {
 	for _, end := range endings[1:] {
 		merged.err = errors.Join(merged.err, end.err)
 	}
+	// Only the last abort counts, since an earlier one may tell of a seal of these very branches.
+	last := slices.MaxFunc(endings, func(a, b ending) int { return cmp.Compare(a.outcome.GetEpoch(), b.outcome.GetEpoch()) })
+	if last.outcome.GetIdUndecided() {
+		merged.err = &UnknownOutcomeError{Workflow: w.ID, Cause: merged.err}
+	}
 	return merged
 }
 

@@ -62,6 +62,7 @@ type Runtime struct {
 	Queue          time.Duration
 	RecordMemory   time.Duration
 	OutcomeMemory  time.Duration
+	IDMemory       time.Duration // 0 for the replicas' default
 }
 
 // Service is something outside that tools call.
@@ -290,6 +291,7 @@ func (c *Catalog) Settings() *wire.Settings {
 		QueueUs:         c.Runtime.Queue.Microseconds(),
 		RecordMemoryUs:  c.Runtime.RecordMemory.Microseconds(),
 		OutcomeMemoryUs: c.Runtime.OutcomeMemory.Microseconds(),
+		IdMemoryUs:      c.Runtime.IDMemory.Microseconds(),
 		MaxOpen:         uint32(c.Runtime.MaxClusterOpen),
 		MaxKeptMib:      uint32(c.Runtime.MaxKeptMiB),
 		MaxApprovals:    uint32(c.Runtime.MaxApprovals),

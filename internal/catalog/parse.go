@@ -93,6 +93,9 @@ func parseRuntime(t *table) Runtime {
 		RecordMemory:   t.duration("record_memory", 30*time.Second, time.Millisecond, day),
 		OutcomeMemory:  t.duration("outcome_memory", day, time.Second, 3650*day),
 	}
+	if t.has("id_memory") {
+		runtime.IDMemory = t.duration("id_memory", day, time.Second, 3650*day)
+	}
 	if t.has("max_kept_mib") {
 		runtime.MaxKeptMiB = t.integer("max_kept_mib", 1, 1, 1<<20)
 	}

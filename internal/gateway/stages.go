@@ -24,7 +24,7 @@ func (g *Gateway) Signal(ctx context.Context, r *api.SignalRequest) (*api.Signal
 	}
 	inexact, exact := g.Runner.DigestsToLog(r.Workflow, "", value)
 	signal := &wire.Signal{ValueJson: value, Digest: cmp.Or(exact, inexact)}
-	reply, err := wire.UnlessRefused(g.LeaderClient.Do(ctx, &wire.Command{Attempt: &wire.Attempt{Workflow: r.Workflow}, Body: &wire.Command_Signal{Signal: signal}}))
+	reply, err := wire.UnlessRefused(g.LeaderClient.Do(ctx, &wire.Command{Attempt: &wire.Attempt{Workflow: r.Workflow, ForSignal: true}, Body: &wire.Command_Signal{Signal: signal}}))
 	if err != nil {
 		return nil, err
 	}

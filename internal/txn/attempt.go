@@ -292,6 +292,7 @@ func (m *Machine) remember(t *attempts.Attempt, decision *api.Outcome, tools wir
 	row.Tools, row.Name = tools, m.submittedName(t.Id)
 	if decision.State == api.Outcome_COMMITTED {
 		row.LastEffect = m.log.Position
+		m.addTombstone(t.Id.Workflow, row)
 	}
 	if outcome.Final(decision) {
 		submission := m.submissions.Get(t.Id.Workflow)

@@ -423,6 +423,7 @@ func (m *Machine) enterNextLevel(erasing *wire.ErasingTools) {
 		m.submissions.LeaveLevel3()
 	}
 	if now == 4 {
+		m.log.WasAtLevel4 = true
 		m.tail.FollowRenames(m.log.Settings, m.log.Settings, m.timelines)
 	}
 }

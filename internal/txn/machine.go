@@ -275,7 +275,7 @@ func (m *Machine) blank() *wire.Reply {
 func (m *Machine) answer(gateway uint64, command *wire.Command, r *wire.Reply) {
 	if r != nil && !m.withholdsAbort(gateway, command, r) && m.reply != nil {
 		r.Id = command.Id
-		m.reply(gateway, m.marked(r))
+		m.reply(gateway, m.marked(m.warnIfUndecided(command.Attempt, r)))
 	}
 }
 

@@ -81,9 +81,11 @@ func (m *Machine) endAsCommitted(row *submissions.Row, resultJSON string) *wire.
 		State: api.Outcome_COMMITTED, Epoch: m.log.Next(), ResultJson: strings.Clone(resultJSON),
 		AnswerDigests: row.AnswerDigests, SignalDigest: submissions.SignalDigest(row),
 	}
-	m.dispatch.Remember(row.Workflow, &wire.OutcomeRow{
+	commit := &wire.OutcomeRow{
 		Outcome: done, Digest: row.Digest, ExactDigest: row.ExactDigest, ExpiresUs: m.log.ClockUs + m.log.Settings.OutcomeMemoryUs, Name: row.Name,
-	})
+	}
+	m.addTombstone(row.Workflow, commit)
+	m.dispatch.Remember(row.Workflow, commit)
 	m.submissions.End(row.Workflow, done)
 	return m.blank()
 }

@@ -14,7 +14,7 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 	if id := q.GetUnlessDecided(); id != nil && m.attempts.Get(id) == nil {
 		if _, ended := m.find(id); ended.GetOutcome() != nil {
 			ended.Id, ended.ClockUs = q.Id, m.log.ClockUs
-			return m.marked(ended)
+			return m.marked(m.warnIfUndecided(id, ended))
 		}
 		if expired := m.dispatch.CheckLookup(q.Lookup, m.log.OutcomeHorizon); expired != nil {
 			expired.Id, expired.ClockUs = q.Id, m.log.ClockUs

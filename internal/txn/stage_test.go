@@ -11,6 +11,8 @@ import (
 
 func (w *world) signal(id, value string) {
 	f, signal := w.flow(id+".0"), &wire.Signal{ValueJson: value, Digest: uint64(w.number(value))}
+	f.id.ForSignal = true
+	defer func() { f.id.ForSignal = false }()
 	command := &wire.Command{Attempt: f.id, Body: &wire.Command_Signal{Signal: signal}}
 	var handle func(*wire.Reply)
 	handle = func(r *wire.Reply) {

@@ -7,6 +7,7 @@ import (
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/claims"
+	"sluice/internal/txn/outcome"
 )
 
 // While an id has an intent, its other attempts wait for the verdict (W27). None has its seal judged, and
@@ -61,4 +62,15 @@ func (m *Machine) withholdsAbort(gateway uint64, command *wire.Command, reply *w
 		m.answer(dropped.Gateway, dropped.Command, moved(holder))
 	}
 	return true
+}
+
+// warnIfUndecided marks the news of an abort while another attempt's seal waits, so that its caller reports no "no" for the id.
+// That news cannot be withheld as it is during an intent, since a seal may wait hours for a person. id may be nil.
+func (m *Machine) warnIfUndecided(id *wire.Attempt, reply *wire.Reply) *wire.Reply {
+	if reply.GetOutcome().GetState() != api.Outcome_ABORTED || id == nil || !m.anotherMayCommit(id) {
+		return reply
+	}
+	warned := wire.Copy(reply)
+	warned.Outcome = outcome.Undecided(reply.Outcome)
+	return warned
 }

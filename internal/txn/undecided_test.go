@@ -1,10 +1,9 @@
 package txn
 
 import (
-	"strings"
 	"testing"
 
-	"sluice/internal/lab/knownbug"
+	"sluice/api"
 	"sluice/internal/transport/wire"
 )
 
@@ -22,12 +21,21 @@ func TestABeginIsToldOfAnotherAttemptsWaitingSeal(t *testing.T) {
 }
 
 func TestARerunIsNotToldNoWhileTheFirstSealWaits(t *testing.T) {
-	if knownbug.Open(t, "rerun-aborts-while-the-first-seal-waits", "was told no") {
-		return
-	}
 	w := newWorld(t)
-	story := w.playSeam(sealBehindACall...) + w.playSeam("a.2: decline", "b: abort", "drain")
-	if strings.Contains(story, "a.2: aborted") && strings.Contains(story, "a: committed") {
-		t.Errorf("the id committed after its caller was told no:\n%s", story)
+	abort := func(attempt string) (told *api.Outcome) {
+		body := &wire.Command_Abort{Abort: &wire.Abort{Reason: api.Errorf(api.Error_REQUESTED, "no")}}
+		w.log(1, &wire.Command{Attempt: w.flow(attempt).id, Body: body}, func(r *wire.Reply) { told = r.Outcome })
+		return told
+	}
+	w.playSeam(sealBehindACall...)
+	for _, when := range []string{"at first", "when it asks again"} {
+		if told := abort("a.2"); told.GetState() != api.Outcome_ABORTED || !told.GetIdUndecided() {
+			t.Errorf("the rerun is told %v %s", told, when)
+		}
+	}
+	for _, attempt := range []string{"a", "a.2"} {
+		if told := abort(attempt); told.GetState() != api.Outcome_ABORTED || told.GetIdUndecided() {
+			t.Errorf("%s is told %v when no seal waits", attempt, told)
+		}
 	}
 }

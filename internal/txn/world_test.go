@@ -83,7 +83,7 @@ func newWorld(t testing.TB) *world {
 		flows: map[string]*flow{}, workers: map[string]uint64{}, service: map[string]*stored{}, serial: map[string][]byte{},
 		settings: &wire.Settings{
 			LeaseUs: 3e6, RelayLeaseUs: 2e6, IdleUs: 30e6, BudgetUs: 250e3, QueueUs: 3e6,
-			RecordMemoryUs: 30e6, OutcomeMemoryUs: 3600e6, MaxOpen: 100, MaxApprovals: 100,
+			RecordMemoryUs: 30e6, OutcomeMemoryUs: 3600e6, IdMemoryUs: 3600e6, MaxOpen: 100, MaxApprovals: 100,
 		},
 	}
 	w.twin = Load(w.twinStore)

@@ -1,28 +1,34 @@
 # old-id-runs-again: a late retry charges again
 
-**Open.** A model that read the documents found it.
+**Fixed,** by default in a new cluster, and by an upgrade step in an older one. A model that read the documents found it.
 
 ## How it showed
 
-By reading. An id that is run or submitted again after `outcome_memory`, without `first_tried`, commits again.
+By reading. An id that was run or submitted again after `outcome_memory`, without `first_tried`, committed again.
 
 ## Cause
 
-An id is known only by its outcome, which expires.
+An id was known only by its outcome, which expires.
 
-## What was tried
+## Fix
 
-A trial build never expired a commit's row. That takes `outcome_memory` away: results stay for good, and the disk has no bound. Both scripts that were run on it broke while they waited for a result to be forgotten, this bug's and that of [added-home-revives-an-expired-outcome](added-home-revives-an-expired-outcome.md). It was not kept.
+A commit also leaves a tombstone: a second row in its home, with no result. It lasts for `id_memory`, and answers `FORGOTTEN` to a Begin, a Submit and a commit's submission. An old map of homes is kept for as long as its tombstones are.
 
-## What is left to try
+| question | options | choice |
+| --- | --- | --- |
+| what is kept | the outcome, for good; a tombstone | A trial build kept outcomes. That took `outcome_memory` away, and the disk had no bound |
+| which ids | those that an SDK says were chosen; all but derived ones | All. A plain HTTP caller and an SDK of 0.3.0 say nothing, and a made-up id is retried too, after an unknown outcome |
+| the bound | time alone; time and number | At 3,000 commits a second, 30 days are 7.8 billion ids. So the default keeps the last 300 million of each home, which at that rate are only 28 hours with one home. A setting is taken at its word |
+| older clusters | refuse there too; wait for the setting | 0.3.0 documents that an id is new again. A program that relies on that sends the very bytes of a late retry, so no default serves both. The upgrade steps say to set it |
 
-A mark that outlives the result, and answers `FORGOTTEN`. At 3,000 workflows a second, 30 days are 7.8 billion ids, or 124 GB at 16 bytes each. So it needs all of these:
+A first version knew a signal by its lack of an input. The tests' submissions had none either, so a signal now says what it is.
 
-- Each SDK says whether it has made the id up, so that only chosen ids get a mark.
-- The marks have a bound of their own, as those of ended stages have.
-- An old map of homes is kept for as long as its marks are.
-- An upgrade step, since 0.3.0 documents that an id is new again. The second script above relies on that, and needs a port.
+## Cost
+
+One more row for each commit, and one more look-up for each new id. After `homes add`, look-ups ask the earlier homes for `id_memory`, and not for a day.
+An id still runs again after `id_memory`, since no finite disk remembers every id. `first_tried` covers that.
 
 ## Test
 
-The script `connectors/old_id_runs_again.py`, which CI expects to fail.
+`TestAnIDThatHasCommittedIsRefusedAfterItsOutcomeHasExpired` and its neighbours, `TestOnlyTheDefaultsTombstonesAreBoundedInNumber`, and the script `connectors/old_id_runs_again.py`.
+The tests that use an id again on purpose now set `id_memory` to their `outcome_memory`.

@@ -1,6 +1,6 @@
 # rerun-aborts-while-the-first-seal-waits: a second run is told no, and the first then commits
 
-**Open.** It is what remains of [rerun-times-out-and-then-it-commits](rerun-times-out-and-then-it-commits.md). A model that fixed that bug found it by reading.
+**Fixed.** It is what remains of [rerun-times-out-and-then-it-commits](rerun-times-out-and-then-it-commits.md). A model that fixed that bug found it by reading.
 
 ## How it shows
 
@@ -19,8 +19,16 @@ For a second run that does get its answer, two rules were rejected without being
 - To withhold the answer until the seal is decided. A seal can wait hours for a person, and the losers of its race would wait with it.
 - To abort the first attempt too. The log cannot tell a rerun from a losing branch, which must not end the winner.
 
-An abort's outcome could say that another seal waits, and each SDK could report an unknown outcome unless that seal is its own branch's. That has not been built.
+## Fix
+
+The answer that tells an attempt of its abort says `id_undecided` if another attempt's seal waits. Each SDK then reports an unknown outcome, with the run's own error as its cause.
+It looks only at the abort with the highest epoch, once all of its branches have ended. So no list of attempts is needed to tell a sibling's seal from a stranger's.
+
+## Cost
+
+Of two callers that run one id at once, the one that declines no longer gets its own error directly.
+An SDK of 0.3.0 ignores the mark. A seal that reaches the log only after the abort counts as a later run, which may commit as any later run may.
 
 ## Test
 
-`TestARerunIsNotToldNoWhileTheFirstSealWaits`, which CI expects to fail.
+`TestARerunIsNotToldNoWhileTheFirstSealWaits`, and `rerunBesideAWaitingSeal` and `branchBesideItsSiblingsSeal` in sdk/scenarios, which all three SDKs play.

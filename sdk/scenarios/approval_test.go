@@ -13,6 +13,8 @@ func testApproval(t *testing.T, binary string, command []string) {
 	r := startRunner(t, command, rig.GatewayList())
 	approvalThroughKillsAndARepair(stage{r, rig, shop, "approved"})
 	denial(stage{r, rig, shop, "denied"})
+	rerunBesideAWaitingSeal(stage{r, rig, shop, "rerun"})
+	branchBesideItsSiblingsSeal(stage{r, rig, shop, "sibling"})
 }
 
 func (s stage) wireAll(f fn) {
@@ -51,6 +53,32 @@ func approvalThroughKillsAndARepair(s stage) {
 	equal(s.t, "attempts and repairs", []int{done.Attempts, done.Repairs}, []int{1, 1})
 	s.operatorSees("approved by :ann", "outcome", s.name)
 	s.expect(7, "charge(fee)", "wire(7)")
+}
+
+func rerunBesideAWaitingSeal(s stage) {
+	first, f := s.begin()
+	s.wireAll(f)
+	digest := s.rig.Asked(s.t, s.name)
+	second := s.run(object{"id": s.name})
+	second.entered().order("throw", object{})
+	equal(s.t, "the error of a second run that says no", second.done().Error.Type, "unknown")
+	s.rig.Judge(s.t, "approve", s.name, digest)
+	first.committed()
+	s.expect(10, "charge(fee)", "wire(10)")
+}
+
+func branchBesideItsSiblingsSeal(s stage) {
+	j := s.run(object{"id": s.name, "branches": 2})
+	asks, declines := j.entered(), j.entered()
+	s.wireAll(asks)
+	digest := s.rig.Asked(s.t, s.name)
+	declines.order("throw", object{})
+	Await(s.t, "the first abort", func() bool {
+		out, _ := s.rig.Operate(s.t, "history")
+		return strings.Contains(out, s.name)
+	})
+	s.rig.Judge(s.t, "deny", s.name, digest)
+	equal(s.t, "a doubt once both branches have aborted", j.done().Error.Type == "unknown", false)
 }
 
 func denial(s stage) {

@@ -131,7 +131,7 @@ func (v *view) gather(q *wire.Query, asked []question, reply *wire.Reply, err er
 }
 
 func merge(q *wire.Query, reply, answer *wire.Reply) {
-	if answer.Error != nil && answer.Error.Code != api.Error_ID_REUSED { // it has stopped for good
+	if answer.Error != nil && !outcome.RefusesID(answer.Error) { // it has stopped for good
 		reply.Outcome, reply.Error, reply.Lookup = nil, answer.Error, nil
 		return
 	}
@@ -144,6 +144,9 @@ func merge(q *wire.Query, reply, answer *wire.Reply) {
 	}
 	counts := outcome.Merge(reply, answer)
 	reply.Outcome, reply.Error = counts.Outcome, counts.Error
+	if reply.HasIntent {
+		reply.Outcome = outcome.Undecided(reply.Outcome)
+	}
 }
 
 // unlessHomeIsDown turns a lookup away if one of its id's homes is down, or is found to be down while it waits. If all such lookups

@@ -100,7 +100,7 @@ func (t *Attempt) lookUpSubmissions(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if reply.Error.GetCode() == api.Error_ID_REUSED || reply.HomeIsDown {
+		if outcome.RefusesID(reply.Error) || reply.HomeIsDown {
 			return reply.Error
 		}
 		lookedUp[i] = wire.Copy(submit)

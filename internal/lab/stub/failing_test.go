@@ -118,7 +118,7 @@ func TestARefundDoesNotWaitForAHoldThatIsStuck(t *testing.T) {
 }
 
 func TestAnOutcomeIsKeptWhileItsEffectIsOwed(t *testing.T) {
-	c := startCluster(t, "", "runtime = { outcome_memory = '3s', timeout = '3s', max_timeout = '3s' }")
+	c := startCluster(t, "", "runtime = { outcome_memory = '3s', id_memory = '3s', timeout = '3s', max_timeout = '3s' }")
 	c.misbehave(workload.Carrier, Habit{Status: 503})
 	c.must(c.runAs("owed", func(a *agent) { a.book("a") }))
 	c.must(c.runAs("later", func(a *agent) { a.mail("a", "Hello") }))

@@ -198,6 +198,9 @@ func aborted(id string, cause error) reply {
 		case api.Error_ID_REUSED:
 			return reply{Status: statusAborted, Code: code, Message: fmt.Sprintf(
 				"Nothing was begun, since the id belongs to other work (%s). If yours is not that work, call begin with another id.", reason)}
+		case api.Error_FORGOTTEN:
+			return reply{Status: statusAborted, Code: code, Message: fmt.Sprintf(
+				"This attempt adds nothing, since its work was done long ago (%s). Do not repeat that work.", reason)}
 		case api.Error_DENIED:
 			return reply{Status: statusAborted, Code: code, Message: fmt.Sprintf(
 				"The workflow was %s. Nothing that it held will happen, and what it did is being undone. That answer is final: do not try the same work again.", reason)}

@@ -490,6 +490,7 @@ type DispatchRow struct {
 	ListedWallMs  int64                  `protobuf:"varint,860,opt,name=listed_wall_ms,json=listedWallMs,proto3" json:"listed_wall_ms,omitempty"` // the time of the latest decision, from level 3, and
 	Era           uint32                 `protobuf:"varint,861,opt,name=era,proto3" json:"era,omitempty"`                                         // its era, as in Listed
 	Purchases     []*Purchases           `protobuf:"bytes,1020,rep,name=purchases,proto3" json:"purchases,omitempty"`
+	Tombstones    uint64                 `protobuf:"varint,8900,opt,name=tombstones,proto3" json:"tombstones,omitempty"` // how many the built-in home has ever counted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +635,13 @@ func (x *DispatchRow) GetPurchases() []*Purchases {
 		return x.Purchases
 	}
 	return nil
+}
+
+func (x *DispatchRow) GetTombstones() uint64 {
+	if x != nil {
+		return x.Tombstones
+	}
+	return 0
 }
 
 type HomeRow struct {
@@ -951,6 +959,7 @@ type HomeStateRow struct {
 	PastLeaderships   []*Mark                `protobuf:"bytes,10,rep,name=past_leaderships,json=pastLeaderships,proto3" json:"past_leaderships,omitempty"`          // where each ended
 	Recovering        uint64                 `protobuf:"fixed64,11,opt,name=recovering,proto3" json:"recovering,omitempty"`                                         // the history of its own last Loss, until the orderer has answered that
 	OrdererRestoredAt uint64                 `protobuf:"varint,12,opt,name=orderer_restored_at,json=ordererRestoredAt,proto3" json:"orderer_restored_at,omitempty"` // as in Chunks
+	Tombstones        uint64                 `protobuf:"varint,8900,opt,name=tombstones,proto3" json:"tombstones,omitempty"`                                        // how many it has ever counted
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1072,6 +1081,13 @@ func (x *HomeStateRow) GetRecovering() uint64 {
 func (x *HomeStateRow) GetOrdererRestoredAt() uint64 {
 	if x != nil {
 		return x.OrdererRestoredAt
+	}
+	return 0
+}
+
+func (x *HomeStateRow) GetTombstones() uint64 {
+	if x != nil {
+		return x.Tombstones
 	}
 	return 0
 }
@@ -1293,7 +1309,7 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\rsent_position\x18\x04 \x01(\x04R\fsentPosition\x12+\n" +
 	"\x11received_position\x18\x05 \x01(\x04R\x10receivedPosition\x12\x18\n" +
 	"\apartial\x18\x06 \x01(\fR\apartial\x12\x18\n" +
-	"\atrouble\x18\a \x01(\tR\atrouble\"\xc0\x04\n" +
+	"\atrouble\x18\a \x01(\tR\atrouble\"\xe1\x04\n" +
 	"\vDispatchRow\x12*\n" +
 	"\x05homes\x18\x01 \x03(\v2\x14.sluice.wire.HomeRowR\x05homes\x12\x19\n" +
 	"\arewound\x18\xc8\x06 \x01(\bR\arewound\x12'\n" +
@@ -1315,7 +1331,10 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\x06sweeps\x18\x0f \x01(\x04R\x06sweeps\x12%\n" +
 	"\x0elisted_wall_ms\x18\xdc\x06 \x01(\x03R\flistedWallMs\x12\x11\n" +
 	"\x03era\x18\xdd\x06 \x01(\rR\x03era\x125\n" +
-	"\tpurchases\x18\xfc\a \x03(\v2\x16.sluice.wire.PurchasesR\tpurchases\"\xc4\x02\n" +
+	"\tpurchases\x18\xfc\a \x03(\v2\x16.sluice.wire.PurchasesR\tpurchases\x12\x1f\n" +
+	"\n" +
+	"tombstones\x18\xc4E \x01(\x04R\n" +
+	"tombstones\"\xc4\x02\n" +
 	"\aHomeRow\x12%\n" +
 	"\x04home\x18\x01 \x01(\v2\x11.sluice.wire.HomeR\x04home\x12,\n" +
 	"\x04load\x18\x02 \x03(\v2\x18.sluice.v1.ServiceStatusR\x04load\x12)\n" +
@@ -1342,7 +1361,7 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\x04owed\x18\x06 \x01(\x04R\x04owed\"\"\n" +
 	"\n" +
 	"AwaitedRow\x12\x14\n" +
-	"\x05homes\x18\x01 \x03(\rR\x05homes\"\xd1\x03\n" +
+	"\x05homes\x18\x01 \x03(\rR\x05homes\"\xf2\x03\n" +
 	"\fHomeStateRow\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x19\n" +
 	"\arewound\x18\xc8\x06 \x01(\bR\arewound\x12\x14\n" +
@@ -1362,7 +1381,10 @@ const file_internal_transport_wire_feed_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\v \x01(\x06R\n" +
 	"recovering\x12.\n" +
-	"\x13orderer_restored_at\x18\f \x01(\x04R\x11ordererRestoredAt\"\x8c\x01\n" +
+	"\x13orderer_restored_at\x18\f \x01(\x04R\x11ordererRestoredAt\x12\x1f\n" +
+	"\n" +
+	"tombstones\x18\xc4E \x01(\x04R\n" +
+	"tombstones\"\x8c\x01\n" +
 	"\bPagesRow\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x19\n" +
 	"\bfirst_us\x18\x02 \x01(\x03R\afirstUs\x12\x17\n" +

@@ -447,6 +447,15 @@ func (m *DispatchRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Tombstones != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tombstones))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xac
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.LostPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostPosition))
 		i--
@@ -932,6 +941,15 @@ func (m *HomeStateRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Tombstones != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tombstones))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xac
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Rewound {
 		i--
 		if m.Rewound {
@@ -1385,6 +1403,9 @@ func (m *DispatchRow) SizeVT() (n int) {
 	if m.LostPosition != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.LostPosition))
 	}
+	if m.Tombstones != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Tombstones))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1557,6 +1578,9 @@ func (m *HomeStateRow) SizeVT() (n int) {
 	}
 	if m.Rewound {
 		n += 3
+	}
+	if m.Tombstones != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Tombstones))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3123,6 +3147,25 @@ func (m *DispatchRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tombstones", wireType)
+			}
+			m.Tombstones = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Tombstones |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4180,6 +4223,25 @@ func (m *HomeStateRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Rewound = bool(v != 0)
+		case 8900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tombstones", wireType)
+			}
+			m.Tombstones = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Tombstones |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

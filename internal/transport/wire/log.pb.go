@@ -3376,6 +3376,7 @@ type Attempt struct {
 	Detailed      bool                   `protobuf:"varint,700,opt,name=detailed,proto3" json:"detailed,omitempty"`                                 // its history has details, so relays record the deliveries of its effects
 	ForSubmission bool                   `protobuf:"varint,7400,opt,name=for_submission,json=forSubmission,proto3" json:"for_submission,omitempty"` // it is a snapshot, whose caller has a grant
 	ExactDigest   uint64                 `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"`      // from level 5, another of the input: see digest.go
+	ForSignal     bool                   `protobuf:"varint,8900,opt,name=for_signal,json=forSignal,proto3" json:"for_signal,omitempty"`             // it only names the id of a Signal, for which a tombstone does not hold
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3478,6 +3479,13 @@ func (x *Attempt) GetExactDigest() uint64 {
 		return x.ExactDigest
 	}
 	return 0
+}
+
+func (x *Attempt) GetForSignal() bool {
+	if x != nil {
+		return x.ForSignal
+	}
+	return false
 }
 
 // Begin claims a scope, if there is one, and replies with the attempt's pending calls.
@@ -8668,6 +8676,7 @@ type Settings struct {
 	Schedules         []*api.Schedule        `protobuf:"bytes,1401,rep,name=schedules,proto3" json:"schedules,omitempty"`                                          // with only what the configuration says
 	OutcomeExtensions []*OutcomeExtension    `protobuf:"bytes,7600,rep,name=outcome_extensions,json=outcomeExtensions,proto3" json:"outcome_extensions,omitempty"` // oldest first. Like the level, they are the log's own
 	Level             uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                                                  // which rules are in force: see level.go. No configuration changes it
+	IdMemoryUs        int64                  `protobuf:"varint,8900,opt,name=id_memory_us,json=idMemoryUs,proto3" json:"id_memory_us,omitempty"`                   // 0 for the default
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -8824,6 +8833,13 @@ func (x *Settings) GetOutcomeExtensions() []*OutcomeExtension {
 func (x *Settings) GetLevel() uint32 {
 	if x != nil {
 		return x.Level
+	}
+	return 0
+}
+
+func (x *Settings) GetIdMemoryUs() int64 {
+	if x != nil {
+		return x.IdMemoryUs
 	}
 	return 0
 }
@@ -12392,7 +12408,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\facknowledged\x18\x05 \x01(\v2\x13.sluice.wire.CursorR\facknowledged\x12\x18\n" +
 	"\atrouble\x18\x06 \x01(\tR\atrouble\x12\x1f\n" +
 	"\vrestored_at\x18\a \x01(\x04R\n" +
-	"restoredAt\"\xb0\x02\n" +
+	"restoredAt\"\xd0\x02\n" +
 	"\aAttempt\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\aR\aattempt\x12 \n" +
@@ -12404,7 +12420,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05grant\x18\x90\x03 \x01(\x04R\x05grant\x12\x1b\n" +
 	"\bdetailed\x18\xbc\x05 \x01(\bR\bdetailed\x12&\n" +
 	"\x0efor_submission\x18\xe89 \x01(\bR\rforSubmission\x12\"\n" +
-	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\"\x1d\n" +
+	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\x12\x1e\n" +
+	"\n" +
+	"for_signal\x18\xc4E \x01(\bR\tforSignal\"\x1d\n" +
 	"\x05Begin\x12\x14\n" +
 	"\x05scope\x18\x01 \x03(\tR\x05scope\"\xed\x01\n" +
 	"\x04Base\x12\x1a\n" +
@@ -12923,7 +12941,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x12\x1d\n" +
 	"\tthrowaway\x18\xf8\n" +
-	" \x01(\bR\tthrowaway\"\xef\x05\n" +
+	" \x01(\bR\tthrowaway\"\x92\x06\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_us\x18\x01 \x01(\x03R\aleaseUs\x12$\n" +
 	"\x0erelay_lease_us\x18\x02 \x01(\x03R\frelayLeaseUs\x12\x17\n" +
@@ -12947,7 +12965,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tschedules\x18\xf9\n" +
 	" \x03(\v2\x13.sluice.v1.ScheduleR\tschedules\x12M\n" +
 	"\x12outcome_extensions\x18\xb0; \x03(\v2\x1d.sluice.wire.OutcomeExtensionR\x11outcomeExtensions\x12\x15\n" +
-	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"q\n" +
+	"\x05level\x18\xbc\x05 \x01(\rR\x05level\x12!\n" +
+	"\fid_memory_us\x18\xc4E \x01(\x03R\n" +
+	"idMemoryUs\"q\n" +
 	"\x10OutcomeExtension\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x13\n" +
 	"\x05at_us\x18\x02 \x01(\x03R\x04atUs\x12\x15\n" +

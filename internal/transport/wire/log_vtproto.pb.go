@@ -3744,6 +3744,20 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForSignal {
+		i--
+		if m.ForSignal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xac
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ExactDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExactDigest))
@@ -9538,6 +9552,15 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IdMemoryUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdMemoryUs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xac
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.OutcomeExtensions) > 0 {
 		for iNdEx := len(m.OutcomeExtensions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.OutcomeExtensions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -14803,6 +14826,9 @@ func (m *Attempt) SizeVT() (n int) {
 	if m.ExactDigest != 0 {
 		n += 11
 	}
+	if m.ForSignal {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -17072,6 +17098,9 @@ func (m *Settings) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IdMemoryUs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.IdMemoryUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -26378,6 +26407,26 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExactDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForSignal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForSignal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -40469,6 +40518,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdMemoryUs", wireType)
+			}
+			m.IdMemoryUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdMemoryUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

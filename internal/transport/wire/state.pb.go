@@ -164,6 +164,7 @@ type ClusterRow struct {
 	Decisions             uint64                 `protobuf:"fixed64,700,opt,name=decisions,proto3" json:"decisions,omitempty"`                                                          // a running hash of them all
 	Digest                *Digest                `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                                                  // the latest
 	Unclaimed             *Unclaimed             `protobuf:"bytes,1370,opt,name=unclaimed,proto3" json:"unclaimed,omitempty"`
+	WasAtLevel4           bool                   `protobuf:"varint,8900,opt,name=was_at_level4,json=wasAtLevel4,proto3" json:"was_at_level4,omitempty"` // and has left it
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -385,6 +386,13 @@ func (x *ClusterRow) GetUnclaimed() *Unclaimed {
 		return x.Unclaimed
 	}
 	return nil
+}
+
+func (x *ClusterRow) GetWasAtLevel4() bool {
+	if x != nil {
+		return x.WasAtLevel4
+	}
+	return false
 }
 
 type WaitingListsRow struct {
@@ -5346,15 +5354,18 @@ type OutcomeRow struct {
 	RetryState *RetryState            `protobuf:"bytes,4,opt,name=retry_state,json=retryState,proto3" json:"retry_state,omitempty"`
 	LastEffect uint64                 `protobuf:"varint,90,opt,name=last_effect,json=lastEffect,proto3" json:"last_effect,omitempty"` // of a commit, whose effects have the ids from its epoch to this. It is kept while one is owed
 	// Only on the way to the row's home, which lists the decision with these:
-	WallMs        int64     `protobuf:"varint,5,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
-	Era           uint32    `protobuf:"varint,860,opt,name=era,proto3" json:"era,omitempty"`                                      // as in Listed
-	Tools         []byte    `protobuf:"bytes,6,opt,name=tools,proto3" json:"tools,omitempty"`                                     // as in Seal
-	Name          string    `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`                                       // of a submitted workflow
-	Trace         *TraceRow `protobuf:"bytes,1000,opt,name=trace,proto3" json:"trace,omitempty"`                                  // in place of an outcome, what the undos of an id have left
-	Page          []byte    `protobuf:"bytes,8,opt,name=page,proto3" json:"page,omitempty"`                                       // in place of an outcome, a part of that list: see txn/outcome/list.go
-	ExactDigest   uint64    `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"` // as in Attempt
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WallMs             int64     `protobuf:"varint,5,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
+	Era                uint32    `protobuf:"varint,860,opt,name=era,proto3" json:"era,omitempty"`                                                            // as in Listed
+	Tools              []byte    `protobuf:"bytes,6,opt,name=tools,proto3" json:"tools,omitempty"`                                                           // as in Seal
+	Name               string    `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`                                                             // of a submitted workflow
+	Trace              *TraceRow `protobuf:"bytes,1000,opt,name=trace,proto3" json:"trace,omitempty"`                                                        // in place of an outcome, what the undos of an id have left
+	Page               []byte    `protobuf:"bytes,8,opt,name=page,proto3" json:"page,omitempty"`                                                             // in place of an outcome, a part of that list: see txn/outcome/list.go
+	ExactDigest        uint64    `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"`                       // as in Attempt
+	TombstoneExpiresUs int64     `protobuf:"varint,8900,opt,name=tombstone_expires_us,json=tombstoneExpiresUs,proto3" json:"tombstone_expires_us,omitempty"` // of a commit on the way to its home, as is the next: see txn/outcome/tombstone.go
+	TombstoneIsCounted bool      `protobuf:"varint,8901,opt,name=tombstone_is_counted,json=tombstoneIsCounted,proto3" json:"tombstone_is_counted,omitempty"`
+	TombstoneNumber    uint64    `protobuf:"varint,8902,opt,name=tombstone_number,json=tombstoneNumber,proto3" json:"tombstone_number,omitempty"` // of a tombstone that is counted
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *OutcomeRow) Reset() {
@@ -5467,6 +5478,27 @@ func (x *OutcomeRow) GetPage() []byte {
 func (x *OutcomeRow) GetExactDigest() uint64 {
 	if x != nil {
 		return x.ExactDigest
+	}
+	return 0
+}
+
+func (x *OutcomeRow) GetTombstoneExpiresUs() int64 {
+	if x != nil {
+		return x.TombstoneExpiresUs
+	}
+	return 0
+}
+
+func (x *OutcomeRow) GetTombstoneIsCounted() bool {
+	if x != nil {
+		return x.TombstoneIsCounted
+	}
+	return false
+}
+
+func (x *OutcomeRow) GetTombstoneNumber() uint64 {
+	if x != nil {
+		return x.TombstoneNumber
 	}
 	return 0
 }
@@ -6572,7 +6604,7 @@ var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a%internal/transport/wire/promise.proto\"\xf4\b\n" +
+	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a%internal/transport/wire/promise.proto\"\x99\t\n" +
 	"\n" +
 	"ClusterRow\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12!\n" +
@@ -6610,7 +6642,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\tdecisions\x18\xbc\x05 \x01(\x06R\tdecisions\x12,\n" +
 	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\x125\n" +
 	"\tunclaimed\x18\xda\n" +
-	" \x01(\v2\x16.sluice.wire.UnclaimedR\tunclaimed\"A\n" +
+	" \x01(\v2\x16.sluice.wire.UnclaimedR\tunclaimed\x12#\n" +
+	"\rwas_at_level4\x18\xc4E \x01(\bR\vwasAtLevel4\"A\n" +
 	"\x0fWaitingListsRow\x12.\n" +
 	"\x05lists\x18\x01 \x03(\v2\x18.sluice.wire.WaitingListR\x05lists\"e\n" +
 	"\vWaitingList\x12\x14\n" +
@@ -7143,7 +7176,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1f\n" +
 	"\vanswered_at\x18\x02 \x01(\x04R\n" +
 	"answeredAt\x12\x1a\n" +
-	"\basked_at\x18\xe8\a \x01(\x04R\aaskedAt\"\x88\x03\n" +
+	"\basked_at\x18\xe8\a \x01(\x04R\aaskedAt\"\x9a\x04\n" +
 	"\n" +
 	"OutcomeRow\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12\x16\n" +
@@ -7160,7 +7193,10 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x04name\x18\a \x01(\tR\x04name\x12,\n" +
 	"\x05trace\x18\xe8\a \x01(\v2\x15.sluice.wire.TraceRowR\x05trace\x12\x12\n" +
 	"\x04page\x18\b \x01(\fR\x04page\x12\"\n" +
-	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\"5\n" +
+	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\x121\n" +
+	"\x14tombstone_expires_us\x18\xc4E \x01(\x03R\x12tombstoneExpiresUs\x121\n" +
+	"\x14tombstone_is_counted\x18\xc5E \x01(\bR\x12tombstoneIsCounted\x12*\n" +
+	"\x10tombstone_number\x18\xc6E \x01(\x04R\x0ftombstoneNumber\"5\n" +
 	"\aPointer\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\rR\x04home\"\xf4\x02\n" +

@@ -52,6 +52,20 @@ func (m *ClusterRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WasAtLevel4 {
+		i--
+		if m.WasAtLevel4 {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xac
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.HealthySinceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HealthySinceMs))
 		i--
@@ -5130,6 +5144,38 @@ func (m *OutcomeRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TombstoneNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TombstoneNumber))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xac
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.TombstoneIsCounted {
+		i--
+		if m.TombstoneIsCounted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xac
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.TombstoneExpiresUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TombstoneExpiresUs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xac
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ExactDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExactDigest))
@@ -6229,6 +6275,9 @@ func (m *ClusterRow) SizeVT() (n int) {
 	}
 	if m.HealthySinceMs != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.HealthySinceMs))
+	}
+	if m.WasAtLevel4 {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8218,6 +8267,15 @@ func (m *OutcomeRow) SizeVT() (n int) {
 	if m.ExactDigest != 0 {
 		n += 11
 	}
+	if m.TombstoneExpiresUs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.TombstoneExpiresUs))
+	}
+	if m.TombstoneIsCounted {
+		n += 4
+	}
+	if m.TombstoneNumber != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.TombstoneNumber))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9296,6 +9354,26 @@ func (m *ClusterRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WasAtLevel4", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WasAtLevel4 = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21788,6 +21866,64 @@ func (m *OutcomeRow) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExactDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneExpiresUs", wireType)
+			}
+			m.TombstoneExpiresUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TombstoneExpiresUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8901:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneIsCounted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TombstoneIsCounted = bool(v != 0)
+		case 8902:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneNumber", wireType)
+			}
+			m.TombstoneNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TombstoneNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -84,12 +84,12 @@ func Load(set *table.Set, owner Owner) *Dispatcher {
 		retryStates: outcome.LoadRetryStates(set, owner.ClockUs),
 	}
 	d.Outbox = outbox.Load(set, builtInOwner{owner, d})
-	d.outcomes = outcome.LoadStore(set, owner.ClockUs, d.owesAny, owner.Settings)
 	d.row = d.rows.Get(0)
 	if d.row == nil {
 		d.row = d.rows.Insert(0)
 		d.row.Maps = []*wire.MapRow{{}}
 	}
+	d.outcomes = outcome.LoadStore(set, owner.ClockUs, d.owesAny, owner.Settings, &d.row.Tombstones)
 	for _, home := range d.row.Homes {
 		d.feeds = append(d.feeds, d.channels.Open(home.Home.Number))
 	}

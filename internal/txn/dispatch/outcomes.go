@@ -18,7 +18,7 @@ import (
 // Remember writes down a decision, in the home that the id has now, whichever it had when its attempt opened.
 func (d *Dispatcher) Remember(workflow string, row *wire.OutcomeRow) {
 	inForce := d.inForce()
-	inForce.ExpiresUs = max(inForce.ExpiresUs, row.ExpiresUs)
+	inForce.ExpiresUs = max(inForce.ExpiresUs, row.ExpiresUs, row.TombstoneExpiresUs)
 	home := d.HomeOf(workflow)
 	row.Era, row.WallMs = d.dateDecision()
 	if home == BuiltIn {
@@ -89,14 +89,14 @@ func (d *Dispatcher) RetryState(workflow string) *wire.RetryState {
 	return row.GetRetryState()
 }
 
-// builtInHasOutcomes is false once the outcomes from before the first added home have expired.
+// builtInHasOutcomes is false once the outcomes and tombstones from before the first added home have expired.
 func (d *Dispatcher) builtInHasOutcomes() bool { return d.row.Maps[0].Homes == 0 }
 
 // Ended returns the reply for an attempt that the orderer or the built-in home knows to have ended, or nil.
 func (d *Dispatcher) Ended(id *wire.Attempt) *wire.Reply {
 	ended := outcome.Ended(d.recent, id)
 	if d.builtInHasOutcomes() {
-		ended = outcome.Merge(ended, outcome.Ended(d.outcomes, id))
+		ended = outcome.Merge(ended, d.outcomes.Ended(id))
 	}
 	return ended
 }

@@ -56,7 +56,7 @@ func Load(store table.Store) *Machine {
 	m.outbox = outbox.Load(set, owner{m})
 	m.outcomes = outcome.LoadStore(set, func() int64 { return m.state.OrdererClockUs }, func(after, last uint64) bool {
 		return m.owedSpans().Overlap(after, last)
-	}, func() *wire.Settings { return m.state.Settings })
+	}, func() *wire.Settings { return m.state.Settings }, &m.state.Tombstones)
 	return m
 }
 
@@ -268,7 +268,7 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 func (m *Machine) answer(q *wire.Query) *wire.Reply {
 	switch body := q.GetBody().(type) {
 	case *wire.Query_Peek:
-		return m.withLookup(cmp.Or(outcome.Ended(m.outcomes, body.Peek), m.blank()))
+		return m.withLookup(cmp.Or(m.outcomes.Ended(body.Peek), m.blank()))
 	case *wire.Query_Outcome:
 		return m.withLookup(&wire.Reply{Outcome: cmp.Or(m.outcomes.Get(body.Outcome.Workflow).GetOutcome(), &api.Outcome{})})
 	case *wire.Query_Assigned:

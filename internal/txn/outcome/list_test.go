@@ -29,7 +29,7 @@ func newListRig() *listRig {
 
 func (r *listRig) restart() {
 	r.set = table.NewSet(r.disk)
-	r.store = LoadStore(r.set, func() int64 { return r.nowUs }, func(_, _ uint64) bool { return false }, func() *wire.Settings { return nil })
+	r.store = LoadStore(r.set, func() int64 { return r.nowUs }, func(_, _ uint64) bool { return false }, func() *wire.Settings { return nil }, new(uint64))
 }
 
 func (r *listRig) keep(workflow string, wallMs int64) *wire.Listed {

@@ -76,13 +76,25 @@ func Final(o *api.Outcome) bool {
 	return o.GetState() == api.Outcome_COMMITTED || code == api.Error_DENIED || code == api.Error_FAILED
 }
 
+// Undecided returns a copy of an attempt's abort which says that its id may yet commit. Any other outcome is returned as it is.
+func Undecided(o *api.Outcome) *api.Outcome {
+	if o.GetState() != api.Outcome_ABORTED || Final(o) {
+		return o
+	}
+	marked := wire.Copy(o)
+	marked.IdUndecided = new(true)
+	return marked
+}
+
 // Merge returns the reply that counts, of two that sources gave about one attempt. Either may be nil, or say nothing.
 func Merge(a, b *wire.Reply) *wire.Reply {
 	rank := func(r *wire.Reply) int {
 		switch {
 		case r.GetError().GetCode() == api.Error_ID_REUSED:
-			return 4
+			return 5
 		case Final(r.GetOutcome()):
+			return 4
+		case r.GetError().GetCode() == api.Error_FORGOTTEN:
 			return 3
 		case r.GetOutcome() != nil:
 			return 2

@@ -24,26 +24,31 @@ type Store struct {
 	owed  Owed
 	list  listWriter
 
-	settings func() *wire.Settings
+	settings   func() *wire.Settings
+	tombstones *uint64
 }
 
 // Owed reports whether an effect may be owed whose id is above after, and at most last.
 type Owed func(after, last uint64) bool
 
-// LoadStore opens the store. nowUs is the orderer's clock.
-func LoadStore(set *table.Set, nowUs func() int64, owed Owed, settings func() *wire.Settings) *Store {
-	return &Store{rows: table.Cold[string, wire.OutcomeRow](set, Prefix, gaps), nowUs: nowUs, owed: owed, list: listWriter{set: set}, settings: settings}
+// LoadStore opens the store. nowUs is the orderer's clock. tombstones is a counter in a row that the caller saves after every entry.
+func LoadStore(set *table.Set, nowUs func() int64, owed Owed, settings func() *wire.Settings, tombstones *uint64) *Store {
+	return &Store{
+		rows: table.Cold[string, wire.OutcomeRow](set, Prefix, gaps), nowUs: nowUs, owed: owed, list: listWriter{set: set},
+		settings: settings, tombstones: tombstones,
+	}
 }
 
 // Keep remembers a decision, and lists it.
 func (s *Store) Keep(workflow string, row *wire.OutcomeRow) {
 	Remember(s, workflow, row)
+	s.keepTombstone(workflow, row)
 	s.addToList(workflow, row)
 }
 
 // Get implements Source.
 func (s *Store) Get(key string) *wire.OutcomeRow {
-	if row := s.rows.Get(key); row != nil && !expired(row, s.nowUs(), s.owed, s.settings().GetOutcomeExtensions()) {
+	if row := s.rows.Get(key); row != nil && !crowdedOut(row, *s.tombstones) && !expired(row, s.nowUs(), s.owed, s.settings().GetOutcomeExtensions()) {
 		return row
 	}
 	return nil
@@ -87,10 +92,10 @@ func Extended(expiresUs int64, epoch uint64, extensions []*wire.OutcomeExtension
 
 // Sweep says which stored rows may be deleted at leisure. Any goroutine may call owed, and the function that it returns.
 func (s *Store) Sweep(owed Owed) (prefix []byte, isExpired func(value []byte) bool) {
-	nowUs, extensions := s.nowUs(), s.settings().GetOutcomeExtensions()
+	nowUs, extensions, tombstones := s.nowUs(), s.settings().GetOutcomeExtensions(), *s.tombstones
 	return []byte{Prefix}, func(value []byte) bool {
 		row, err := table.Decode[wire.OutcomeRow](value)
-		return err == nil && expired(row, nowUs, owed, extensions)
+		return err == nil && (crowdedOut(row, tombstones) || expired(row, nowUs, owed, extensions))
 	}
 }
 

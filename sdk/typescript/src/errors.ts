@@ -102,7 +102,7 @@ export class CommitRefusedError extends AbortedError {
 }
 
 /**
- * The caller's signal fired, or the client was closed, while a commit was unanswered.
+ * The caller's signal fired, or the client was closed, while a commit was unanswered. Or another run of the id waits to commit.
  * The workflow may have committed, or may yet. Run the same id again to settle it.
  */
 export class UnknownOutcomeError extends Error {

@@ -11,7 +11,7 @@ from directed.desk import Json, end, eventually, expect, together
 from .scene import Scene
 from .stories import ending, submit, worker
 
-FORGETFUL = {'timeout = "90s"': 'timeout = "5s"\nmax_timeout = "5s"\noutcome_memory = "5s"'}
+FORGETFUL = {'timeout = "90s"': 'timeout = "5s"\nmax_timeout = "5s"\noutcome_memory = "5s"\nid_memory = "5s"'}
 BOUNDED = {"[runtime]\n": "[runtime]\nmax_open = 100\nmax_cluster_open = 100\nmax_kept_mib = 16\n"}
 
 

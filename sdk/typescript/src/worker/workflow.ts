@@ -56,7 +56,11 @@ async function commitJob(job: Job, fn: Body): Promise<Ending> {
   const context = Context.following(job.signal);
   if (!job.assignment) job.link.callers.add(context); // a submitted workflow must not fail for its worker's token
   void context.done.then(() => job.link.callers.delete(context));
-  const ending = merge(await race(job, fn, context).finally(() => context.cancel(null)));
+  const endings = await race(job, fn, context).finally(() => context.cancel(null));
+  const ending = merge(endings);
+  if (ending.failure && !inDoubt(ending) && !job.assignment && leaveIdUndecided(endings)) {
+    ending.failure = { error: new UnknownOutcomeError(job.id, ending.failure.error) };
+  }
   if (ending.failure) throw handedOver(ending.failure.error);
   return ending;
 }
@@ -120,6 +124,12 @@ function won(ending: Ending): boolean {
 
 function inDoubt(ending: Ending): boolean {
   return ending.failure?.error instanceof UnknownOutcomeError;
+}
+
+/** Only the last abort counts, since an earlier one may tell of a seal of these very branches. */
+function leaveIdUndecided(endings: Ending[]): boolean {
+  const outcomes = endings.flatMap((ending) => ending.outcome ?? []);
+  return outcomes.some((last) => last.idUndecided && outcomes.every(({ epoch }) => epoch <= last.epoch));
 }
 
 /** Picks what to tell the caller: a commit, else a doubt, else every failure. */

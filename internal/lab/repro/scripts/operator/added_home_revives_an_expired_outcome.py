@@ -31,6 +31,7 @@ def story():
 timeout = "5s"
 max_timeout = "5s"
 outcome_memory = "5s"
+id_memory = "5s"
 [services.email]
 url = "{s.url}"
 dedupe = "key"

@@ -7,7 +7,7 @@ import time
 
 from _rig import main, until
 
-CONFIGURATION = '[runtime]\ntimeout = "5s"\nmax_timeout = "5s"\noutcome_memory = "10s"\n'
+CONFIGURATION = '[runtime]\ntimeout = "5s"\nmax_timeout = "5s"\noutcome_memory = "10s"\nid_memory = "10s"\n'
 WORKER = """
 app = sluice.App()
 

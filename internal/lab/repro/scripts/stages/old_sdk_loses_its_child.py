@@ -9,6 +9,7 @@ import subprocess
 from _rig import main, until
 
 CONFIGURATION = '[runtime]\ntimeout = "2s"\nmax_timeout = "2s"\noutcome_memory = "5s"\nrecord_memory = "1s"\n'
+CONFIGURATION += 'id_memory = "5s"\n'
 WORKER = """
 app = sluice.App()
 

@@ -105,6 +105,8 @@ class Workflow:
         if best.error is not None:
             for other in others:
                 best.error.add_note(f"branch {other.info.branch}: {other.error}")
+            if not (self._assignment or isinstance(best.error, UnknownOutcomeError)) and _leave_id_undecided(endings):
+                raise UnknownOutcomeError(self._begin.workflow, best.error)
             raise best.error
         assert best.outcome is not None
         value = best.value if best.won() else decode(best.outcome.result_json)
@@ -299,6 +301,12 @@ class Workflow:
             self._operators_abort = abort
             if retry_after(ending.error) is not None:
                 ending.error = AbortedError(state.workflow, abort)
+
+
+def _leave_id_undecided(endings: Sequence[Ending]) -> bool:
+    """Only the last abort counts, since an earlier one may tell of a seal of these very branches."""
+    outcomes = [ending.outcome or pb.Outcome() for ending in endings]
+    return max(outcomes, key=lambda outcome: outcome.epoch).id_undecided
 
 
 def _observe_begun(observer: Observer, workflow: str, info: Attempt) -> None:

@@ -1,0 +1,65 @@
+package outcome
+
+import (
+	"sluice/api"
+	"sluice/internal/transport/wire"
+)
+
+// A commit leaves a tombstone, which outlives its outcome and has no result. An id that has only that is FORGOTTEN. Otherwise:
+//
+//	an id pays, and its caller dies before it hears of that     the outcome expires
+//	the caller comes back, and runs the id again                it pays again
+//
+// A tombstone is a row among the outcomes, in the same home, and is swept as they are.
+
+const (
+	defaultIDMemoryUs = 30 * 24 * 3600e6
+	// maxDefaultTombstones is how many of those that no setting has asked for a Store keeps. The oldest go first.
+	maxDefaultTombstones = 300_000_000
+)
+
+// AddTombstone has the row of a commit ask its home for a tombstone. idMemoryUs is 0 for the default.
+func AddTombstone(row *wire.OutcomeRow, nowUs, idMemoryUs int64) {
+	counted := idMemoryUs == 0
+	if counted {
+		idMemoryUs = defaultIDMemoryUs
+	}
+	if expiresUs := nowUs + idMemoryUs; expiresUs > row.ExpiresUs {
+		row.TombstoneExpiresUs, row.TombstoneIsCounted = expiresUs, counted
+	}
+}
+
+// tombstoneKey is no workflow id, and is shorter than the id's attemptKey.
+func tombstoneKey(workflow string) string { return workflow + "\x00" }
+
+func (s *Store) keepTombstone(workflow string, commit *wire.OutcomeRow) {
+	if commit.TombstoneExpiresUs == 0 {
+		return
+	}
+	row := s.rows.Insert(tombstoneKey(workflow))
+	*row = wire.OutcomeRow{ExpiresUs: commit.TombstoneExpiresUs}
+	if commit.TombstoneIsCounted {
+		*s.tombstones++
+		row.TombstoneNumber = *s.tombstones
+	}
+}
+
+// crowdedOut takes any row, and how many tombstones its Store has ever counted.
+func crowdedOut(row *wire.OutcomeRow, tombstones uint64) bool {
+	return row.TombstoneNumber != 0 && row.TombstoneNumber+maxDefaultTombstones <= tombstones
+}
+
+// Ended is the function of that name, for a source that also has tombstones.
+// Those do not hold for a signal, which runs nothing.
+func (s *Store) Ended(id *wire.Attempt) *wire.Reply {
+	if ended := Ended(s, id); ended != nil || id.ForSignal || s.Get(tombstoneKey(id.Workflow)) == nil {
+		return ended
+	}
+	return &wire.Reply{Error: api.Errorf(api.Error_FORGOTTEN, "workflow %q has committed, longer ago than outcome_memory, so its result is gone. "+
+		"It is not run again within id_memory: give new work a new id", id.Workflow)}
+}
+
+// RefusesID reports whether an error is a source's word about an id, and not about the source itself.
+func RefusesID(err *api.Error) bool {
+	return err.GetCode() == api.Error_ID_REUSED || err.GetCode() == api.Error_FORGOTTEN
+}

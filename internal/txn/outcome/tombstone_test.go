@@ -1,0 +1,35 @@
+package outcome
+
+import (
+	"testing"
+
+	"sluice/api"
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/table"
+)
+
+func TestOnlyTheDefaultsTombstonesAreBoundedInNumber(t *testing.T) {
+	nowUs, tombstones := int64(0), uint64(0)
+	s := LoadStore(table.NewSet(table.Memory{}), func() int64 { return nowUs }, func(_, _ uint64) bool { return false },
+		func() *wire.Settings { return nil }, &tombstones)
+	for workflow, idMemoryUs := range map[string]int64{"default": 0, "set": 100} {
+		row := &wire.OutcomeRow{Outcome: &api.Outcome{State: api.Outcome_COMMITTED}, ExpiresUs: 10}
+		AddTombstone(row, nowUs, idMemoryUs)
+		s.Keep(workflow, row)
+	}
+	want := func(workflow string, kept bool) {
+		t.Helper()
+		stored, _ := s.rows.Get(tombstoneKey(workflow)).MarshalVT()
+		_, isSwept := s.Sweep(s.owed)
+		if refused := s.Ended(&wire.Attempt{Workflow: workflow, Attempt: 1}) != nil; refused != kept || isSwept(stored) == kept {
+			t.Errorf("at %d µs and %d tombstones, %q is refused: %t, and swept: %t", nowUs, tombstones, workflow, refused, isSwept(stored))
+		}
+	}
+	nowUs, tombstones = 50, maxDefaultTombstones
+	want("default", true)
+	tombstones++
+	want("default", false)
+	want("set", true)
+	nowUs = 100
+	want("set", false)
+}
