@@ -20,12 +20,14 @@ func startBeforeTheSwitch(t *testing.T, changes ...string) *cluster {
 	return c.launchBeforeTheSwitch()
 }
 
-func (c *cluster) launchBeforeTheSwitch() *cluster {
+func (c *cluster) launchBeforeTheSwitch() *cluster { return c.launchAtLevel(3) }
+
+func (c *cluster) launchAtLevel(level uint32) *cluster {
 	t := c.t
 	c.beforeGateways = func() {
 		link := leaderclient.Dial(leaderclient.Config{Gateway: wire.LocalGateway | 99, Replicas: c.config.Replicas})
 		defer link.Close()
-		join := &wire.Join{Level: 3, Text: c.config.Catalog.Text, Settings: c.config.Catalog.Settings()}
+		join := &wire.Join{Level: level, Text: c.config.Catalog.Text, Settings: c.config.Catalog.Settings()}
 		_, err := link.Do(t.Context(), &wire.Command{Body: &wire.Command_Join{Join: join}})
 		must(t, err)
 	}

@@ -411,6 +411,9 @@ func (m *Machine) raiseLevel(level uint32, erasing *wire.ErasingTools) *wire.Rep
 			m.noteErasingTools(erasing)
 			m.submissions.LeaveLevel3()
 		}
+		if now == 4 {
+			m.tail.LeaveLevel4(m.intents.LaneStates())
+		}
 		m.dispatch.ShareSettings()
 	}
 	return &wire.Reply{Status: m.summary()}

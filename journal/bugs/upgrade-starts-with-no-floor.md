@@ -1,9 +1,14 @@
 # upgrade-starts-with-no-floor: after the upgrade, a restore loses a statement unnoticed
 
-**Open.** Found by a model that tried to break the fixes of lost commits.
+**Fixed.** Found by a model that tried to break the fixes of lost commits.
 
 Ann takes a seat by a reversible statement under 0.3.0. After `upgrade finish`, and before the database's next commit, an older dump is restored on the running server. Nothing is parked. Bob takes her seat, and both are mailed.
 
 **Cause.** `Tail.Require` in `txn/losses/history.go` does nothing below level 5, and the upgrade builds no floor from the tail, which does have her statement.
 
-**Test.** The script `databases/upgrade_starts_with_no_floor.py` is expected to fail.
+**Fix.** The step to level 5 gives each database a floor (`txn/losses/level4_floors.go`). Statements and a coordinator's intents come from the tail, without those that an audit has named.
+The tester's rule, the tail's newest entry, would not do: a participant that was only read has no record of that intent, and would seem to have lost it. So votes come from the lanes, which note each database's last write.
+
+**Test.** `TestARestoreJustAfterTheUpgradeLosesNothingUnnoticed`, and the script `databases/upgrade_starts_with_no_floor.py`.
+
+**Cost.** That one command decodes the tail, which is up to 32 MiB. It was not timed.

@@ -104,6 +104,7 @@ var slow = []string{
 	"unused-home-blocks-all-homes",
 	"unvalidated-not-null",
 	"upgrade-silently-changes-bytes",
+	"upgrade-starts-with-no-floor",
 	"wait-in-a-snapshot-counts-as-lost",
 	"yes-is-spoiled-by-a-lookup",
 }
