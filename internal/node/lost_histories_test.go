@@ -62,6 +62,20 @@ func TestNoReplayOverwritesANewerWrite(t *testing.T) {
 	c.wantCounts(db.standby, "a,2;b,0")
 }
 
+func TestAReplayedAddMakesARowOnlyIfTheOriginalDid(t *testing.T) {
+	c, databases := startLossy(t, "db")
+	db := databases["db"]
+	db.detach()
+	c.commitAll("opens", "db_add", "{'key':'c','n':1}")
+	c.commitAll("credits", "db_add", "{'key':'a','n':30}")
+	db.promote()
+	db.standby.Run(t, "DELETE FROM counts WHERE k = 'a'")
+	c.awaitLost("['opens','credits']")
+	c.replay("db").has("replayed", "1", "kept", "1")
+	c.curl("Resolve", "{'action':'REPLAY','service':'db','inexact':true}").has("kept", "1")
+	c.wantCounts(db.standby, "b,0;c,1")
+}
+
 func TestAReplayFindsAStatementThatIsThereAfterAll(t *testing.T) {
 	c, databases := startLossy(t, "db")
 	db := databases["db"]

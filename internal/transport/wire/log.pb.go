@@ -7321,7 +7321,7 @@ type Verdict struct {
 	// If accepted, the participants in which its subordinate may not have committed yet. If busy, those that cannot be reached.
 	Awaited       []string `protobuf:"bytes,1100,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	Written       []string `protobuf:"bytes,1300,rep,name=written,proto3" json:"written,omitempty"`                  // if accepted, the participants to which it has written
-	Overwritten   []uint64 `protobuf:"fixed64,7100,rep,packed,name=overwritten,proto3" json:"overwritten,omitempty"` // if accepted, a digest of each record that it has put or deleted unread, as that was before
+	Overwritten   []uint64 `protobuf:"fixed64,7100,rep,packed,name=overwritten,proto3" json:"overwritten,omitempty"` // if accepted, a digest of each record that it has written unread, as that was before
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

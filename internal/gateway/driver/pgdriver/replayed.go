@@ -30,11 +30,19 @@ const variableSQL = `SELECT attname FROM pg_attribute JOIN pg_type t ON t.oid = 
 const deleteSpreadsSQL = `SELECT EXISTS (SELECT FROM pg_constraint WHERE confrelid = $1::regclass AND confdeltype NOT IN ('a', 'r'))`
 
 // noteOverwritten has an accepted verdict keep what a record held before the intent overwrote it unread.
+// Of a record to which it only added, it keeps whether that existed.
 func noteOverwritten(v *wire.Verdict, u *usage, before []byte) {
-	if u.overwrites && v.Kind == wire.Verdict_ACCEPTED {
+	if !u.overwrites && before != nil {
+		before = anyValue
+	}
+	if (u.overwrites || u.addsUnread()) && v.Kind == wire.Verdict_ACCEPTED {
 		v.Overwritten = append(v.Overwritten, digestOfRecord(u, before))
 	}
 }
+
+var anyValue = []byte("any value")
+
+func (u *usage) addsUnread() bool { return u.writes && !u.overwrites && !u.readFirst }
 
 func digestOfRecord(u *usage, value []byte) uint64 {
 	return xxhash.Sum64(slices.Concat([]byte(u.resource()), []byte{0}, value))
@@ -48,13 +56,19 @@ func (s *stepper) mustBeExact() bool { return s.Replay != nil && !s.Replay.Inexa
 
 // checkReplayed precedes each write to a record. It refuses one that a replay must not make.
 func (s *stepper) checkReplayed(ctx context.Context, w rowWrite) error {
-	switch u := w.u; {
+	u := w.u
+	found := func(value []byte) bool { return slices.Contains(s.Replay.Overwritten, digestOfRecord(u, value)) }
+	switch addCreates := u.addsUnread() && s.records[u].initial == nil; {
 	case s.Replay == nil || !s.Pass.Kind.Writes():
 		return nil
-	case u.overwrites && len(s.Replay.Overwritten) > 0 && !slices.Contains(s.Replay.Overwritten, digestOfRecord(u, s.records[u].initial)):
+	case u.overwrites && len(s.Replay.Overwritten) > 0 && !found(s.records[u].initial):
 		return misfitf("%s has changed", u.resource())
+	case addCreates && found(anyValue):
+		return misfitf("%s has been deleted", u.resource())
 	case !s.mustBeExact():
 		return nil
+	case addCreates && !found(nil):
+		return inexact("it is not known whether %s existed before, so it may have been deleted", u.resource())
 	case u.overwrites && len(s.Replay.Overwritten) == 0:
 		return inexact("it is not known what %s held before, so it may have a newer value", u.resource())
 	case u.Triggers || u.Rules || u.Cascades:

@@ -91,6 +91,7 @@ type usage struct {
 	writes    bool
 	// overwrites says that the intent puts or deletes the record without having read it.
 	overwrites bool
+	readFirst  bool // its first step validates its value
 	wasRead    bool // by the run, before any put or delete
 	// unknown marks the columns that were added to the configuration after the run had read the record.
 	// The run neither saw them nor meant to reset them. It is nil if there are none.
@@ -217,7 +218,7 @@ func usages(steps []driver.Step, tableOf func(*driver.Step) (*table, error)) (of
 			if err != nil {
 				return nil, nil, i, err
 			}
-			u = &usage{row: r, firstStep: i}
+			u = &usage{row: r, firstStep: i, readFirst: step.Exact}
 			byName[nameOf(step)], distinct = u, append(distinct, u)
 		}
 		if step.Exact && !u.writes {
