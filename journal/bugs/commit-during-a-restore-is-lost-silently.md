@@ -6,8 +6,19 @@ A dump that has every commit is restored on a running server. Tables load in the
 
 **Cause.** Only `Driver.Prove` in `pgdriver/floor.go` asks `restoredSQL`. A lane checks only its count and `proofFor`, which hold as soon as Sluice's own rows are loaded. `tendDatabase` ignores the `Retry` that `Prove` gives it.
 
-**Fix.** Every transaction of a lane, a subordinate or a statement checks that Sluice's tables have their indexes, which a restore makes after it has loaded all rows. That does not notice a restore into tables that already exist, such as one with `--data-only`.
+**Fix.** Every transaction of a lane, a subordinate or a statement checks that Sluice's tables have their indexes, which a restore makes after it has loaded all rows.
 
-**Test.** The script `databases/commit_during_a_restore_is_lost_silently.py`.
+That missed a restore into tables that exist, as with `--data-only`, or when a gateway has made them in the empty database. For those, Sluice's tables have a `CHECK` that refuses nothing.
+In a session with a dump's settings it takes an advisory lock, which lasts until that session ends, and each transaction tries that lock (`pgdriver/restore.go`).
 
-**Cost.** One query of `pg_class` in each transaction. A statement with no floor makes one more round trip. Neither was measured.
+| another way | why not |
+| --- | --- |
+| a trigger | `--disable-triggers` turns it off |
+| look for `pg_restore` or `psql` among the sessions | An idle `psql`, or the restore of an unrelated table, would stop all commits |
+| a row that holds its own `xmin` | It shows that a restore has begun, and not when that is over |
+
+A gateway adds the constraint to tables of 0.3.0 if its role owns them. A restore that loads each table in a session of its own is noticed only until those of Sluice's tables end.
+
+**Test.** `TestNothingCommitsWhileADumpIsBeingRestored`, and the script `databases/commit_during_a_restore_is_lost_silently.py`.
+
+**Cost.** One query of `pg_class` in each transaction, which tries two advisory locks. A first version kept those, and `TestAScriptResetsAfterAnyCodeThatNeedsIt` found them. A statement with no floor makes one more round trip. Neither was measured.

@@ -17,12 +17,9 @@ import (
 const (
 	hasNumberSQL  = `SELECT sluice_unexpected() WHERE coalesce((SELECT decided FROM sluice_progress WHERE lane = $1), 0) < $2::numeric`
 	hasAnswersSQL = `SELECT sluice_unexpected() WHERE EXISTS (` + unansweredSQL + `)`
-	// restoredSQL is false while pg_restore is at work, which makes the indexes once it has loaded all rows.
-	restoredSQL   = `SELECT count(*) = 2 FROM pg_class WHERE oid IN (to_regclass('sluice_progress'), to_regclass('sluice_calls')) AND relhasindex`
-	isRestoredSQL = `SELECT sluice_unexpected() WHERE NOT (` + restoredSQL + `)`
 )
 
-var errBehind = errors.New("it lacks commits that it has confirmed; see `sluice replay --help`")
+var errBehind = errors.New("it lacks commits that it has confirmed, or a session that restores a dump is still open; see `sluice replay --help`")
 
 // rowOf names the row that has this database's progress in a lane.
 func (d *Driver) rowOf(lane string) string {
@@ -68,6 +65,9 @@ func (d *Driver) Prove(ctx context.Context, deadline time.Time, floor driver.Flo
 			return err
 		}
 		if err := d.primary.keepMark(ctx, conn); err != nil {
+			return err
+		}
+		if err := addRestoreConstraint(ctx, conn); err != nil {
 			return err
 		}
 		return d.proveOn(ctx, conn, floor)

@@ -33,3 +33,14 @@ CREATE TABLE IF NOT EXISTS sluice_verdicts (
 CREATE OR REPLACE FUNCTION sluice_unexpected() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
     RAISE 'a row has changed since Sluice read it' USING ERRCODE = 'SL001', HINT = 'This is routine, and Sluice handles it.';
 END $$;
+
+-- Refuses no row. A session that restores a dump, which is known by its settings, takes a lock here. Nothing commits until that session ends.
+DO $$ DECLARE name regclass; BEGIN
+    FOREACH name IN ARRAY ARRAY['sluice_progress', 'sluice_calls'] LOOP
+        CONTINUE WHEN EXISTS (SELECT FROM pg_constraint WHERE conrelid = name AND conname = 'sluice_restore');
+        EXECUTE format($add$ ALTER TABLE %s ADD CONSTRAINT sluice_restore CHECK (CASE
+            WHEN current_setting('search_path') = '' AND current_setting('check_function_bodies') = 'off'
+            THEN pg_advisory_lock(hashtext('sluice restore'), tableoid::int) IS NOT NULL END) %s $add$,
+            name, CASE WHEN pg_relation_size(name) > 8e6 THEN 'NOT VALID' END);
+    END LOOP;
+END $$;

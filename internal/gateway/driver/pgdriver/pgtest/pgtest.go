@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	_ "embed"
 	"fmt"
+	"io"
 	mathrand "math/rand/v2"
 	"net"
 	"os/exec"
@@ -156,14 +157,34 @@ func (d *Database) Restore(t testing.TB, dump []byte) {
 	runProgram(t, dump, "pg_restore", "--clean", "--if-exists", "--single-transaction", "-d", d.URL+"&options=-cdeadlock_timeout%3D1h")
 }
 
+// DumpSQL returns a plain dump.
+func (d *Database) DumpSQL(t testing.TB, options ...string) string {
+	t.Helper()
+	return string(runProgram(t, nil, append([]string{"pg_dump", "-d", d.URL}, options...)...))
+}
+
+// Psql runs its input in one session as that arrives, and stops at the first error.
+func (d *Database) Psql(t testing.TB, input io.Reader) error {
+	_, err := tryProgram(t, input, "psql", "-Xq", "-v", "ON_ERROR_STOP=1", d.URL)
+	return err
+}
+
 func runProgram(t testing.TB, input []byte, args ...string) []byte {
 	t.Helper()
-	var complaint strings.Builder
-	program := exec.CommandContext(t.Context(), "sh", append([]string{"-c", script, "postgres.sh", "run"}, args...)...)
-	program.Stdin, program.Stderr = bytes.NewReader(input), &complaint
-	output, err := program.Output()
+	output, err := tryProgram(t, bytes.NewReader(input), args...)
 	if err != nil {
-		t.Fatalf("pgtest: %s: %v: %s", args[0], err, &complaint)
+		t.Fatal(err)
 	}
 	return output
+}
+
+func tryProgram(t testing.TB, input io.Reader, args ...string) ([]byte, error) {
+	var complaint strings.Builder
+	program := exec.CommandContext(t.Context(), "sh", append([]string{"-c", script, "postgres.sh", "run"}, args...)...)
+	program.Stdin, program.Stderr = input, &complaint
+	output, err := program.Output()
+	if err != nil {
+		return nil, fmt.Errorf("pgtest: %s: %w: %s", args[0], err, &complaint)
+	}
+	return output, nil
 }

@@ -1,0 +1,39 @@
+package pgdriver
+
+import (
+	"context"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
+
+// A restore may load Sluice's rows before the user's, so a database that shows its floor may still be half empty. Otherwise:
+//
+//	sluice_progress is loaded, and wallets is not yet     a deposit's UPDATE matches no row, and commits
+//
+// A restore that makes Sluice's tables makes their indexes last. One that fills existing tables, or has several jobs, is noticed through a
+// constraint in schema.sql. That has the session which loads a table take an advisory lock, and so hold it until that session ends.
+
+const (
+	ownTablesSQL = `FROM pg_class c WHERE oid IN (to_regclass('sluice_progress'), to_regclass('sluice_calls'))`
+	// restoredSQL is false while a dump is being restored. It keeps no lock, which the user's code would see.
+	restoredSQL = `SELECT count(*) FILTER (WHERE relhasindex AND CASE WHEN pg_try_advisory_lock_shared(hashtext('sluice restore'), oid::int)
+		THEN pg_advisory_unlock_shared(hashtext('sluice restore'), oid::int) END) = 2 ` + ownTablesSQL
+	isRestoredSQL = `SELECT sluice_unexpected() WHERE NOT (` + restoredSQL + `)`
+	// lacksConstraintSQL is true if the tables are as 0.3.0 made them, and the role may alter them.
+	lacksConstraintSQL = `SELECT bool_and(pg_has_role(relowner, 'USAGE'))
+		AND bool_or(NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND conname = 'sluice_restore')) ` + ownTablesSQL
+)
+
+// addRestoreConstraint does nothing while another session uses the tables for long, as pg_dump does.
+func addRestoreConstraint(ctx context.Context, conn *pgconn.PgConn) error {
+	var lacks string
+	if _, err := exchange(ctx, conn, query{sql: lacksConstraintSQL, onRow: scan(&lacks)}); err != nil || lacks != "t" {
+		return err
+	}
+	err := conn.Exec(ctx, "SET LOCAL lock_timeout = 5;"+flushOnlySQL+";"+schema[strings.LastIndex(schema, "DO $$"):]).Close()
+	if err != nil && causeOf(err) == causeSession {
+		return err
+	}
+	return nil
+}
