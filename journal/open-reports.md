@@ -6,14 +6,12 @@
 
 | of | what remains |
 | --- | --- |
+| [replay-repeats-what-a-dump-has](bugs/replay-repeats-what-a-dump-has.md) | A gateway that withdraws a joint commit closes its lane in the empty database, under a key that the dump has |
 | [recover-commits-an-aborted-workflow](bugs/recover-commits-an-aborted-workflow.md) | An unconfirmed commit is named and parked, but its outcome and its embedded records can be read |
 | [commits-on-its-cancelled-order](bugs/commits-on-its-cancelled-order.md) | A hosted function that returns its cancelled order with another result is not caught |
 | [undo-is-refused-by-its-calls-validator](bugs/undo-is-refused-by-its-calls-validator.md) | An undo with no types of its own is still parked |
 | [agent-rounds-a-models-amount](bugs/agent-rounds-a-models-amount.md) | A provider's client that parses the arguments itself still rounds |
 | [removed-tokens-workflows-stay-open](bugs/removed-tokens-workflows-stay-open.md) | An attempt is missed if its gateway has restarted first |
-| [replay-repeats-what-a-dump-has](bugs/replay-repeats-what-a-dump-has.md) | A gateway that starts on a promoted server's empty database stores a mark whose key the dump may have |
-| [commit-during-a-restore-is-lost-silently](bugs/commit-during-a-restore-is-lost-silently.md) | A restore is not noticed if Sluice's tables already exist, as when a gateway has made them in the empty database |
-| [standby-behind-a-moved-name-is-not-awaited](bugs/standby-behind-a-moved-name-is-not-awaited.md) | A name that moves while its old connections stay open is not noticed |
 | [what a promise rests on](kept-promises.md) | A sequence can run out between the passes, and a gateway's knowledge of triggers may be a second old |
 | [snapshot-guard-has-gaps](bugs/snapshot-guard-has-gaps.md) | After a snapshot of a list, any read on a row's resource clears that row, even one of another column |
 | [undos-body-hides-a-cancelled-order](bugs/undos-body-hides-a-cancelled-order.md) | With a constant path, a version in the undo's body passes for an id |

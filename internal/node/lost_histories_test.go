@@ -256,7 +256,7 @@ func TestARivalIsNotUsedThoughItsTimelineIsHigher(t *testing.T) {
 func TestAMarkThatARestoreHasRemovedIsPutBack(t *testing.T) {
 	db := startParted(t)
 	present := db.failOver()
-	const readMark = "SELECT intent_id FROM sluice_progress WHERE lane = 'mark of timeline 2'"
+	const readMark = "SELECT intent_id FROM sluice_progress WHERE split_part(lane, ' #', 1) = 'mark of timeline 2'"
 	mark := db.standby.Text(t, readMark)
 	db.stops[present]()
 	db.standby.Run(t, "DELETE FROM sluice_progress WHERE starts_with(lane, 'mark ')")

@@ -167,6 +167,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	serving, fail := context.WithCancelCause(stop)
 	defer fail(nil)
 	go g.SweepPrepared(ctx)
+	go g.Relay.FollowStandbys(ctx)
 	go g.Relay.AuditDatabases(ctx, func(database string, lost int) {
 		slog.Error("a database lacks commits that it had confirmed; `sluice parked` lists those that are not resolved", "service", database, "commits", lost)
 	})

@@ -101,6 +101,7 @@ func (m owner) Floor(database string) *wire.Floor { return m.tail.Floor(database
 func (m *Machine) floorOf(database string) *wire.Floor {
 	floor := wire.Copy(cmp.Or(m.tail.Floor(database), &wire.Floor{Database: database}))
 	floor.Barred = m.losses.Get(database) != nil
+	floor.Lag = m.tail.Lag(database)
 	floor.HoldsUp = floor.Barred && len(m.intents.HoldingUp(database)) > 0
 	return floor
 }

@@ -28,6 +28,9 @@ func (m *Machine) noteTimeline(reached *wire.Reached) *wire.Reply {
 			m.forgetLosses()
 		}
 		m.tail.NoteCluster(reached.Cluster)
+		if !reached.OnlyHost && reached.Timeline.GetNumber() > 0 { // before its first commit
+			m.tail.NoteReplicated(&wire.Replicated{Database: reached.Database, Last: new(uint64(0))})
+		}
 	}
 	newest, promoted := m.timelines.Note(reached)
 	if promoted {

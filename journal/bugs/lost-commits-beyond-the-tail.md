@@ -5,6 +5,14 @@
 **What is fixed.** A listed standby now lacks no confirmed commit, so by default no failover reaches beyond the tail. An older loss is never silent: the floor outlasts the tail, also in a participant,
 and the entry that stands for the loss bars the database and comes first in the replay. `TestByDefaultNothingIsConfirmedThatAStandbyLacks` and the script `loss_reaches_beyond_the_tail` test this.
 
-**What is left.** With `accept_lost_commits`, or after the restore of an old backup, the older workflows are counted and not named. No bounded log can name all that an arbitrarily old backup lacks.
-For a standby, commits could wait once its lag nears the bound. We did not build that, since it would stop a service that has asked not to wait for a dead standby.
-`TestEveryLostCommitIsNamed` shows the bug, and is expected to fail.
+With `accept_lost_commits`, all that a listed standby lacks is named too (`txn/losses/standbys.go`). Gateways tell the log how much of the tail the standbys have, and the tail keeps the rest beyond its bounds. Once that is 48 MiB, commits wait.
+To wait alone would not do, since other databases' commits and the clock also push entries out. `TestTheTailKeepsWhatAStandbyMayLack` and `TestAllThatAListedStandbyLacksIsNamedHoweverFarItLags` test it.
+
+**Cost.** A service that accepts lost commits stops after 48 MiB of them, until its dead standby is mended or taken out of `url`. The count is by pages, which other databases share, so it can stop sooner.
+Each replica may hold that much more for each such database. While a database with standbys commits, each gateway logs one command a second.
+
+**What is left.** After the restore of an older backup, the older workflows are counted and not named. So they are after a failover to a standby that Sluice cannot see: one behind a moving name, or whose primary tells no timeline.
+
+No bounded store can name them. Let n workflows commit after a backup, with ids of b bits that their callers chose freely. After the restore the database has nothing of them. So Sluice's own state must tell 2^(nb) histories apart, which takes nb bits, and n has no bound.
+Nor can commits wait for the next backup, as they do for a standby, since an operator may restore any earlier one. Only an archive that grows for ever would do, and the database's own WAL archive is that.
+`TestEveryLostCommitIsNamed` shows the limit, and is expected to fail.

@@ -8,6 +8,6 @@ The old primary returns as a standby at a quiet time, and the gateway sees it. L
 
 **Fix.** `tendHost` deletes that row on the primary in its next round after the host has answered as a standby.
 
-**Test.** The script `databases/rejoined_standby_is_forgotten.py`.
+**Test.** `TestANewGatewayAwaitsAnOldPrimaryThatHasRejoined`, and the script `databases/rejoined_standby_is_forgotten.py`.
 
 **Cost.** One write for each change of roles.

@@ -7,8 +7,10 @@ With a single host that was once promoted, `dropdb`, `createdb`, one workflow an
 
 **Cause.** `host.notePrimary` in `pgdriver/standbys.go` writes to a database that lacks its floor. By reading, so do `keepMark` and `mark` in `marks.go`. Their rows have the keys of the dump's.
 
-**Fix.** The row that names a primary, and a mark that is put back, have the time of their writing in their keys (`pgdriver/notes.go`), so no dump has those keys. To write only above the floor would not do, since an audit of the empty database lowers the floor. A gateway that starts on a promoted server's empty database still stores its first mark under the plain key, as 0.3.0 does.
+**Fix.** The row that names a primary, and a mark that is put back, have the time of their writing in their keys (`pgdriver/notes.go`), so no dump has those keys. To write only above the floor would not do, since an audit of the empty database lowers the floor.
+A server's first mark cannot have the time in its key, since gateways that start together must agree on one mark. From level 5 it has the server's start and the table's file there. Until then gateways of 0.3.0 must find it under the plain key.
+By reading, one such row is left: a gateway that withdraws a joint commit from the empty database closes its lane there.
 
-**Test.** The script `databases/replay_repeats_what_a_dump_has.py`.
+**Test.** `TestAGatewayLeavesNoKeyOfADumpInAnEmptyDatabase`, and the script `databases/replay_repeats_what_a_dump_has.py`.
 
 **Cost.** Two gateways may each store a copy of such a row.

@@ -7,8 +7,9 @@ If an address that was seen as a standby leads to the primary instead, commits h
 
 **Cause.** `tendHost` in `pgdriver/standbys.go` stops asking a host once it has been the present primary (`noted`). `awaitStandbys` skips a host that has a row "primary at ..." and was not seen as a standby.
 
-**Fix.** `tendHost` keeps asking an address that has led to the primary, and an address that leads there no longer counts as a standby's. It notices a move once its old connection has ended.
+**Fix.** `tendHost` keeps asking an address that has led to the primary, and an address that leads there no longer counts as a standby's.
+That first noticed a move only once the old connection had ended, which a change of DNS does not bring about. So each host is now dialled anew once a second.
 
-**Test.** The script `databases/standby_behind_a_moved_name_is_not_awaited.py`.
+**Test.** `TestAStandbyIsAwaitedOnceAnAddressHasMovedToIt`, and the script `databases/standby_behind_a_moved_name_is_not_awaited.py`.
 
-**Cost.** Each gateway keeps polling the primary, as it does a standby.
+**Cost.** Each gateway keeps polling the primary, as it does a standby. If a `url` lists several hosts, each gateway opens about one connection a second to each.

@@ -8,6 +8,6 @@ A listed standby is down, and a workflow that adds to a record waits. The docume
 
 **Fix.** `askLane` notes each failure as its service's last error, which the status shows.
 
-**Test.** The script `databases/status_hides_the_wait_for_a_standby.py`.
+**Test.** `TestTheStatusNamesTheStandbyForWhichACommitWaits`, and the script `databases/status_hides_the_wait_for_a_standby.py`.
 
 **Cost.** A failing lane adds at most one error a second to the log.

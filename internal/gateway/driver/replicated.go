@@ -41,6 +41,12 @@ type Promotable interface {
 type Replicator interface {
 	// AwaitStandbysIf has the driver confirm no commit that one of those lacks, whenever required says so.
 	AwaitStandbysIf(required func() bool)
+	// ProveHistoriesIf tells the driver when no gateway of an earlier level reads its rows.
+	ProveHistoriesIf(inForce func() bool)
+	// SeesStandbys reports whether the url lists several hosts, and the present server tells positions in its log.
+	SeesStandbys() bool
+	// AwaitStandbys answers Done, with the present server, once each listed standby has all that this has committed.
+	AwaitStandbys(ctx context.Context, deadline time.Time) Answer
 }
 
 // Witness records the timeline of a server that takes writes, and returns the newest of its system that any gateway has reached.

@@ -19,6 +19,11 @@ const proveEvery = time.Second
 // HearFloors takes those of a heartbeat.
 func (c *Relay) HearFloors(floors []*wire.Floor) { c.floors.Store(floors) }
 
+func (c *Relay) heardFloor(database string) *wire.Floor {
+	floors, _ := c.floors.Load().([]*wire.Floor)
+	return wire.FloorOf(floors, database)
+}
+
 func (e *retryLoop) bindFloor(floor *wire.Floor) (bound driver.Floor) {
 	for _, r := range floor.GetReaches() {
 		if bound.Lanes == nil {
@@ -80,8 +85,7 @@ func (c *Relay) tendDatabase(ctx context.Context, name string) {
 	if err != nil {
 		return
 	}
-	floors, _ := c.floors.Load().([]*wire.Floor)
-	floor := wire.FloorOf(floors, name)
+	floor := c.heardFloor(name)
 	if db.Prove(ctx, db.now().Add(proveEvery), db.bindFloor(floor)).Kind == driver.Mismatch {
 		c.audited.Delete(name)
 	} else if floor.GetHoldsUp() {

@@ -18,7 +18,8 @@ func (c *Relay) oversee(service *catalog.Service, d driver.Driver) {
 		promotable.Consult(c.witnessOf(service))
 	}
 	if replicator, ok := d.(driver.Replicator); ok {
-		replicator.AwaitStandbysIf(func() bool { return !service.Postgres.AcceptsLostCommits && c.provesHistories() })
+		replicator.AwaitStandbysIf(func() bool { return c.awaitsStandbys(service) })
+		replicator.ProveHistoriesIf(c.provesHistories)
 	}
 }
 

@@ -93,6 +93,59 @@ func (Replay_Step) EnumDescriptor() ([]byte, []int) {
 	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{10, 0}
 }
 
+// Lag is how much of the tail its listed standbys may lack.
+type Floor_Lag int32
+
+const (
+	Floor_NO_STANDBYS    Floor_Lag = 0
+	Floor_CAUGHT_UP      Floor_Lag = 1
+	Floor_BEHIND         Floor_Lag = 2
+	Floor_TOO_FAR_BEHIND Floor_Lag = 3 // commits wait for them, even if the service accepts lost commits
+)
+
+// Enum value maps for Floor_Lag.
+var (
+	Floor_Lag_name = map[int32]string{
+		0: "NO_STANDBYS",
+		1: "CAUGHT_UP",
+		2: "BEHIND",
+		3: "TOO_FAR_BEHIND",
+	}
+	Floor_Lag_value = map[string]int32{
+		"NO_STANDBYS":    0,
+		"CAUGHT_UP":      1,
+		"BEHIND":         2,
+		"TOO_FAR_BEHIND": 3,
+	}
+)
+
+func (x Floor_Lag) Enum() *Floor_Lag {
+	p := new(Floor_Lag)
+	*p = x
+	return p
+}
+
+func (x Floor_Lag) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Floor_Lag) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_transport_wire_lost_proto_enumTypes[1].Descriptor()
+}
+
+func (Floor_Lag) Type() protoreflect.EnumType {
+	return &file_internal_transport_wire_lost_proto_enumTypes[1]
+}
+
+func (x Floor_Lag) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Floor_Lag.Descriptor instead.
+func (Floor_Lag) EnumDescriptor() ([]byte, []int) {
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{16, 0}
+}
+
 // Confirmed is an intent that its databases have accepted, or a statement that one has committed outside its lane.
 type Confirmed struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -1617,10 +1670,11 @@ func (x *TimelineRow) GetConfigurationVersion() uint64 {
 type Floor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Database      string                 `protobuf:"bytes,1,opt,name=database,proto3" json:"database,omitempty"`
-	Reaches       []*Reach               `protobuf:"bytes,2,rep,name=reaches,proto3" json:"reaches,omitempty"`                 // of its last intent
-	Statements    []*Confirmed           `protobuf:"bytes,3,rep,name=statements,proto3" json:"statements,omitempty"`           // its last few, each with only its server and its key
-	Barred        bool                   `protobuf:"varint,4,opt,name=barred,proto3" json:"barred,omitempty"`                  // it has a LossRow. Neither this nor the next is stored
-	HoldsUp       bool                   `protobuf:"varint,5,opt,name=holds_up,json=holdsUp,proto3" json:"holds_up,omitempty"` // AuditReply.holding_up is not empty
+	Reaches       []*Reach               `protobuf:"bytes,2,rep,name=reaches,proto3" json:"reaches,omitempty"`                        // of its last intent
+	Statements    []*Confirmed           `protobuf:"bytes,3,rep,name=statements,proto3" json:"statements,omitempty"`                  // its last few, each with only its server and its key
+	Barred        bool                   `protobuf:"varint,4,opt,name=barred,proto3" json:"barred,omitempty"`                         // it has a LossRow. Neither this nor the next is stored
+	HoldsUp       bool                   `protobuf:"varint,5,opt,name=holds_up,json=holdsUp,proto3" json:"holds_up,omitempty"`        // AuditReply.holding_up is not empty
+	Lag           Floor_Lag              `protobuf:"varint,8100,opt,name=lag,proto3,enum=sluice.wire.Floor_Lag" json:"lag,omitempty"` // not stored
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1690,11 +1744,19 @@ func (x *Floor) GetHoldsUp() bool {
 	return false
 }
 
+func (x *Floor) GetLag() Floor_Lag {
+	if x != nil {
+		return x.Lag
+	}
+	return Floor_NO_STANDBYS
+}
+
 // HistoryRow is what a database must show to prove that its history is the log's.
 type HistoryRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Floor         *Floor                 `protobuf:"bytes,1,opt,name=floor,proto3" json:"floor,omitempty"`
-	Contested     []*Confirmed           `protobuf:"bytes,2,rep,name=contested,proto3" json:"contested,omitempty"` // the intents that were under way when its server changed, which two servers may have judged
+	Contested     []*Confirmed           `protobuf:"bytes,2,rep,name=contested,proto3" json:"contested,omitempty"`             // the intents that were under way when its server changed, which two servers may have judged
+	Replicated    *uint64                `protobuf:"varint,8100,opt,name=replicated,proto3,oneof" json:"replicated,omitempty"` // the greatest Replicated.last
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1741,6 +1803,13 @@ func (x *HistoryRow) GetContested() []*Confirmed {
 		return x.Contested
 	}
 	return nil
+}
+
+func (x *HistoryRow) GetReplicated() uint64 {
+	if x != nil && x.Replicated != nil {
+		return *x.Replicated
+	}
+	return 0
 }
 
 // Gap is a part of its own history that the log has lost in a restore or a recovery.
@@ -1804,6 +1873,59 @@ func (x *Gap) GetTo() uint64 {
 	return 0
 }
 
+// Replicated says how much of the tail the standbys in a database's url have.
+type Replicated struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Database      string                 `protobuf:"bytes,1,opt,name=database,proto3" json:"database,omitempty"`
+	Last          *uint64                `protobuf:"varint,2,opt,name=last,proto3,oneof" json:"last,omitempty"` // each has all entries up to this id. It is unset if the url lists none, or they tell no positions
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replicated) Reset() {
+	*x = Replicated{}
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replicated) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replicated) ProtoMessage() {}
+
+func (x *Replicated) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replicated.ProtoReflect.Descriptor instead.
+func (*Replicated) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *Replicated) GetDatabase() string {
+	if x != nil {
+		return x.Database
+	}
+	return ""
+}
+
+func (x *Replicated) GetLast() uint64 {
+	if x != nil && x.Last != nil {
+		return *x.Last
+	}
+	return 0
+}
+
 type EndedLane_Intent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Effect        uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
@@ -1815,7 +1937,7 @@ type EndedLane_Intent struct {
 
 func (x *EndedLane_Intent) Reset() {
 	*x = EndedLane_Intent{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1949,7 @@ func (x *EndedLane_Intent) String() string {
 func (*EndedLane_Intent) ProtoMessage() {}
 
 func (x *EndedLane_Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2155,7 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"promotions\x18\x02 \x01(\x04R\n" +
 	"promotions\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\x06R\x03url\x123\n" +
-	"\x15configuration_version\x18\x04 \x01(\x04R\x14configurationVersion\"\xbc\x01\n" +
+	"\x15configuration_version\x18\x04 \x01(\x04R\x14configurationVersion\"\xae\x02\n" +
 	"\x05Floor\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12,\n" +
 	"\areaches\x18\x02 \x03(\v2\x12.sluice.wire.ReachR\areaches\x126\n" +
@@ -2041,15 +2163,31 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"statements\x18\x03 \x03(\v2\x16.sluice.wire.ConfirmedR\n" +
 	"statements\x12\x16\n" +
 	"\x06barred\x18\x04 \x01(\bR\x06barred\x12\x19\n" +
-	"\bholds_up\x18\x05 \x01(\bR\aholdsUp\"l\n" +
+	"\bholds_up\x18\x05 \x01(\bR\aholdsUp\x12)\n" +
+	"\x03lag\x18\xa4? \x01(\x0e2\x16.sluice.wire.Floor.LagR\x03lag\"E\n" +
+	"\x03Lag\x12\x0f\n" +
+	"\vNO_STANDBYS\x10\x00\x12\r\n" +
+	"\tCAUGHT_UP\x10\x01\x12\n" +
+	"\n" +
+	"\x06BEHIND\x10\x02\x12\x12\n" +
+	"\x0eTOO_FAR_BEHIND\x10\x03\"\xa1\x01\n" +
 	"\n" +
 	"HistoryRow\x12(\n" +
 	"\x05floor\x18\x01 \x01(\v2\x12.sluice.wire.FloorR\x05floor\x124\n" +
-	"\tcontested\x18\x02 \x03(\v2\x16.sluice.wire.ConfirmedR\tcontested\"=\n" +
+	"\tcontested\x18\x02 \x03(\v2\x16.sluice.wire.ConfirmedR\tcontested\x12$\n" +
+	"\n" +
+	"replicated\x18\xa4? \x01(\x04H\x00R\n" +
+	"replicated\x88\x01\x01B\r\n" +
+	"\v_replicated\"=\n" +
 	"\x03Gap\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x04R\x02toB Z\x1esluice/internal/transport/wireb\x06proto3"
+	"\x02to\x18\x03 \x01(\x04R\x02to\"J\n" +
+	"\n" +
+	"Replicated\x12\x1a\n" +
+	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x17\n" +
+	"\x04last\x18\x02 \x01(\x04H\x00R\x04last\x88\x01\x01B\a\n" +
+	"\x05_lastB Z\x1esluice/internal/transport/wireb\x06proto3"
 
 var (
 	file_internal_transport_wire_lost_proto_rawDescOnce sync.Once
@@ -2063,71 +2201,74 @@ func file_internal_transport_wire_lost_proto_rawDescGZIP() []byte {
 	return file_internal_transport_wire_lost_proto_rawDescData
 }
 
-var file_internal_transport_wire_lost_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_transport_wire_lost_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_transport_wire_lost_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_transport_wire_lost_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_transport_wire_lost_proto_goTypes = []any{
 	(Replay_Step)(0),         // 0: sluice.wire.Replay.Step
-	(*Confirmed)(nil),        // 1: sluice.wire.Confirmed
-	(*ConfirmedList)(nil),    // 2: sluice.wire.ConfirmedList
-	(*Reach)(nil),            // 3: sluice.wire.Reach
-	(*TailPage)(nil),         // 4: sluice.wire.TailPage
-	(*TailRow)(nil),          // 5: sluice.wire.TailRow
-	(*Audit)(nil),            // 6: sluice.wire.Audit
-	(*AuditReply)(nil),       // 7: sluice.wire.AuditReply
-	(*Lacking)(nil),          // 8: sluice.wire.Lacking
-	(*NamedRow)(nil),         // 9: sluice.wire.NamedRow
-	(*LossRow)(nil),          // 10: sluice.wire.LossRow
-	(*Replay)(nil),           // 11: sluice.wire.Replay
-	(*ReplayReply)(nil),      // 12: sluice.wire.ReplayReply
-	(*EndedLane)(nil),        // 13: sluice.wire.EndedLane
-	(*Timeline)(nil),         // 14: sluice.wire.Timeline
-	(*Reached)(nil),          // 15: sluice.wire.Reached
-	(*TimelineRow)(nil),      // 16: sluice.wire.TimelineRow
-	(*Floor)(nil),            // 17: sluice.wire.Floor
-	(*HistoryRow)(nil),       // 18: sluice.wire.HistoryRow
-	(*Gap)(nil),              // 19: sluice.wire.Gap
-	(*EndedLane_Intent)(nil), // 20: sluice.wire.EndedLane.Intent
-	(*Pass)(nil),             // 21: sluice.wire.Pass
+	(Floor_Lag)(0),           // 1: sluice.wire.Floor.Lag
+	(*Confirmed)(nil),        // 2: sluice.wire.Confirmed
+	(*ConfirmedList)(nil),    // 3: sluice.wire.ConfirmedList
+	(*Reach)(nil),            // 4: sluice.wire.Reach
+	(*TailPage)(nil),         // 5: sluice.wire.TailPage
+	(*TailRow)(nil),          // 6: sluice.wire.TailRow
+	(*Audit)(nil),            // 7: sluice.wire.Audit
+	(*AuditReply)(nil),       // 8: sluice.wire.AuditReply
+	(*Lacking)(nil),          // 9: sluice.wire.Lacking
+	(*NamedRow)(nil),         // 10: sluice.wire.NamedRow
+	(*LossRow)(nil),          // 11: sluice.wire.LossRow
+	(*Replay)(nil),           // 12: sluice.wire.Replay
+	(*ReplayReply)(nil),      // 13: sluice.wire.ReplayReply
+	(*EndedLane)(nil),        // 14: sluice.wire.EndedLane
+	(*Timeline)(nil),         // 15: sluice.wire.Timeline
+	(*Reached)(nil),          // 16: sluice.wire.Reached
+	(*TimelineRow)(nil),      // 17: sluice.wire.TimelineRow
+	(*Floor)(nil),            // 18: sluice.wire.Floor
+	(*HistoryRow)(nil),       // 19: sluice.wire.HistoryRow
+	(*Gap)(nil),              // 20: sluice.wire.Gap
+	(*Replicated)(nil),       // 21: sluice.wire.Replicated
+	(*EndedLane_Intent)(nil), // 22: sluice.wire.EndedLane.Intent
+	(*Pass)(nil),             // 23: sluice.wire.Pass
 }
 var file_internal_transport_wire_lost_proto_depIdxs = []int32{
-	21, // 0: sluice.wire.Confirmed.pass:type_name -> sluice.wire.Pass
-	1,  // 1: sluice.wire.Confirmed.copies:type_name -> sluice.wire.Confirmed
-	1,  // 2: sluice.wire.ConfirmedList.entries:type_name -> sluice.wire.Confirmed
-	3,  // 3: sluice.wire.TailPage.reaches:type_name -> sluice.wire.Reach
-	3,  // 4: sluice.wire.TailRow.forgotten:type_name -> sluice.wire.Reach
-	3,  // 5: sluice.wire.TailRow.reported:type_name -> sluice.wire.Reach
-	3,  // 6: sluice.wire.TailRow.statements:type_name -> sluice.wire.Reach
-	18, // 7: sluice.wire.TailRow.histories:type_name -> sluice.wire.HistoryRow
-	19, // 8: sluice.wire.TailRow.gaps:type_name -> sluice.wire.Gap
-	3,  // 9: sluice.wire.Audit.reaches:type_name -> sluice.wire.Reach
-	4,  // 10: sluice.wire.AuditReply.page:type_name -> sluice.wire.TailPage
-	3,  // 11: sluice.wire.AuditReply.forgotten:type_name -> sluice.wire.Reach
-	17, // 12: sluice.wire.AuditReply.floor:type_name -> sluice.wire.Floor
-	1,  // 13: sluice.wire.AuditReply.contested:type_name -> sluice.wire.Confirmed
-	13, // 14: sluice.wire.AuditReply.holding_up:type_name -> sluice.wire.EndedLane
-	3,  // 15: sluice.wire.Lacking.behind:type_name -> sluice.wire.Reach
-	3,  // 16: sluice.wire.Lacking.surplus:type_name -> sluice.wire.Reach
-	17, // 17: sluice.wire.Lacking.has:type_name -> sluice.wire.Floor
-	8,  // 18: sluice.wire.NamedRow.losses:type_name -> sluice.wire.Lacking
-	3,  // 19: sluice.wire.LossRow.behind:type_name -> sluice.wire.Reach
+	23, // 0: sluice.wire.Confirmed.pass:type_name -> sluice.wire.Pass
+	2,  // 1: sluice.wire.Confirmed.copies:type_name -> sluice.wire.Confirmed
+	2,  // 2: sluice.wire.ConfirmedList.entries:type_name -> sluice.wire.Confirmed
+	4,  // 3: sluice.wire.TailPage.reaches:type_name -> sluice.wire.Reach
+	4,  // 4: sluice.wire.TailRow.forgotten:type_name -> sluice.wire.Reach
+	4,  // 5: sluice.wire.TailRow.reported:type_name -> sluice.wire.Reach
+	4,  // 6: sluice.wire.TailRow.statements:type_name -> sluice.wire.Reach
+	19, // 7: sluice.wire.TailRow.histories:type_name -> sluice.wire.HistoryRow
+	20, // 8: sluice.wire.TailRow.gaps:type_name -> sluice.wire.Gap
+	4,  // 9: sluice.wire.Audit.reaches:type_name -> sluice.wire.Reach
+	5,  // 10: sluice.wire.AuditReply.page:type_name -> sluice.wire.TailPage
+	4,  // 11: sluice.wire.AuditReply.forgotten:type_name -> sluice.wire.Reach
+	18, // 12: sluice.wire.AuditReply.floor:type_name -> sluice.wire.Floor
+	2,  // 13: sluice.wire.AuditReply.contested:type_name -> sluice.wire.Confirmed
+	14, // 14: sluice.wire.AuditReply.holding_up:type_name -> sluice.wire.EndedLane
+	4,  // 15: sluice.wire.Lacking.behind:type_name -> sluice.wire.Reach
+	4,  // 16: sluice.wire.Lacking.surplus:type_name -> sluice.wire.Reach
+	18, // 17: sluice.wire.Lacking.has:type_name -> sluice.wire.Floor
+	9,  // 18: sluice.wire.NamedRow.losses:type_name -> sluice.wire.Lacking
+	4,  // 19: sluice.wire.LossRow.behind:type_name -> sluice.wire.Reach
 	0,  // 20: sluice.wire.Replay.step:type_name -> sluice.wire.Replay.Step
-	1,  // 21: sluice.wire.Replay.found:type_name -> sluice.wire.Confirmed
-	1,  // 22: sluice.wire.Replay.receipts:type_name -> sluice.wire.Confirmed
-	13, // 23: sluice.wire.ReplayReply.lanes:type_name -> sluice.wire.EndedLane
-	1,  // 24: sluice.wire.ReplayReply.intent:type_name -> sluice.wire.Confirmed
-	19, // 25: sluice.wire.ReplayReply.gaps:type_name -> sluice.wire.Gap
-	20, // 26: sluice.wire.EndedLane.intents:type_name -> sluice.wire.EndedLane.Intent
-	14, // 27: sluice.wire.Reached.timeline:type_name -> sluice.wire.Timeline
-	14, // 28: sluice.wire.TimelineRow.newest:type_name -> sluice.wire.Timeline
-	3,  // 29: sluice.wire.Floor.reaches:type_name -> sluice.wire.Reach
-	1,  // 30: sluice.wire.Floor.statements:type_name -> sluice.wire.Confirmed
-	17, // 31: sluice.wire.HistoryRow.floor:type_name -> sluice.wire.Floor
-	1,  // 32: sluice.wire.HistoryRow.contested:type_name -> sluice.wire.Confirmed
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	2,  // 21: sluice.wire.Replay.found:type_name -> sluice.wire.Confirmed
+	2,  // 22: sluice.wire.Replay.receipts:type_name -> sluice.wire.Confirmed
+	14, // 23: sluice.wire.ReplayReply.lanes:type_name -> sluice.wire.EndedLane
+	2,  // 24: sluice.wire.ReplayReply.intent:type_name -> sluice.wire.Confirmed
+	20, // 25: sluice.wire.ReplayReply.gaps:type_name -> sluice.wire.Gap
+	22, // 26: sluice.wire.EndedLane.intents:type_name -> sluice.wire.EndedLane.Intent
+	15, // 27: sluice.wire.Reached.timeline:type_name -> sluice.wire.Timeline
+	15, // 28: sluice.wire.TimelineRow.newest:type_name -> sluice.wire.Timeline
+	4,  // 29: sluice.wire.Floor.reaches:type_name -> sluice.wire.Reach
+	2,  // 30: sluice.wire.Floor.statements:type_name -> sluice.wire.Confirmed
+	1,  // 31: sluice.wire.Floor.lag:type_name -> sluice.wire.Floor.Lag
+	18, // 32: sluice.wire.HistoryRow.floor:type_name -> sluice.wire.Floor
+	2,  // 33: sluice.wire.HistoryRow.contested:type_name -> sluice.wire.Confirmed
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_lost_proto_init() }
@@ -2137,13 +2278,15 @@ func file_internal_transport_wire_lost_proto_init() {
 	}
 	file_internal_transport_wire_promise_proto_init()
 	file_internal_transport_wire_lost_proto_msgTypes[4].OneofWrappers = []any{}
+	file_internal_transport_wire_lost_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_transport_wire_lost_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_lost_proto_rawDesc), len(file_internal_transport_wire_lost_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   20,
+			NumEnums:      2,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,6 +5,8 @@
 // outside its lane. It is bounded, and knows how far the entries that it has dropped had reached. Whenever a gateway finds a
 // database on a new server, it audits that: it asks for the pages that reach further than the database does, and logs what that lacks.
 //
+// It drops nothing that a listed standby may lack (standbys.go).
+//
 // Each database also has a floor (history.go), which it must show at each use. A gateway that misses the floor audits too.
 //
 // Each lost entry becomes a parked effect. Until all are replayed or resolved, a row (loss.go) bars the database,

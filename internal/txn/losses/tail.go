@@ -115,21 +115,39 @@ func raise(list []*wire.Reach, r *wire.Reach) []*wire.Reach {
 	}, keptReaches)
 }
 
-// Trim drops the pages that are beyond the tail's bounds.
+// Trim drops the pages that are beyond the tail's bounds. One that a standby may lack stays, for that database alone.
 func (t *Tail) Trim() {
-	for len(t.pages) > 0 && (t.bytes > TailBytes || t.log.ClockUs-t.pages[0].LastUs > TailUs) {
-		p, row := t.pages[0], t.row.Edit()
-		for _, r := range p.Reaches {
-			row.Forgotten = raise(row.Forgotten, r)
+	for i, rest := 0, t.bytes; i < len(t.pages) && (rest > TailBytes || t.log.ClockUs-t.pages[i].LastUs > TailUs); {
+		p := t.pages[i]
+		rest -= len(p.Entries)
+		t.forget(p)
+		if len(p.Reaches) == 0 {
+			t.drop(i)
+		} else {
+			i++
 		}
-		t.dropOldest()
 	}
 }
 
-func (t *Tail) dropOldest() {
-	p := t.pages[0]
+// forget takes from a page the reaches that every listed standby has.
+func (t *Tail) forget(p *wire.TailPage) {
+	isReplicated := func(r *wire.Reach) bool { return !t.standbyMayLack(r.Database, p) }
+	if !slices.ContainsFunc(p.Reaches, isReplicated) {
+		return
+	}
+	p, row := t.rows.Edit(p.First), t.row.Edit()
+	for _, r := range p.Reaches {
+		if isReplicated(r) {
+			row.Forgotten = raise(row.Forgotten, r)
+		}
+	}
+	p.Reaches = slices.DeleteFunc(p.Reaches, isReplicated)
+}
+
+func (t *Tail) drop(i int) {
+	p := t.pages[i]
 	t.bytes -= len(p.Entries)
-	t.pages = slices.Delete(t.pages, 0, 1)
+	t.pages = slices.Delete(t.pages, i, i+1)
 	if t.named.Get(p.First) != nil {
 		t.named.Delete(p.First)
 	}
@@ -139,7 +157,7 @@ func (t *Tail) dropOldest() {
 // Clear forgets all that the databases have committed.
 func (t *Tail) Clear() {
 	for len(t.pages) > 0 {
-		t.dropOldest()
+		t.drop(0)
 	}
 	if len(t.row.Row.Forgotten) > 0 {
 		t.row.Edit().Forgotten = nil

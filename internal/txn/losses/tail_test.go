@@ -92,3 +92,65 @@ func TestEveryLostCommitIsNamed(t *testing.T) {
 		t.Fatalf("only %d of 5 lost commits are named", len(named))
 	}
 }
+
+func TestTheTailKeepsWhatAStandbyMayLack(t *testing.T) {
+	store := table.Memory{}
+	set, tail := open(store)
+	tail.log.Settings = &wire.Settings{Level: 5}
+	tail.Append(intent(1, TailBytes/4))
+	tail.NoteReplicated(&wire.Replicated{Database: "db", Last: new(uint64(1))})
+	for number := uint64(2); number <= 7; number++ {
+		if lag := tail.Lag("db"); lag == wire.Floor_TOO_FAR_BEHIND {
+			t.Fatalf("commit %d must wait", number)
+		}
+		joint := intent(number, TailBytes/4)
+		joint.Databases = append(joint.Databases, "other")
+		tail.Append(joint)
+	}
+	for number := range uint64(8) {
+		tail.Append(&wire.Confirmed{Databases: []string{"other"}, Lane: "other", Number: number + 1, Steps: make([]byte, TailBytes/4)})
+	}
+	tail.log.ClockUs += TailUs + 1
+	tail.Trim()
+	set.StartCheckpoint(store.Put)
+	for !set.StepCheckpoint(100) {
+	}
+
+	_, tail = open(store)
+	tail.log.Settings, tail.log.ClockUs = &wire.Settings{Level: 5}, TailUs+1
+	if tail.Lag("db") != wire.Floor_TOO_FAR_BEHIND || tail.Lag("other") != wire.Floor_NO_STANDBYS {
+		t.Errorf("the lags are %v and %v", tail.Lag("db"), tail.Lag("other"))
+	}
+	if named := tail.Name(&wire.Lacking{Database: "db", Ids: []uint64{1, 2, 3, 4, 5, 6, 7}}); len(named) != 6 || len(tail.pages) != 6 {
+		t.Errorf("%d commits are named, and %d pages kept, want 6", len(named), len(tail.pages))
+	}
+	if reply := tail.Audit(&wire.Audit{Database: "other", Before: 16}); reply.Page != nil || len(reply.Forgotten) != 2 {
+		t.Error("the other database could have a commit replayed that precedes a forgotten one")
+	}
+	tail.NoteReplicated(&wire.Replicated{Database: "db", Last: new(uint64(7))})
+	if tail.Lag("db") != wire.Floor_CAUGHT_UP || tail.bytes != 0 {
+		t.Errorf("%d bytes stay for a standby that has them", tail.bytes)
+	}
+}
+
+func TestTheFirstFloorHasOnlyWhatADatabaseMustHave(t *testing.T) {
+	_, tail := open(table.Memory{})
+	for _, key := range []string{"kept", "lost", "lost"} {
+		tail.Append(&wire.Confirmed{Databases: []string{"db"}, Server: "s", Key: key})
+	}
+	for number := range uint64(3) {
+		joint := intent(number+1, 0)
+		joint.Databases = append(joint.Databases, "participant")
+		tail.Append(joint)
+	}
+	tail.Name(&wire.Lacking{Database: "db", Ids: []uint64{3}})
+	tail.Report(at(2), false)
+	tail.log.Settings = &wire.Settings{Level: 5}
+	tail.LeaveLevel4([]*wire.LaneState{{Service: "db", Incarnation: 7, Written: []*wire.ParticipantMark{{Service: "db", Number: 3}, {Service: "participant", Number: 1}}}})
+	if f := tail.Floor("db"); len(f.Statements) != 1 || f.Statements[0].Key != "kept" || len(f.Reaches) != 1 || f.Reaches[0].Number != 2 {
+		t.Errorf("the coordinator's floor is %v", f)
+	}
+	if f := tail.Floor("participant"); len(f.GetReaches()) != 1 || f.Reaches[0].Number != 1 {
+		t.Errorf("the participant's floor is %v", f)
+	}
+}

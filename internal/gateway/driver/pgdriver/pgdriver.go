@@ -263,7 +263,7 @@ func (d *Driver) failed(kind driver.Kind, err error) driver.Answer {
 		return driver.Answer{Kind: kind, Behind: true, Reason: fmt.Sprintf("service %s: %v", d.service.Name, errBehind)}
 	}
 	if lagging, ok := errors.AsType[laggingHost](err); ok {
-		return driver.Answer{Kind: kind, Reason: fmt.Sprintf("service %s: %v", d.service.Name, lagging)}
+		return driver.Answer{Kind: kind, Reason: fmt.Sprintf("service %s: %v. %s", d.service.Name, lagging, d.lagAdvice())}
 	}
 	if kind != driver.Refused && hasCode(err, undefinedTable) {
 		d.prepared.Store(false) // a restore may have taken the driver's own

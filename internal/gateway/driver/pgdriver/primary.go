@@ -56,6 +56,7 @@ type primary struct {
 	startWatch func()
 	hosts      []*host                     // if the url has several (standbys.go)
 	waits      atomic.Pointer[func() bool] // whether commits wait for those
+	proves     atomic.Pointer[func() bool] // see driver.Replicator
 
 	mu        sync.Mutex
 	server    server

@@ -38,6 +38,41 @@ var _ driver.Replicator = (*Driver)(nil)
 // AwaitStandbysIf implements driver.Replicator.
 func (d *Driver) AwaitStandbysIf(required func() bool) { d.primary.waits.Store(&required) }
 
+// ProveHistoriesIf implements driver.Replicator.
+func (d *Driver) ProveHistoriesIf(inForce func() bool) { d.primary.proves.Store(&inForce) }
+
+func (p *primary) provesHistories() bool {
+	inForce := p.proves.Load()
+	return inForce != nil && (*inForce)()
+}
+
+// SeesStandbys implements driver.Replicator.
+func (d *Driver) SeesStandbys() bool { return d.primary.seesStandbys() }
+
+func (p *primary) seesStandbys() bool {
+	return len(p.hosts) > 0 && p.present().timeline.GetNumber() > 0
+}
+
+// AwaitStandbys implements driver.Replicator. It holds none of the pool's connections while it waits.
+func (d *Driver) AwaitStandbys(ctx context.Context, deadline time.Time) driver.Answer {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	var end logEnd
+	err := d.borrowBy(ctx, d.pool.Acquire, func(conn *pgconn.PgConn) (err error) {
+		end, err = d.primary.readLogEnd(ctx, conn)
+		return err
+	})
+	if err != nil {
+		return d.failed(driver.Retry, err)
+	}
+	for i, h := range d.primary.hosts {
+		if !end.exempts(h) && d.primary.awaitHost(ctx, h, end.server, end.flushed) == unknown {
+			return d.failed(driver.Retry, laggingHost(i+1))
+		}
+	}
+	return driver.Answer{Kind: driver.Done, Server: end.started}
+}
+
 func (p *primary) waitsForHosts() bool {
 	required := p.waits.Load()
 	return len(p.hosts) > 0 && required != nil && (*required)()
@@ -47,8 +82,14 @@ func (p *primary) waitsForHosts() bool {
 type laggingHost int
 
 func (h laggingHost) Error() string {
-	return fmt.Sprintf("commits wait for host %d of its url, which does not answer, or is no standby that has them. "+
-		"Mend that host, take it out of the url, or set accept_lost_commits = true", int(h))
+	return fmt.Sprintf("commits wait for host %d of its url, which does not answer, or is no standby that has them", int(h))
+}
+
+func (d *Driver) lagAdvice() string {
+	if d.service.Postgres.AcceptsLostCommits {
+		return "It may lack as many commits as Sluice can remember. Mend that host, or take it out of the url"
+	}
+	return "Mend that host, take it out of the url, or set accept_lost_commits = true"
 }
 
 // host is one of a url's.
@@ -100,30 +141,44 @@ func (p *primary) listHosts() (hosts []*host) {
 	return hosts
 }
 
+// logEnd is how far a server's log has got, with the rows of the hosts that have been the primary.
+type logEnd struct {
+	server
+	flushed   uint64
+	primaries []string
+}
+
+func (e logEnd) exempts(h *host) bool {
+	return slices.Contains(e.primaries, h.row) && !h.isStandbyOf(e.server)
+}
+
+func (p *primary) readLogEnd(ctx context.Context, conn *pgconn.PgConn) (end logEnd, err error) {
+	end.server = p.present()
+	if end.started != preparedOn(conn).server {
+		return end, errOldServer
+	}
+	_, err = exchange(ctx, conn, query{sql: flushedSQL, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
+		end.flushed, end.primaries = parseNumber(c[0]), append(end.primaries, string(c[1]))
+	}})
+	return end, err
+}
+
 // awaitStandbys returns once every host that needs it has all that a session's server has committed or prepared. The session must be idle.
 func (p *primary) awaitStandbys(ctx context.Context, conn *pgconn.PgConn) error {
 	if !p.waitsForHosts() {
 		return nil
 	}
-	present := p.present()
-	if present.started != preparedOn(conn).server {
-		return errOldServer
-	}
-	var flushed uint64
-	var primaries []string
-	_, err := exchange(ctx, conn, query{sql: flushedSQL, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
-		flushed, primaries = parseNumber(c[0]), append(primaries, string(c[1]))
-	}})
+	end, err := p.readLogEnd(ctx, conn)
 	if err != nil {
 		return err
 	}
 	for i, h := range p.hosts {
 		change := deleteNote(h.row)
-		switch wasPrimary := slices.Contains(primaries, h.row); {
-		case wasPrimary && !h.isStandbyOf(present):
+		switch {
+		case end.exempts(h):
 			continue
-		case !wasPrimary:
-			found := p.awaitHost(ctx, h, present, flushed)
+		case !slices.Contains(end.primaries, h.row):
+			found := p.awaitHost(ctx, h, end.server, end.flushed)
 			if found == unknown {
 				return laggingHost(i + 1)
 			} else if found != itself {
@@ -225,10 +280,15 @@ func (p *primary) examine(ctx context.Context, h *host, s *hostState, present se
 
 // tendHost notices what no commit does: that an address has begun to lead to a standby, or to the primary. It runs until ctx ends.
 func (p *primary) tendHost(ctx context.Context, h *host) {
+	dialed := time.Now()
 	for noted := ""; pause(ctx, lookInterval); {
 		present := p.present()
-		if present.started == "" || !p.waitsForHosts() {
+		if present.started == "" || !p.waitsForHosts() && !(p.provesHistories() && p.seesStandbys()) {
 			continue
+		}
+		if time.Since(dialed) >= lookTimeout {
+			h.redial(ctx)
+			dialed = time.Now()
 		}
 		found := p.askHost(ctx, h, present, 0)
 		standbys := p.rowsOfStandbys(present)
@@ -244,6 +304,24 @@ func (p *primary) tendHost(ctx context.Context, h *host) {
 	s := <-h.turn
 	s.drop()
 	h.turn <- s
+}
+
+// redial replaces a host's connection, which may have outlived the time when its address led to that server. Commits use the old one meanwhile.
+func (h *host) redial(ctx context.Context) {
+	s := <-h.turn
+	connected := s.conn != nil
+	h.turn <- s
+	if !connected {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*lookTimeout)
+	defer cancel()
+	conn, _ := pgconn.ConnectConfig(ctx, h.config) // with none, the host is unknown until it answers
+	s = <-h.turn
+	old := *s
+	*s = hostState{conn: conn}
+	h.turn <- s
+	old.drop()
 }
 
 func (p *primary) rowsOfStandbys(present server) (rows []string) {

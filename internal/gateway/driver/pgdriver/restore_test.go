@@ -1,0 +1,86 @@
+//go:build integration
+
+package pgdriver_test
+
+import (
+	"context"
+	"io"
+	"strings"
+	"testing"
+
+	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
+)
+
+// depositDuringARestore pauses a restore once Sluice's tables are loaded, and wallets is not. It runs before just ahead of the dump.
+func depositDuringARestore(l *lab, before string, options ...string) {
+	dump := before + l.db.DumpSQL(l, options...)
+	cut := strings.Index(dump, "-- Data for Name: wallets")
+	input, pipe := io.Pipe()
+	defer pipe.Close()
+	ended := make(chan error, 1)
+	go func() { ended <- l.db.Psql(l, input) }()
+	_, err := io.WriteString(pipe, dump[:cut]+"CREATE TABLE public.paused ();\n")
+	l.must(err)
+	l.await(func() bool { return l.db.Text(l, "SELECT to_regclass('paused')") != "" })
+
+	batch, call := l.batch(steps{l.call("deposit", "{}")}), l.call("pay", "{}").Call
+	call.Key = "payment"
+	if verdicts, answer := l.driver.Decide(l.Context(), soon(), batch); !answer.Behind {
+		l.Fatalf("during the restore the lane answers %v, %v", verdicts, answer)
+	}
+	if answer := l.driver.Send(l.Context(), soon(), call); !answer.Behind {
+		l.Fatalf("during the restore a statement gets %v", answer)
+	}
+	_, err = io.WriteString(pipe, dump[cut:])
+	l.must(err)
+	pipe.Close()
+	l.must(<-ended)
+	l.await(func() bool { return l.driver.Send(l.Context(), soon(), call).Kind == driver.Done })
+	l.wantVerdicts(l.finish(batch), "accepted")
+	l.want("TABLE wallets", "3")
+}
+
+func TestNothingCommitsWhileADumpIsBeingRestored(t *testing.T) {
+	const empty, deposit = "TRUNCATE sluice_calls, sluice_progress, sluice_verdicts, wallets;", "UPDATE wallets SET n = n + 1"
+	start := func(l *lab) *lab {
+		l.start("CREATE TABLE wallets AS SELECT 0 AS n", statement("deposit", "bufferable", deposit, ""), statement("pay", "irreversible", deposit, ""))
+		l.one("accepted", l.call("deposit", "{}"))
+		return l
+	}
+	runAll(t, map[string]func(*lab){
+		"into new tables":      func(l *lab) { depositDuringARestore(start(l), "", "--clean") },
+		"into existing tables": func(l *lab) { depositDuringARestore(start(l), empty, "--data-only") },
+		"by inserts":           func(l *lab) { depositDuringARestore(start(l), empty, "--data-only", "--inserts", "--disable-triggers") },
+		"into those of 0.3.0": func(l *lab) {
+			start(l).db.Run(l, "ALTER TABLE sluice_progress DROP CONSTRAINT IF EXISTS sluice_restore; ALTER TABLE sluice_calls DROP CONSTRAINT IF EXISTS sluice_restore")
+			l.await(func() bool {
+				l.driver.Prove(l.Context(), soon(), driver.Floor{})
+				return l.db.Text(l, "SELECT count(*) FROM pg_constraint WHERE conname = 'sluice_restore'") == "2"
+			})
+			depositDuringARestore(l, empty, "--data-only")
+		},
+	})
+}
+
+func TestAGatewayLeavesNoKeyOfADumpInAnEmptyDatabase(t *testing.T) {
+	p := startPair(t)
+	p.promote()
+	old := p.lineTo(p.db)
+	old.frozen.Store(p.db)
+	p.db = p.standby
+	startGateway := func() {
+		p.awaitHosts(p.db.Address, old.address)
+		p.driver.Consult(func(_ context.Context, timeline *wire.Timeline, _ bool) (*wire.Timeline, error) { return timeline, nil })
+		p.await(func() bool {
+			p.driver.Prove(t.Context(), soon(), driver.Floor{})
+			return p.db.Text(t, "SELECT count(*) FROM sluice_progress WHERE lane ~ '^(mark|primary) '") == "2"
+		})
+	}
+	startGateway()
+	dump := p.db.DumpSQL(t, "--data-only", "--table=sluice_progress")
+	p.driver.Close()
+	p.db.Run(t, "DROP TABLE sluice_progress")
+	startGateway()
+	p.must(p.db.Psql(t, strings.NewReader(dump)))
+}

@@ -1,0 +1,63 @@
+//go:build integration
+
+package pgdriver_test
+
+import (
+	"crypto/rand"
+	"strings"
+	"testing"
+	"time"
+
+	"sluice/internal/gateway/driver"
+)
+
+// awaitHosts opens a driver whose commits wait for the standbys among these.
+func (l *lab) awaitHosts(addresses ...string) {
+	l.useHosts(addresses...)
+	l.driver.AwaitStandbysIf(func() bool { return true })
+	l.driver.ProveHistoriesIf(func() bool { return true })
+}
+
+func (l *lab) wantConfirmed() {
+	l.Helper()
+	if answer := l.driver.StoreAnswer(l.Context(), soon(), rand.Text(), nil); answer.Kind != driver.Done {
+		l.Fatal(answer.Reason)
+	}
+}
+
+func (l *lab) commitBriefly() driver.Answer {
+	return l.driver.StoreAnswer(l.Context(), time.Now().Add(time.Second), rand.Text(), nil)
+}
+
+func TestAStandbyIsAwaitedOnceAnAddressHasMovedToIt(t *testing.T) {
+	p := startPair(t)
+	reader := p.lineTo(p.db)
+	p.awaitHosts(p.db.Address, reader.address)
+	p.wantConfirmed()
+	p.standby.Run(t, "ALTER SYSTEM SET primary_conninfo = ''")
+	p.standby.Run(t, "SELECT pg_reload_conf()")
+	reader.target.Store(p.standby) // and its connections to the primary stay open
+	p.await(func() bool { return strings.Contains(p.commitBriefly().Reason, "commits wait for host 2") })
+	reader.target.Store(p.db)
+	p.wantConfirmed()
+}
+
+func TestANewGatewayAwaitsAnOldPrimaryThatHasRejoined(t *testing.T) {
+	p := startPair(t)
+	rejoined := p.lineTo(p.standby)
+	row := "primary at " + rejoined.address
+	p.db.Run(t, "INSERT INTO sluice_progress (lane) VALUES ($1)", row)
+	p.awaitHosts(p.db.Address, rejoined.address)
+	p.driver.Prove(t.Context(), soon(), driver.Floor{}) // and it commits nothing
+	p.await(func() bool { return p.db.Text(t, "SELECT count(*) FROM sluice_progress WHERE lane = $1", row) == "0" })
+	p.driver.Close()
+	rejoined.frozen.Store(p.standby)
+	p.awaitHosts(p.db.Address, rejoined.address)
+	p.await(func() bool {
+		answer := p.commitBriefly()
+		if answer.Kind == driver.Done {
+			t.Fatal("a commit is confirmed without the standby")
+		}
+		return strings.Contains(answer.Reason, "commits wait for host 2")
+	})
+}
