@@ -26,7 +26,7 @@ var notifying = regexp.MustCompile(notifyPattern)
 const codeSQL = `(SELECT xmin, p::text FROM pg_proc p WHERE oid >= 16384
 	UNION ALL SELECT xmin, ev_action::text || ev_qual::text FROM pg_rewrite WHERE oid >= 16384
 	UNION ALL SELECT xmin, adbin::text FROM pg_attrdef
-	UNION ALL SELECT xmin, conbin::text FROM pg_constraint WHERE oid >= 16384 AND conbin IS NOT NULL
+	UNION ALL SELECT xmin, conbin::text FROM pg_constraint WHERE oid >= 16384 AND conbin IS NOT NULL AND conname <> 'sluice_restore'
 	UNION ALL SELECT xmin, typdefaultbin::text FROM pg_type WHERE oid >= 16384 AND typdefaultbin IS NOT NULL
 	UNION ALL SELECT xmin, tgqual::text FROM pg_trigger
 	UNION ALL SELECT xmin, NULL FROM pg_cast WHERE oid >= 16384 UNION ALL SELECT xmin, NULL FROM pg_operator WHERE oid >= 16384

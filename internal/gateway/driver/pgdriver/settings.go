@@ -38,7 +38,7 @@ const textsSQL = `(SELECT $1::text UNION ALL SELECT prosrc FROM pg_proc WHERE oi
 // treesSQL lists the user's stored expressions as they were parsed, since pg_get_expr would wait for a table's lock.
 // In those, the functions 2077 and 3294 are current_setting with one argument and with two, and 2078 is set_config.
 const treesSQL = `(SELECT adbin::text FROM pg_attrdef WHERE oid >= 16384
-	UNION ALL SELECT conbin::text FROM pg_constraint WHERE oid >= 16384 AND contype = 'c'
+	UNION ALL SELECT conbin::text FROM pg_constraint WHERE oid >= 16384 AND contype = 'c' AND conname <> 'sluice_restore'
 	UNION ALL SELECT concat(polqual, polwithcheck) FROM pg_policy
 	UNION ALL SELECT concat(ev_qual, ev_action) FROM pg_rewrite WHERE oid >= 16384
 	UNION ALL SELECT tgqual::text FROM pg_trigger WHERE tgqual IS NOT NULL
