@@ -7,13 +7,10 @@
 | of | what remains |
 | --- | --- |
 | [recover-commits-an-aborted-workflow](bugs/recover-commits-an-aborted-workflow.md) | An unconfirmed commit is named and parked, but its outcome and its embedded records can be read |
-| [commits-on-its-cancelled-order](bugs/commits-on-its-cancelled-order.md) | A hosted function that returns its cancelled order with another result is not caught |
 | [undo-is-refused-by-its-calls-validator](bugs/undo-is-refused-by-its-calls-validator.md) | An undo with no types of its own is still parked |
 | [agent-rounds-a-models-amount](bugs/agent-rounds-a-models-amount.md) | A provider's client that parses the arguments itself still rounds |
 | [removed-tokens-workflows-stay-open](bugs/removed-tokens-workflows-stay-open.md) | An attempt is missed if its gateway has restarted first |
 | [replay-repeats-what-a-dump-has](bugs/replay-repeats-what-a-dump-has.md) | A gateway that withdraws a joint commit closes its lane in the empty database, under a key that the dump has |
-| [snapshot-guard-has-gaps](bugs/snapshot-guard-has-gaps.md) | After a snapshot of a list, any read on a row's resource clears that row, even one of another column |
-| [undos-body-hides-a-cancelled-order](bugs/undos-body-hides-a-cancelled-order.md) | With a constant path, a version in the undo's body passes for an id |
 | [rerun-times-out-and-then-it-commits](bugs/rerun-times-out-and-then-it-commits.md) | A rerun that begins before the first attempt has its intent can still report an abort |
 | [old-worker-refunds-twice](bugs/old-worker-refunds-twice.md) | A stage on a worker of 0.3.0 may still end without reading its refusal |
 | [replaced-token-aborts-a-moved-workflow](bugs/replaced-token-aborts-a-moved-workflow.md) | A workflow that has resumed on another gateway still aborts |
@@ -21,7 +18,7 @@
 
 The fixes of the bugs that the attempts to break the first fixes found have had no such attempt themselves. Nor has any fix whose entry records none.
 
-Two things were seen and not traced. A `get` was twice repaired to an outdated value, just after a statement had changed its row. And `on_failure` once ran after an operator had aborted a raced workflow.
+One thing was seen and not traced: `on_failure` once ran after an operator had aborted a raced workflow.
 
 ## Not taken up yet
 
@@ -38,7 +35,6 @@ Two things were seen and not traced. A `get` was twice repaired to an outdated v
 | job-queue-gets-a-tenth, wide-claims-exceed-their-tenth | Rests give a queue too little time, or writers |
 | cut-off-gateway-fills-a-services-slots, one-key-delays-the-others | Unrelated work waits |
 | starved-gateway-aborts-a-waiter-as-idle, result-collector-thrashes, sick-gateway-unexplained-stall | Starved nodes waste or abort work |
-| sound-work-is-refused | A second put of a row that a trigger has normalized is refused |
 | the console | It says some false things, such as "Nothing is parked" on an emptied second page |
 | the checks | Twenty-four tests and rules were loosened, or excuse too much. The worst lets any workflow end at its deadline |
 

@@ -11,6 +11,7 @@ import (
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn"
 	"sluice/internal/txn/table"
@@ -470,4 +471,22 @@ func TestOnlyItsPathTellsAnUndoApartIfThatNamesSomething(t *testing.T) {
 			r.want(path, a.commit(), end)
 		})
 	}
+}
+
+func TestAVersionInAnUndosBodyDoesNotPassForAnID(t *testing.T) {
+	if knownbug.Open(t, "version-passes-for-an-id", "the commit on the cancelled order") {
+		return
+	}
+	onRig(t, orderTool(`undo = { path = "/cancel", body = { number = "{key}", version = "{@result.version}" } }`), func(r *rig) {
+		s := supplier{ids: make(chan string, 2)}
+		s.ids <- `{"version":1}`
+		s.ids <- `{"version":2}`
+		r.gateway.Relay.Reconfigure(r.gateway.Catalog(), map[string]driver.Driver{"company": s})
+		a := r.begin("a")
+		a.call("order", "ann", 1)
+		a.abort()
+		a = a.retry()
+		a.call("order", "ann", 1)
+		r.want("the commit on the cancelled order", a.commit(), metTrace)
+	})
 }

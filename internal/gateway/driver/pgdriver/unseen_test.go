@@ -7,6 +7,7 @@ import (
 
 	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -86,5 +87,18 @@ func TestATriggerThatSetsAMemberAtEachWriteBuildsOnItsLastValue(t *testing.T) {
 		}
 		l.one("accepted", intent...)
 		l.want("SELECT value::jsonb FROM records_orders WHERE key <> 'sale'", test.want)
+	}
+}
+
+func TestARowThatATriggerHasNormalizedCanBePutAgain(t *testing.T) {
+	if knownbug.Open(t, "sound-work-is-refused", "the second address is refused") {
+		return
+	}
+	l := newLab(t, pgtest.Start(t))
+	l.unrationed = true
+	l.start(ordersSchema+trigger("fold_case", "BEFORE INSERT OR UPDATE ON records_orders", "new.value = lower(new.value::text)"), ordersConfig)
+	intent := steps{l.put("orders/a", `{"value":{"to":"Ann@example.com"}}`), l.put("orders/a", `{"value":{"to":"Bob@example.com"}}`)}
+	if v := l.finish(l.batch(intent))[0]; v.Kind != wire.Verdict_ACCEPTED {
+		t.Fatalf("the second address is refused: %v", v)
 	}
 }
