@@ -4,6 +4,7 @@ import (
 	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/schedules"
+	"sluice/internal/txn/submissions"
 )
 
 // tick submits a schedule's run and sets its next tick, in one step (W24).
@@ -20,12 +21,12 @@ func (m *Machine) tick(tick *wire.Tick) {
 	case last.GetState() == api.Submission_WAITING && last.Starts == 0 && last.Name == tick.Run.Name: // an earlier name may never be offered
 		m.schedules.Advance(tick).Skipped++
 	case m.submissions.HasRoomForRun(tick.Run): // or the tick stays due
-		run := m.submissions.Add(&wire.Submit{Request: tick.Run, Digest: tick.Digest})
+		run := m.submissions.Add(&wire.Submit{Request: tick.Run, Digest: tick.Digest, ExactDigest: tick.ExactDigest})
 		schedule = m.schedules.Advance(tick)
 		schedule.LastWorkflow = run.Workflow
 		schedule.Runs++
 		if tick.AtMs <= schedule.RestoredMs {
-			m.submissions.Park(run, "its schedule was restored from a backup, and the history that was lost may have run it")
+			m.submissions.Park(run, submissions.RestoredTickReason)
 		}
 	}
 }

@@ -45,7 +45,7 @@ func (m *Machine) validate(t *attempts.Attempt, seal *wire.Seal) (repair *wire.R
 	}
 	repair.Bases, m.scratch.bases = bases, bases
 	for i, opaqueRead := range seal.OpaqueReads {
-		if m.invalidated(t, opaqueRead.Resources, opaqueRead.Since) {
+		if !m.intents.IsPassedBy(seal) && m.invalidated(t, opaqueRead.Resources, opaqueRead.Since) {
 			stale.OpaqueReads = append(stale.OpaqueReads, uint32(i))
 			valid = false
 		}
@@ -92,13 +92,16 @@ func (m *Machine) readsExpired(t *attempts.Attempt, repair *wire.Reply) bool {
 // claimReads claims what a stale run read, and nothing that it only writes:
 // more would let one model's pause build a queue across many records.
 func (m *Machine) claimReads(t *attempts.Attempt, seal *wire.Seal) {
-	if !m.hasRoomToClaim(t, countClaims(t, seal)) {
+	ranges := m.rangesToClaim(t, seal)
+	if !m.hasRoomToClaim(t, countClaims(t, seal, ranges)) {
 		return // it is validated all the same, and has its claims at the latest when it is the oldest
 	}
 	m.claims.StartBudget(t, seal.BudgetMs)
 	for _, a := range seal.Records {
 		if record.Exact(a.Ops) {
-			m.claims.Claim(t, a.Base.Resource, frontier.Read)
+			if !ranges.cover(a) {
+				m.claims.Claim(t, a.Base.Resource, frontier.Read)
+			}
 			continue
 		}
 		m.claims.Drop(t, a.Base.Resource) // with which it may have waited for an intent
@@ -113,4 +116,36 @@ func (m *Machine) claimReads(t *attempts.Attempt, seal *wire.Seal) {
 	for _, s := range seal.Searches {
 		m.claims.Claim(t, search.Resource(s), frontier.Read)
 	}
+	for _, resource := range m.claims.UnnamedReads(t, seal) {
+		m.claims.Claim(t, resource, frontier.Read)
+	}
+}
+
+// ranges are the resources of a seal's searches without a term. A claim of one makes those of the records below it needless.
+type ranges map[string]bool
+
+func (m *Machine) rangesToClaim(t *attempts.Attempt, seal *wire.Seal) ranges {
+	if len(seal.Searches) == 0 || m.claimsEachFoundRecord() {
+		return nil
+	}
+	claimed := ranges{}
+	for _, s := range seal.Searches {
+		if s.Term == "" && !m.claims.Rests(t, search.Range(s), seal.BudgetMs) {
+			claimed[search.Range(s)] = true
+		}
+	}
+	return claimed
+}
+
+// cover leaves out a record that the run also writes, whose own claim gives the run its place in that record's queue.
+func (r ranges) cover(a *wire.Access) bool {
+	if len(r) == 0 || slices.ContainsFunc(a.Ops, record.Writes) {
+		return false
+	}
+	for above := range frontier.Above(a.Base.Resource) {
+		if r[above] {
+			return true
+		}
+	}
+	return false
 }

@@ -5,7 +5,6 @@ package stories
 // racy has the bugs that depend on timing, so that their scripts may pass while they are open.
 var racy = []string{
 	"bought-seat-is-parked-as-refused",
-	"fixture-passes-with-an-unfaked-call",
 	"one-401-spends-the-token-quota",
 	"purchase-waits-behind-its-own-writes",
 	"refusal-after-a-credit-collapses",
@@ -57,7 +56,6 @@ var slow = []string{
 	"quota-pause-lapses",
 	"raised-outcome-memory-forgets-early",
 	"rate-exceeded-after-a-leaderless-spell",
-	"reader-starves-behind-sql-tools",
 	"ready-hangs-after-an-mcp-change",
 	"recover-commits-an-aborted-workflow",
 	"recovered-statement-stays-lost",
@@ -88,6 +86,7 @@ var slow = []string{
 	"scopes-escape-max-kept-mib",
 	"sdk-refusal-disowns-a-booking",
 	"searches-escape-a-tokens-memory-bound",
+	"second-snapshot-keeps-a-caught-obstacle",
 	"slow-read-hides-the-obstacle",
 	"slow-start-parks-an-mcp-call",
 	"smtp-throttled-greeting-slows-nothing",
