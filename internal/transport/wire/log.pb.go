@@ -1554,6 +1554,7 @@ type Query struct {
 	//	*Query_Quiet
 	//	*Query_Assigned
 	//	*Query_OwedTo
+	//	*Query_OwedRoutes
 	//	*Query_Outcome
 	//	*Query_Status
 	//	*Query_WaitedFor
@@ -1734,6 +1735,15 @@ func (x *Query) GetOwedTo() *OwedTo {
 		}
 	}
 	return nil
+}
+
+func (x *Query) GetOwedRoutes() bool {
+	if x != nil {
+		if x, ok := x.Body.(*Query_OwedRoutes); ok {
+			return x.OwedRoutes
+		}
+	}
+	return false
 }
 
 func (x *Query) GetOutcome() *api.GetOutcomeRequest {
@@ -1943,6 +1953,10 @@ type Query_OwedTo struct {
 	OwedTo *OwedTo `protobuf:"bytes,1190,opt,name=owed_to,json=owedTo,proto3,oneof"`
 }
 
+type Query_OwedRoutes struct {
+	OwedRoutes bool `protobuf:"varint,8400,opt,name=owed_routes,json=owedRoutes,proto3,oneof"` // only of a test's cluster
+}
+
 type Query_Outcome struct {
 	Outcome *api.GetOutcomeRequest `protobuf:"bytes,6,opt,name=outcome,proto3,oneof"`
 }
@@ -2035,6 +2049,8 @@ func (*Query_Assigned) isQuery_Body() {}
 
 func (*Query_OwedTo) isQuery_Body() {}
 
+func (*Query_OwedRoutes) isQuery_Body() {}
+
 func (*Query_Outcome) isQuery_Body() {}
 
 func (*Query_Status) isQuery_Body() {}
@@ -2095,7 +2111,7 @@ type Reply struct {
 	Standing             *Standing                    `protobuf:"bytes,2911,opt,name=standing,proto3" json:"standing,omitempty"`                                    // likewise
 	ApprovedAt           uint64                       `protobuf:"varint,412,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`              // the position of the attempt's latest yes
 	HasCalls             bool                         `protobuf:"varint,810,opt,name=has_calls,json=hasCalls,proto3" json:"has_calls,omitempty"`                    // to a peek: the attempt has pending calls or compensations, of which only a Begin tells
-	HasIntent            bool                         `protobuf:"varint,7400,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`                // to a peek or a Begin: another attempt of the id has an intent
+	HasIntent            bool                         `protobuf:"varint,7400,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`                // to a peek or a Begin: another attempt of the id has an intent, or a seal that may get one
 	HomeIsDown           bool                         `protobuf:"varint,7401,opt,name=home_is_down,json=homeIsDown,proto3" json:"home_is_down,omitempty"`           // from a gateway's router, with an error
 	HasPlace             bool                         `protobuf:"varint,1130,opt,name=has_place,json=hasPlace,proto3" json:"has_place,omitempty"`                   // to a peek: the id is in a queue's overflow, so its Begin must be logged
 	ClosedLanes          []string                     `protobuf:"bytes,1131,rep,name=closed_lanes,json=closedLanes,proto3" json:"closed_lanes,omitempty"`           // to a HeartbeatBatch: the databases that take no new work
@@ -2145,8 +2161,10 @@ type Reply struct {
 	Permit        *Permit      `protobuf:"bytes,1190,opt,name=permit,proto3" json:"permit,omitempty"`
 	Owed          []*api.Owed  `protobuf:"bytes,1191,rep,name=owed,proto3" json:"owed,omitempty"`
 	Lanes         []*LaneState `protobuf:"bytes,1300,rep,name=lanes,proto3" json:"lanes,omitempty"`
-	RestedUs      int64        `protobuf:"varint,1301,opt,name=rested_us,json=restedUs,proto3" json:"rested_us,omitempty"` // to a KeepAlive: as in ClaimsRow
-	Floors        []*Floor     `protobuf:"bytes,7100,rep,name=floors,proto3" json:"floors,omitempty"`                      // for a heartbeat
+	RestedUs      int64        `protobuf:"varint,1301,opt,name=rested_us,json=restedUs,proto3" json:"rested_us,omitempty"`                  // to a KeepAlive: as in ClaimsRow
+	Floors        []*Floor     `protobuf:"bytes,7100,rep,name=floors,proto3" json:"floors,omitempty"`                                       // for a heartbeat
+	SignalIsEarly bool         `protobuf:"varint,8400,opt,name=signal_is_early,json=signalIsEarly,proto3" json:"signal_is_early,omitempty"` // its stage has not been submitted
+	OwedRoutes    []string     `protobuf:"bytes,8401,rep,name=owed_routes,json=owedRoutes,proto3" json:"owed_routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2667,6 +2685,20 @@ func (x *Reply) GetRestedUs() int64 {
 func (x *Reply) GetFloors() []*Floor {
 	if x != nil {
 		return x.Floors
+	}
+	return nil
+}
+
+func (x *Reply) GetSignalIsEarly() bool {
+	if x != nil {
+		return x.SignalIsEarly
+	}
+	return false
+}
+
+func (x *Reply) GetOwedRoutes() []string {
+	if x != nil {
+		return x.OwedRoutes
 	}
 	return nil
 }
@@ -3359,6 +3391,7 @@ type Attempt struct {
 	Grant         uint64                 `protobuf:"varint,400,opt,name=grant,proto3" json:"grant,omitempty"`                                       // unless 0, it runs a submitted workflow under this grant
 	Detailed      bool                   `protobuf:"varint,700,opt,name=detailed,proto3" json:"detailed,omitempty"`                                 // its history has details, so relays record the deliveries of its effects
 	ForSubmission bool                   `protobuf:"varint,7400,opt,name=for_submission,json=forSubmission,proto3" json:"for_submission,omitempty"` // it is a snapshot, whose caller has a grant
+	ExactDigest   uint64                 `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"`      // from level 5, another of the input: see digest.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3454,6 +3487,13 @@ func (x *Attempt) GetForSubmission() bool {
 		return x.ForSubmission
 	}
 	return false
+}
+
+func (x *Attempt) GetExactDigest() uint64 {
+	if x != nil {
+		return x.ExactDigest
+	}
+	return 0
 }
 
 // Begin claims a scope, if there is one, and replies with the attempt's pending calls.
@@ -4561,12 +4601,14 @@ type Seal struct {
 	Unchecked    []string `protobuf:"bytes,1000,rep,name=unchecked,proto3" json:"unchecked,omitempty"` // of a decline: see Outcome.unchecked
 	Told         []*Told  `protobuf:"bytes,1001,rep,name=told,proto3" json:"told,omitempty"`           // the answers of its opaque reads and its refusals
 	// Accounts whose balances are not known to have been true together, so the seal is stale: see gateway/together.go.
-	Unsteady   []string `protobuf:"bytes,1220,rep,name=unsteady,proto3" json:"unsteady,omitempty"`
-	Snapshot   bool     `protobuf:"varint,1300,opt,name=snapshot,proto3" json:"snapshot,omitempty"`                       // it only reads, and skips the gate
-	FoundStale bool     `protobuf:"varint,1301,opt,name=found_stale,json=foundStale,proto3" json:"found_stale,omitempty"` // set by the log: its decider has found it stale, and it waits for a rest before it asks again
-	SawRefusal bool     `protobuf:"varint,7400,opt,name=saw_refusal,json=sawRefusal,proto3" json:"saw_refusal,omitempty"` // as in CommitRequest
-	Caller     *Attempt `protobuf:"bytes,7000,opt,name=caller,proto3" json:"caller,omitempty"`                            // of a snapshot. `told` is then judged under that workflow's id
-	Covered    []string `protobuf:"bytes,7001,rep,name=covered,proto3" json:"covered,omitempty"`                          // in order: by this snapshot, or else by those of the run's that its gateway knows of
+	Unsteady []string `protobuf:"bytes,1220,rep,name=unsteady,proto3" json:"unsteady,omitempty"`
+	Snapshot bool     `protobuf:"varint,1300,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // it only reads, and skips the gate
+	// Set on a snapshot that only lanes validate, and that waits for no intent: for how long its gateway pauses if it is stale.
+	PassingPauseMs uint32   `protobuf:"varint,8500,opt,name=passing_pause_ms,json=passingPauseMs,proto3" json:"passing_pause_ms,omitempty"`
+	FoundStale     bool     `protobuf:"varint,1301,opt,name=found_stale,json=foundStale,proto3" json:"found_stale,omitempty"` // set by the log: its decider has found it stale, and it waits for a rest before it asks again
+	SawRefusal     bool     `protobuf:"varint,7400,opt,name=saw_refusal,json=sawRefusal,proto3" json:"saw_refusal,omitempty"` // as in CommitRequest
+	Caller         *Attempt `protobuf:"bytes,7000,opt,name=caller,proto3" json:"caller,omitempty"`                            // of a snapshot. `told` is then judged under that workflow's id
+	Covered        []string `protobuf:"bytes,7001,rep,name=covered,proto3" json:"covered,omitempty"`                          // in order: by this snapshot, or else by those of the run's that its gateway knows of
 	// The covered resources that its opaque calls change, and that it has not read. `since` is 0 unless the gateway knows when they were covered.
 	UnreadWrites  []*OpaqueRead `protobuf:"bytes,7002,rep,name=unread_writes,json=unreadWrites,proto3" json:"unread_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4818,6 +4860,13 @@ func (x *Seal) GetSnapshot() bool {
 		return x.Snapshot
 	}
 	return false
+}
+
+func (x *Seal) GetPassingPauseMs() uint32 {
+	if x != nil {
+		return x.PassingPauseMs
+	}
+	return 0
 }
 
 func (x *Seal) GetFoundStale() bool {
@@ -5255,8 +5304,9 @@ type Search struct {
 	Term          string                 `protobuf:"bytes,3,opt,name=term,proto3" json:"term,omitempty"`     // unless empty, a field and its value, as package txn/search spells them
 	After         string                 `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`   // only keys that are greater
 	Limit         uint32                 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
-	Decided       bool                   `protobuf:"varint,6,opt,name=decided,proto3" json:"decided,omitempty"` // the seal's decider has the collection, and makes the search again. Otherwise it found
-	Keys          []string               `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`        // these
+	Decided       bool                   `protobuf:"varint,6,opt,name=decided,proto3" json:"decided,omitempty"`     // the seal's decider has the collection, and makes the search again. Otherwise it found
+	Keys          []string               `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`            // these
+	Replaced      []string               `protobuf:"bytes,8001,rep,name=replaced,proto3" json:"replaced,omitempty"` // only in a query: the keys, in order, whose values its run does not need
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5336,6 +5386,13 @@ func (x *Search) GetDecided() bool {
 func (x *Search) GetKeys() []string {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *Search) GetReplaced() []string {
+	if x != nil {
+		return x.Replaced
 	}
 	return nil
 }
@@ -6123,6 +6180,7 @@ type Submit struct {
 	DigestOmitsUnset bool                   `protobuf:"varint,5230,opt,name=digest_omits_unset,json=digestOmitsUnset,proto3" json:"digest_omits_unset,omitempty"` // its gateway leaves a list of unset fields out of the digest
 	Ended            bool                   `protobuf:"varint,1370,opt,name=ended,proto3" json:"ended,omitempty"`                                                 // in a seal: the id has a final outcome. Its gateway has that from a home, and the log adds it to an intent
 	Lookup           *Lookup                `protobuf:"bytes,7400,opt,name=lookup,proto3" json:"lookup,omitempty"`                                                // in a seal, unless it has ended or is derived: how far the homes know that it has not ended
+	ExactDigest      uint64                 `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"`                 // as in Attempt
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -6190,6 +6248,13 @@ func (x *Submit) GetLookup() *Lookup {
 		return x.Lookup
 	}
 	return nil
+}
+
+func (x *Submit) GetExactDigest() uint64 {
+	if x != nil {
+		return x.ExactDigest
+	}
+	return 0
 }
 
 type Signal struct {
@@ -12106,7 +12171,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x10LifetimesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x06\n" +
-	"\x04body\"\x9a\r\n" +
+	"\x04body\"\xbe\r\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
 	"\x0eunless_decided\x18F \x01(\v2\x14.sluice.wire.AttemptR\runlessDecided\x12+\n" +
@@ -12122,7 +12187,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\rwritten_after\x18) \x01(\x04H\x00R\fwrittenAfter\x12/\n" +
 	"\x05quiet\x18\x04 \x01(\v2\x17.sluice.wire.OpaqueReadH\x00R\x05quiet\x123\n" +
 	"\bassigned\x18\x05 \x01(\v2\x15.sluice.wire.AssignedH\x00R\bassigned\x12/\n" +
-	"\aowed_to\x18\xa6\t \x01(\v2\x13.sluice.wire.OwedToH\x00R\x06owedTo\x128\n" +
+	"\aowed_to\x18\xa6\t \x01(\v2\x13.sluice.wire.OwedToH\x00R\x06owedTo\x12\"\n" +
+	"\vowed_routes\x18\xd0A \x01(\bH\x00R\n" +
+	"owedRoutes\x128\n" +
 	"\aoutcome\x18\x06 \x01(\v2\x1c.sluice.v1.GetOutcomeRequestH\x00R\aoutcome\x125\n" +
 	"\x06status\x18\a \x01(\v2\x1b.sluice.v1.GetStatusRequestH\x00R\x06status\x12>\n" +
 	"\n" +
@@ -12150,7 +12217,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xdc\x17\n" +
+	"\x04body\"\xa7\x18\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -12238,7 +12305,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x03(\v2\x16.sluice.wire.LaneStateR\x05lanes\x12\x1c\n" +
 	"\trested_us\x18\x95\n" +
 	" \x01(\x03R\brestedUs\x12+\n" +
-	"\x06floors\x18\xbc7 \x03(\v2\x12.sluice.wire.FloorR\x06floors\"B\n" +
+	"\x06floors\x18\xbc7 \x03(\v2\x12.sluice.wire.FloorR\x06floors\x12'\n" +
+	"\x0fsignal_is_early\x18\xd0A \x01(\bR\rsignalIsEarly\x12 \n" +
+	"\vowed_routes\x18\xd1A \x03(\tR\n" +
+	"owedRoutes\"B\n" +
 	"\x04Mark\x12\x1e\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\x06R\n" +
@@ -12293,7 +12363,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\facknowledged\x18\x05 \x01(\v2\x13.sluice.wire.CursorR\facknowledged\x12\x18\n" +
 	"\atrouble\x18\x06 \x01(\tR\atrouble\x12\x1f\n" +
 	"\vrestored_at\x18\a \x01(\x04R\n" +
-	"restoredAt\"\x8c\x02\n" +
+	"restoredAt\"\xb0\x02\n" +
 	"\aAttempt\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\aR\aattempt\x12 \n" +
@@ -12304,7 +12374,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06digest\x18\x06 \x01(\x06R\x06digest\x12\x15\n" +
 	"\x05grant\x18\x90\x03 \x01(\x04R\x05grant\x12\x1b\n" +
 	"\bdetailed\x18\xbc\x05 \x01(\bR\bdetailed\x12&\n" +
-	"\x0efor_submission\x18\xe89 \x01(\bR\rforSubmission\"\x1d\n" +
+	"\x0efor_submission\x18\xe89 \x01(\bR\rforSubmission\x12\"\n" +
+	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\"\x1d\n" +
 	"\x05Begin\x12\x14\n" +
 	"\x05scope\x18\x01 \x03(\tR\x05scope\"\xed\x01\n" +
 	"\x04Base\x12\x1a\n" +
@@ -12410,7 +12481,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"\b_ceiling\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\x84\v\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xaf\v\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -12445,7 +12516,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04told\x18\xe9\a \x03(\v2\x11.sluice.wire.ToldR\x04told\x12\x1b\n" +
 	"\bunsteady\x18\xc4\t \x03(\tR\bunsteady\x12\x1b\n" +
 	"\bsnapshot\x18\x94\n" +
-	" \x01(\bR\bsnapshot\x12 \n" +
+	" \x01(\bR\bsnapshot\x12)\n" +
+	"\x10passing_pause_ms\x18\xb4B \x01(\rR\x0epassingPauseMs\x12 \n" +
 	"\vfound_stale\x18\x95\n" +
 	" \x01(\bR\n" +
 	"foundStale\x12 \n" +
@@ -12495,7 +12567,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vreservation\x18\xa8\n" +
 	" \x01(\x0e2\x18.sluice.wire.ReservationR\vreservation\x12\x1e\n" +
 	"\n" +
-	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\"\xae\x01\n" +
+	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\"\xcb\x01\n" +
 	"\x06Search\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -12505,7 +12577,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05after\x18\x04 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x18\n" +
 	"\adecided\x18\x06 \x01(\bR\adecided\x12\x12\n" +
-	"\x04keys\x18\a \x03(\tR\x04keys\"\x82\x02\n" +
+	"\x04keys\x18\a \x03(\tR\x04keys\x12\x1b\n" +
+	"\breplaced\x18\xc1> \x03(\tR\breplaced\"\x82\x02\n" +
 	"\x02Op\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.sluice.wire.Op.KindR\x04kind\x12\x14\n" +
 	"\x05field\x18\x02 \x01(\tR\x05field\x12\x14\n" +
@@ -12591,14 +12664,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05reads\x18\xe6\x06 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"F\n" +
 	"\x0eWorkflowLimits\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\xc8\x01\n" +
+	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\xec\x01\n" +
 	"\x06Submit\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.sluice.v1.SubmitRequestR\arequest\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12-\n" +
 	"\x12digest_omits_unset\x18\xee( \x01(\bR\x10digestOmitsUnset\x12\x15\n" +
 	"\x05ended\x18\xda\n" +
 	" \x01(\bR\x05ended\x12,\n" +
-	"\x06lookup\x18\xe89 \x01(\v2\x13.sluice.wire.LookupR\x06lookup\"?\n" +
+	"\x06lookup\x18\xe89 \x01(\v2\x13.sluice.wire.LookupR\x06lookup\x12\"\n" +
+	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\"?\n" +
 	"\x06Signal\x12\x1d\n" +
 	"\n" +
 	"value_json\x18\x01 \x01(\tR\tvalueJson\x12\x16\n" +
@@ -13719,6 +13793,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Query_Quiet)(nil),
 		(*Query_Assigned)(nil),
 		(*Query_OwedTo)(nil),
+		(*Query_OwedRoutes)(nil),
 		(*Query_Outcome)(nil),
 		(*Query_Status)(nil),
 		(*Query_WaitedFor)(nil),

@@ -2112,6 +2112,27 @@ func (m *Query_DueSchedules) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0xc8
 	return len(dAtA) - i, nil
 }
+func (m *Query_OwedRoutes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Query_OwedRoutes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.OwedRoutes {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x4
+	i--
+	dAtA[i] = 0x8d
+	i--
+	dAtA[i] = 0x80
+	return len(dAtA) - i, nil
+}
 func (m *Reply) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2141,6 +2162,33 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.OwedRoutes) > 0 {
+		for iNdEx := len(m.OwedRoutes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OwedRoutes[iNdEx])
+			copy(dAtA[i:], m.OwedRoutes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OwedRoutes[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0x8d
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
+	if m.SignalIsEarly {
+		i--
+		if m.SignalIsEarly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x8d
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.HomeIsDown {
 		i--
@@ -3719,6 +3767,16 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExactDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExactDigest))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x8d
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.ForSubmission {
 		i--
 		if m.ForSubmission {
@@ -4927,6 +4985,15 @@ func (m *Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PassingPauseMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassingPauseMs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.SawRefusal {
 		i--
 		if m.SawRefusal {
@@ -5888,6 +5955,19 @@ func (m *Search) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Replaced) > 0 {
+		for iNdEx := len(m.Replaced) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Replaced[iNdEx])
+			copy(dAtA[i:], m.Replaced[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Replaced[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xf4
+			i--
+			dAtA[i] = 0x8a
+		}
 	}
 	if len(m.Keys) > 0 {
 		for iNdEx := len(m.Keys) - 1; iNdEx >= 0; iNdEx-- {
@@ -6855,6 +6935,16 @@ func (m *Submit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExactDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExactDigest))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x8d
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.Lookup != nil {
 		size, err := m.Lookup.MarshalToSizedBufferVT(dAtA[:i])
@@ -14011,6 +14101,15 @@ func (m *Query_DueSchedules) SizeVT() (n int) {
 	n += 3
 	return n
 }
+func (m *Query_OwedRoutes) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 4
+	return n
+}
 func (m *Reply) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -14386,6 +14485,15 @@ func (m *Reply) SizeVT() (n int) {
 	if m.HomeIsDown {
 		n += 4
 	}
+	if m.SignalIsEarly {
+		n += 4
+	}
+	if len(m.OwedRoutes) > 0 {
+		for _, s := range m.OwedRoutes {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -14656,6 +14764,9 @@ func (m *Attempt) SizeVT() (n int) {
 	}
 	if m.ForSubmission {
 		n += 4
+	}
+	if m.ExactDigest != 0 {
+		n += 11
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15252,6 +15363,9 @@ func (m *Seal) SizeVT() (n int) {
 	if m.SawRefusal {
 		n += 4
 	}
+	if m.PassingPauseMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.PassingPauseMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -15479,6 +15593,12 @@ func (m *Search) SizeVT() (n int) {
 		for _, s := range m.Keys {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Replaced) > 0 {
+		for _, s := range m.Replaced {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -15833,6 +15953,9 @@ func (m *Submit) SizeVT() (n int) {
 	if m.Lookup != nil {
 		l = m.Lookup.SizeVT()
 		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExactDigest != 0 {
+		n += 11
 	}
 	n += len(m.unknownFields)
 	return n
@@ -22250,6 +22373,27 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Body = &Query_DueSchedules{DueSchedules: b}
+		case 8400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwedRoutes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Body = &Query_OwedRoutes{OwedRoutes: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24593,6 +24737,58 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HomeIsDown = bool(v != 0)
+		case 8400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignalIsEarly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SignalIsEarly = bool(v != 0)
+		case 8401:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwedRoutes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwedRoutes = append(m.OwedRoutes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26157,6 +26353,16 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ForSubmission = bool(v != 0)
+		case 8400:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactDigest", wireType)
+			}
+			m.ExactDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExactDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29935,6 +30141,25 @@ func (m *Seal) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SawRefusal = bool(v != 0)
+		case 8500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassingPauseMs", wireType)
+			}
+			m.PassingPauseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassingPauseMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -31333,6 +31558,38 @@ func (m *Search) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Keys = append(m.Keys, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 8001:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replaced", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Replaced = append(m.Replaced, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -33614,6 +33871,16 @@ func (m *Submit) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8400:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactDigest", wireType)
+			}
+			m.ExactDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExactDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
