@@ -7,7 +7,6 @@
 | of | what remains |
 | --- | --- |
 | [recover-commits-an-aborted-workflow](bugs/recover-commits-an-aborted-workflow.md) | An unconfirmed commit is named and parked, but its outcome and its embedded records can be read |
-| [undo-is-refused-by-its-calls-validator](bugs/undo-is-refused-by-its-calls-validator.md) | An undo with no types of its own is still parked |
 | [removed-tokens-workflows-stay-open](bugs/removed-tokens-workflows-stay-open.md) | An attempt is missed if its gateway has restarted first |
 | [replay-repeats-what-a-dump-has](bugs/replay-repeats-what-a-dump-has.md) | A gateway that withdraws a joint commit closes its lane in the empty database, under a key that the dump has |
 | [replaced-token-aborts-a-moved-workflow](bugs/replaced-token-aborts-a-moved-workflow.md) | A workflow that has resumed on another gateway still aborts |
@@ -23,15 +22,10 @@ One thing was seen and not traced. A `get` was twice repaired to an outdated val
 | name | what is reported |
 | --- | --- |
 | row-and-balance-never-true-together | Another program moves money between a row and an account and back, and a workflow commits having seen both full |
-| hold-needs-right-clocks | With wrong clocks and no leader, a purchase can leave on an expired hold |
-| purchase-parked-after-its-hold-expires, purchase-parked-with-no-rival | An outage or a lost answer outlasts a hold. The charge stands, and the purchase is parked |
-| [long-401-or-quota-parks-effects](bugs/long-401-or-quota-parks-effects.md) | An effect that gets only 401 or 429 for all of `key_lifetime` is parked |
-| overfull-database-collapses, real-day-collapses, peak-day-collapses | Past a lane's capacity, commits fall and workflows fail |
-| crowded-drains-only-by-deadlines, dry-account-cliff | Waits grow without bound |
+| real-day-collapses, peak-day-collapses | [A host that is short of CPU](bugs/overfull-database-collapses.md#what-is-not-shown) commits less when it is offered more. The peak day has not been run again |
+| crowded-drains-only-by-deadlines | Waits grow without bound |
 | job-queue-gets-a-tenth, wide-claims-exceed-their-tenth | Rests give a queue too little time, or writers |
-| cut-off-gateway-fills-a-services-slots, one-key-delays-the-others | Unrelated work waits |
 | starved-gateway-aborts-a-waiter-as-idle, result-collector-thrashes, sick-gateway-unexplained-stall | Starved nodes waste or abort work |
-| the console | It says some false things, such as "Nothing is parked" on an emptied second page |
 | the checks | Twenty-four tests and rules were loosened, or excuse too much. The worst lets any workflow end at its deadline |
 
 ## Checks that second readers found weaker

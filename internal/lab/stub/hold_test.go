@@ -99,8 +99,8 @@ func TestAPurchaseWhoseHoldHasExpiredWaitsForAnOperator(t *testing.T) {
 		t.Fatal("the purchase was sent after its hold had expired")
 	}
 	parked := c.awaitParked("book", "hold has expired")
-	if parked.InDoubt {
-		t.Error("it is in doubt, though it was never sent")
+	if !parked.InDoubt {
+		t.Error("it is not in doubt, though a proxy may have repeated a request that got a 429")
 	}
 	c.misbehave(workload.Carrier)
 	c.resolve(parked, api.ResolveRequest_RETRY)

@@ -49,6 +49,17 @@ func (m *Confirmed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FormerName) > 0 {
+		i -= len(m.FormerName)
+		copy(dAtA[i:], m.FormerName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerName)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x99
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.Issued != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Issued))
 		i--
@@ -1725,6 +1736,22 @@ func (m *Floor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Former) > 0 {
+		for iNdEx := len(m.Former) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Former[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0x99
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.Lag != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lag))
 		i--
@@ -1817,6 +1844,27 @@ func (m *HistoryRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RenamedTo) > 0 {
+		i -= len(m.RenamedTo)
+		copy(dAtA[i:], m.RenamedTo)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RenamedTo)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x99
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.Url != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Url))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x99
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.Replicated != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Replicated))
@@ -2023,6 +2071,10 @@ func (m *Confirmed) SizeVT() (n int) {
 	}
 	if m.Issued != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.Issued))
+	}
+	l = len(m.FormerName)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2639,6 +2691,12 @@ func (m *Floor) SizeVT() (n int) {
 	if m.Lag != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.Lag))
 	}
+	if len(m.Former) > 0 {
+		for _, e := range m.Former {
+			l = e.SizeVT()
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2661,6 +2719,13 @@ func (m *HistoryRow) SizeVT() (n int) {
 	}
 	if m.Replicated != nil {
 		n += 3 + protohelpers.SizeOfVarint(uint64(*m.Replicated))
+	}
+	if m.Url != 0 {
+		n += 11
+	}
+	l = len(m.RenamedTo)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3267,6 +3332,38 @@ func (m *Confirmed) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7270,6 +7367,40 @@ func (m *Floor) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Former", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Former = append(m.Former, &Floor{})
+			if err := m.Former[len(m.Former)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7411,6 +7542,48 @@ func (m *HistoryRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Replicated = &v
+		case 8600:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Url", wireType)
+			}
+			m.Url = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Url = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 8601:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenamedTo", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RenamedTo = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

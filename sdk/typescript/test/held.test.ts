@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { generateText } from "ai";
+import { z } from "zod";
 import { recorded } from "../src/ai.js";
 import { asHistory, explain } from "../src/handle/held.js";
 import { Placeholder } from "../src/run/answer.js";
@@ -9,6 +10,7 @@ import { Order, scripted, settings, withTx } from "./scripted.js";
 import { makeApp } from "./shop.js";
 
 const app = makeApp();
+const chats = app.records("chats", z.array(z.any()));
 
 test("a placeholder beside a conversation is left for the gateway to refuse", () => {
   const held = new Placeholder("{{sluice:5f0c2a91be07:0}}");
@@ -27,4 +29,14 @@ test("a workflow can return a conversation in which its own tool has told a refe
   const { value } = await app.run(async (tx) => JSON.stringify((await generateText(recorded(tx, settings(model, { tools: { ship } })))).response.messages));
   assert.match(value, /Booked as .*stands for its result/);
   await order.settlesAs("book()");
+});
+
+test("a record can keep a conversation in which a tool's object has a reference", async () => {
+  const order = new Order();
+  const ship = withTx(async (tx) => ({ booking: await tx.call("book", { order: order.id }) }));
+  await app.run(async (tx) => {
+    const { response } = await generateText(recorded(tx, settings(scripted([["ship", {}]], "Done."), { tools: { ship } })));
+    await chats.set(tx, order.id, JSON.parse(JSON.stringify(response.messages)));
+  });
+  assert.match(JSON.stringify((await app.run((tx) => chats.get(tx, order.id))).value), /"booking":"\[result of held call 0\]"/);
 });

@@ -9,8 +9,6 @@ var racy = []string{
 	"purchase-waits-behind-its-own-writes",
 	"refusal-after-a-credit-collapses",
 	"reports-stall-the-whole-cluster",
-	"rush-under-a-rate-churns-holds",
-	"store-backlog-draws-429s-for-ever",
 }
 
 // slow has the scripts that take over 12 s, or need PostgreSQL 18. CI plays one only while its bug is open.
@@ -45,6 +43,8 @@ var slow = []string{
 	"mcp-429-slows-nothing",
 	"mcp-handshake-starves-its-call",
 	"mcp-server-rolled-back",
+	"old-backup-hides-a-databases-loss",
+	"old-backup-releases-booked-stock",
 	"old-sdk-loses-its-child",
 	"old-worker-refunds-twice",
 	"one-401-spends-the-token-quota",
@@ -76,6 +76,8 @@ var slow = []string{
 	"rerun-says-no-and-then-it-commits",
 	"rerun-times-out-and-then-it-commits",
 	"resend-takes-second-hold",
+	"restart-makes-a-standby-a-rival",
+	"restore-frees-a-promised-row",
 	"restored-dump-loses-statements-silently",
 	"restored-participant-goes-unnoticed",
 	"retry-does-not-end-a-long-pause",
@@ -100,6 +102,7 @@ var slow = []string{
 	"token-with-no-seconds-left",
 	"two-services-one-database",
 	"undo-is-refused-by-its-calls-validator",
+	"untyped-undo-is-parked",
 	"unused-home-blocks-all-homes",
 	"unvalidated-not-null",
 	"upgrade-silently-changes-bytes",

@@ -51,7 +51,7 @@ export class Run {
   readonly streams = new Set<(event: any) => void>();
   readonly afterCommit: (() => unknown)[] = [];
   readonly unseen = new Set<string>(); // as in CommitRequest
-  readonly skipped: { calls: number[]; afterCalls: number; written: string[] }[] = []; // likewise
+  readonly skipped: { calls: number[]; read: string[]; firstEnded: number; afterCalls: number; written: string[] }[] = []; // likewise
   readonly explained: Placeholder[] = []; // to its models
   readonly copies = new Copies();
   readonly unhandled = new Set<Promise<unknown>>();
@@ -225,10 +225,10 @@ export class Run {
   /** Is Tx.provisional. */
   openStream<T>(send: (event: T | Retraction) => void): (event: T) => void {
     const shown = (this.owner.job.shown ??= new Map());
-    if (!shown.has(send)) shown.set(send, []);
-    if (!this.streams.has(send)) {
-      this.streams.add(send);
-      if (this.submitted && this.owner.info.number > 1 && this.run === 1) send(new Retraction()); // for the last worker, which has paused or died
+    this.streams.add(send);
+    if (!shown.has(send)) {
+      shown.set(send, []);
+      if (this.submitted && this.owner.info.number > 1) send(new Retraction()); // for the last worker, which has paused or died
     }
     return (event) => {
       if (this.#phase === "withdrawn") return;
