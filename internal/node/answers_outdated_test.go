@@ -12,8 +12,8 @@ func TestAReadOfAnotherColumnDoesNotClearARowOfASnapshotsList(t *testing.T) {
 	if knownbug.Open(t, "snapshots-list-loses-an-update", "the rival's deposit is lost") {
 		return
 	}
-	db, c := startWithWallets(t, walletStatements+
-		`list = { service = "db", tier = "read", resources = ["wallet"], isolation = "claim", request.sql = "SELECT id, cents FROM wallets" }`)
+	db, c := startWithWallets(t, `list = { service = "db", tier = "read", resources = ["wallet"], isolation = "claim", request.sql = "SELECT id, cents FROM wallets" }`+
+		walletStatements)
 	w := c.begin("w")
 	s := c.snapshot("of-w", "'caller':'w','caller_attempt':1,")
 	s.call("list", "{}").has("answer.kind", "OK")
