@@ -58,6 +58,11 @@ func (d *Driver) proofFor(batch *driver.Batch) []query {
 
 func (d *Driver) proveOn(ctx context.Context, conn *pgconn.PgConn, floor driver.Floor) error {
 	_, err := exchange(ctx, conn, d.wholeProofOf(floor)...)
+	// A statement that was prepared during a restore may name the dropped sluice_unexpected for as long as its session lasts.
+	const internalError = "XX000"
+	if hasCode(err, internalError) {
+		closeConnection(conn)
+	}
 	return err
 }
 
