@@ -2,12 +2,12 @@
 
 Models that had not written the code tried these on real processes. B, R and D are [the outside check's promises](../internal/lab/outside/promises.md). N numbers the further promises that a model listed from the documents of ae0300e5.
 
-Of 405 promises, 46 were broken, 99 held and 260 are not tried. A verdict is of the commit beside it. "Held" says only that this trial found no violation, and [a bug's script](bugs) may still break that promise.
+Of 405 promises, 51 were broken, 221 held and 133 are not tried. A verdict is of the commit beside it. "Held" says only that this trial found no violation, and [a bug's script](bugs) may still break that promise.
 
 | promise | verdict | at | how it was tried |
 | --- | --- | --- | --- |
 | B1 | broken | ae0300e5 | scripts in record/; recover_commits_an_aborted_workflow.py, recovery_hides_a_databases_loss.py; purchase_waits_behind_a_writes_backlog, purchase_waits_behind_anothers_mail: the charge stands and the purchase is parked; final states matched the model in every load run |
-| B2 | broken | ae0300e5 | scripts in record/; the same two scripts |
+| B2 | broken | 341ee262 | generated-date-parks-a-read-back. It was broken at ae0300e5: scripts in record/; the same two scripts |
 | B3 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; load with Go and TypeScript workers under kills, pauses, cuts and restarts: effects on one key arrived in epoch order, and none without a commit |
 | B4 | not tried |  |  |
 | B5 | not tried |  |  |
@@ -15,90 +15,90 @@ Of 405 promises, 46 were broken, 99 held and 260 are not tried. A verdict is of 
 | B7 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; load/stalls.py: a SIGSTOPped worker's scope was free in 3.0 s; runs with paused and killed workers drained |
 | B8 | not tried |  |  |
 | B9 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; load with Go and TypeScript workers under kills, pauses, cuts and restarts, with lost and late answers: each committed effect stood once |
-| B10 | broken | ae0300e5 | recover_commits_an_aborted_workflow.py |
-| B11 | broken | ae0300e5 | scripts in record/; the two purchase_waits scripts: a committed purchase is parked though its venue is healthy; exactly once held in every load run |
-| B12 | broken | ae0300e5 | sdk_refusal_disowns_a_booking.py: a booking stands after the abort, with nothing parked; recover_commits_an_aborted_workflow.py |
+| B10 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker. It was broken at ae0300e5: recover_commits_an_aborted_workflow.py |
+| B11 | broken | 341ee262 | mcp_ping_starves_its_call; Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker. It was broken at ae0300e5: scripts in record/; the two purchase_waits scripts: a committed purchase is parked though its venue is healthy; exactly once held in every load run |
+| B12 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker. It was broken at ae0300e5: sdk_refusal_disowns_a_booking.py: a booking stands after the abort, with nothing parked; recover_commits_an_aborted_workflow.py |
 | B13 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; only as far as a record shows it: order of effects by epoch under load, and a scope in load/stalls.py |
-| B14 | broken | ae0300e5 | scripts in record/; late_copy_of_a_call_loses_an_update.py and mcp_repair_forgets_a_failed_read.py; it held under load/run.py |
+| B14 | broken | 341ee262 | snapshot-guard-misses-a-cascade, another-tables-row-clears-a-snapshot, snapshot-put-revives-a-deleted-row, read-back-splits-a-row-from-itself. It was broken at ae0300e5: scripts in record/; late_copy_of_a_call_loses_an_update.py and mcp_repair_forgets_a_failed_read.py; it held under load/run.py |
 | B15 | held | ae0300e5 | load/stalls.py: SIGSTOP of a Python worker, freed in 3.0 s, once |
 | B16 | held | ae0300e5 | load/stalls.py: with both followers stopped, no outcome and no mail in 5 s, once |
 | B17 | not tried |  |  |
 | R1 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; 21 kills with disk faults under light HTTP load: 1,956 commits, with outcomes, mails and their order checked; every run with faults drained with no wrong answer; run d, which had no fault, did not drain in 70 s (rush_under_a_rate_churns_holds) |
 | R2 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; one replica at a time came back with an old log, an old checkpoint or an empty disk, under that load; runs c and q: replicas came back with empty and old disks, and caught up |
 | R3 | broken | ae0300e5 | recovery_hides_a_databases_loss.py |
-| D1 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; runs c and k: SIGKILL of all three replicas (no loss of the page cache) |
-| D2 | broken | ae0300e5 | raised_outcome_memory_forgets_early.py |
+| D1 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker |
+| D2 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker. It was broken at ae0300e5: raised_outcome_memory_forgets_early.py |
 | D3 | broken | ae0300e5 | added_home_revives_an_expired_outcome.py, recover_commits_an_aborted_workflow.py |
-| D4 | broken | ae0300e5 | damaged_members_file_stops_a_replica.py; it held for a damaged log, tables, options and marker, and for failing writes |
+| D4 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker. It was broken at ae0300e5: damaged_members_file_stops_a_replica.py; it held for a damaged log, tables, options and marker, and for failing writes |
 | D5 | broken | ae0300e5 | scripts in record/ |
-| D5a | not tried |  |  |
+| D5a | held | 341ee262 | a key was a UUID and the same in a resend, and a short one had 25 characters; no upgrade was tried |
 | D6 | held | ae0300e5 | load/run.py: keyless HTTP/2 calls (GOAWAY, REFUSED_STREAM) and mails at most once, and missing only where something was parked |
-| D7 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; load with Go and TypeScript workers under kills, pauses, cuts and restarts, with repairs that change the calls, also inside tx.all |
-| D8 | broken | ae0300e5 | undo_is_refused_by_its_calls_validator.py, and sdk_refusal_disowns_a_booking.py --reversible |
+| D7 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker |
+| D8 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker. It was broken at ae0300e5: undo_is_refused_by_its_calls_validator.py, and sdk_refusal_disowns_a_booking.py --reversible |
 | D9 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; load/run.py: each mail had its own workflow's result; an MCP "Session not found" on a resumed stream was not taken for a refusal; mails that quote deciding calls, purchases and hosted calls got those results |
 | D10 | broken | ae0300e5 | restored_decider_lists_a_key_never_sent.py |
-| D10a | not tried |  |  |
+| D10a | held | 341ee262 | the default in_doubt sign parked a call after one request, with a key and with a lookup; resolve was not tried |
 | D11 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; runs e and k: outages with 503 and 429 drained with nothing parked |
 | D11a | broken | ae0300e5 | keyed_rate_misses_loads: twice a key's rate; rates with no key held in runs c and d |
 | D11b | held | ae0300e5 | run e: spells of 429 parked nothing; the slowing was not measured |
-| D11c | not tried |  |  |
+| D11c | held | 341ee262 | three services with a spent quota got about one request in 8 s for 145 s; the shares under a rate and busy keys were not tried |
 | D11d | held | ae0300e5 | load/run.py: the OAuth token was revoked every 7 s, over HTTP/2 behind a CONNECT proxy |
-| D12 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; order within a workflow and by key, with a home, in runs e and k |
+| D12 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker |
 | D13 | broken | ae0300e5 | the two purchase_waits scripts: a commit whose purchase gets no turn in the hold's lifetime; no purchase reached an expired hold in run k |
 | D13a | not tried |  |  |
-| D14 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; an HTTP store that decides, deciding hosted functions and PostgreSQL: rows matched the commits |
-| D14a | held | ae0300e5 | a record of 28,395 workflows under 224 faults; runs f, g, j, l, o, p, q on two databases with kills and failovers; judged by later reads and final rows |
-| D14b | not tried |  |  |
-| D14c | held | ae0300e5 | a record of 28,395 workflows under 224 faults; nothing was prepared at the end of any run; durations were not measured |
-| D14d | held | ae0300e5 | a record of 28,395 workflows under 224 faults; runs o, p and q: one promotion of a synchronous standby each |
-| D14e | broken | ae0300e5 | scripts in record/; recovery_hides_a_databases_loss.py |
+| D14 | broken | 341ee262 | batch-delete-never-gets-its-lock |
+| D14a | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker |
+| D14b | held | 341ee262 | One database was killed, and a joint workflow then waited; three on the other committed at once. No commit was in doubt |
+| D14c | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker |
+| D14d | broken | 341ee262 | restart-makes-a-standby-a-rival; four failovers held with the default privileges |
+| D14e | broken | 341ee262 | renamed-database-hides-a-loss, joint-commit-spoils-a-restore, old-backup-hides-a-databases-loss, replay-moves-now. It was broken at ae0300e5: scripts in record/; recovery_hides_a_databases_loss.py |
 | D14f | held | ae0300e5 | run p, with 560 workflows open at once: each answer was the serial one; triggers' order was not checked |
-| D14g | not tried |  |  |
-| D14h | not tried |  |  |
+| D14g | held | 341ee262 | A row that stayed locked gave a retryable error that named it, after retry_timeout |
+| D14h | held | 341ee262 | tools check refused PgBouncer in transaction and statement mode, and accepted session mode; no gateway was started on it |
 | D14i | broken | ae0300e5 | scripts in record/ |
-| D14j | not tried |  |  |
+| D14j | held | 341ee262 | Taking held units, DELETE, a change of key, TRUNCATE and deleting a parent were all refused during a promise |
 | D14k | broken | ae0300e5 | scripts in record/ |
-| D14l | not tried |  |  |
-| D14m | not tried |  |  |
-| D14n | not tried |  |  |
+| D14l | broken | 341ee262 | restore-frees-a-promised-row, restored-promise-cannot-be-settled (judged by the present guide, under which a restore keeps the rows reserved); A promise in doubt on two databases was parked, kept its units through restarts of a gateway and a database, and give-up released them. No restore |
+| D14m | held | 341ee262 | With the standby paused and its waits cancelled for 3 s, no commit, mail or snapshot came until it resumed |
+| D14n | held | 341ee262 | 30 workflows set a role, settings, a cursor and a temporary table; 30 concurrent ones saw none |
 | D14p | not tried |  |  |
-| D15 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; CHECK and the HTTP store's constraint gave REFUSED_AT_COMMIT, and nothing stood |
+| D15 | broken | 341ee262 | commit-before-a-restores-triggers |
 | D16 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; another program's adds beside read-and-put, on the HTTP store (b, c) and PostgreSQL (q) |
-| D17 | broken | ae0300e5 | scripts in record/ |
+| D17 | broken | 341ee262 | lateral-values-miss-their-workflows-write. It was broken at ae0300e5: scripts in record/ |
 | D17a | broken | ae0300e5 | mcp_repair_forgets_a_failed_read.py, over MCP and with --http |
 | D17b | not tried |  |  |
-| D18 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; epochs against acknowledgement times in every run |
+| D18 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker |
 | D19 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; debits, credits and balances on a ledger replayed in epoch order |
 | D19a | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
-| D20 | broken | ae0300e5 | scripts in record/; decline_on_an_old_verdicts_value; the load's declines each saw one moment |
+| D20 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker. It was broken at ae0300e5: scripts in record/; decline_on_an_old_verdicts_value; the load's declines each saw one moment |
 | D21 | held | ae0300e5 | load/stalls.py: a scope went before a later writer through the loss of the leader and its gateway |
-| D22 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; run q: searches by index and prefix replayed in epoch order |
+| D22 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker |
 | D23 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; run q: transactional functions that raise left no write, in Python |
 | D24 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | D24a | not tried |  |  |
 | D25 | not tried |  |  |
-| D25a | broken | ae0300e5 | scripts in record/ |
-| D25b | not tried |  |  |
+| D25a | broken | 341ee262 | snapshot-of-a-replaced-function; it held under load and faults. It was broken at ae0300e5: scripts in record/ |
+| D25b | broken | 341ee262 | snapshot-put-revives-a-deleted-row, where the snapshot read the record by SQL |
 | D26 | held | ae0300e5 | load/stalls.py: the woken worker got an error and sent no mail |
 | D27 | held | ae0300e5 | load/stalls.py: leader and gateway killed together; one run, one commit |
 | D27a | not tried |  |  |
 | D28 | held | ae0300e5 | load/stalls.py: a dead HTTP caller blocked for 20.1 s with idle = 20 s |
-| D29 | broken | ae0300e5 | scripts in record/; review_repeats_a_stale_runs_read, review_rehearses_a_stale_runs_write, rush_under_a_rate_churns_holds |
-| D29a | not tried |  |  |
+| D29 | broken | 341ee262 | booked-check-starves-behind-readers. It was broken at ae0300e5: scripts in record/; review_repeats_a_stale_runs_read, review_rehearses_a_stale_runs_write, rush_under_a_rate_churns_holds |
+| D29a | held | 341ee262 | A writer committed in 0.1 s beside 20 slow snapshots |
 | D29b | not tried |  |  |
 | D30 | broken | ae0300e5 | arguably: in run d an overload of a rate refused no new work, and 122 of 195 begun workflows failed, nearly all at their deadline |
 | D30a | not tried |  |  |
 | D31 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; load/run.py: each committed or aborted that sluice mcp (the Go SDK) told matched GetOutcome; no direct run's error was followed by a commit; the checker's one alarm (run n) was an Await on a client that my worker had closed |
 | D32 | held | ae0300e5 | TypeScript only: an overlap, an unmarked repeat and an unawaited call each aborted |
 | D32a | held | ae0300e5 | TypeScript: copies are read-only, and a nested member that the schema drops is refused; see D33 for values inside a named member |
-| D32b | not tried |  |  |
+| D32b | held | 341ee262 | a repeated charge was made once in three Python adapters and over MCP; but calls that are no repeats are dropped, see reopening_with_a_mail_is_dropped |
 | D32c | held | ae0300e5 | TypeScript: app.run inside a workflow was refused |
 | D33 | broken | ae0300e5 | go_any_rounds_some_ids.py and typescript_append_alters_other_elements.py |
 | D34 | held | ae0300e5 | a wrong count was refused, and a quarter of the load's numbered calls were repeated with no double change; a late copy of a read breaks B14 |
 | D35 | not tried |  |  |
-| D35a | not tried |  |  |
+| D35a | held | 341ee262 | three Python adapters raised without the required tool, and wrote nothing |
 | D35b | not tried |  |  |
-| D36 | not tried |  |  |
+| D36 | broken | 341ee262 | second_try_erases_the_winners_text |
 | D37 | held | ae0300e5 | load/run.py: commits, stale commits and aborts over stdio under faults; no wrong manifest or second server was tried |
 | D38 | broken | ae0300e5 | added_home_revives_an_expired_outcome.py |
 | D38a | not tried |  |  |
@@ -107,123 +107,123 @@ Of 405 promises, 46 were broken, 99 held and 260 are not tried. A verdict is of 
 | D39 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | D39a | not tried |  |  |
 | D40 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
-| D40a | not tried |  |  |
+| D40a | held | 341ee262 | five shapes of outage with snapshots each made two charges in over 30 starts |
 | D41 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
-| D42 | not tried |  |  |
-| D43 | not tried |  |  |
+| D42 | held | 341ee262 | cancel failed a waiting child, and said of a committed join that it had committed; no race was tried |
+| D43 | held | 341ee262 | in a Python repair, the step before the changed read was reused and those after it ran again |
 | D44 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | D44a | not tried |  |  |
 | D44b | not tried |  |  |
 | D44c | not tried |  |  |
 | D44d | not tried |  |  |
 | D45 | not tried |  |  |
-| D45m | not tried |  |  |
-| D45n | not tried |  |  |
-| D45o | not tried |  |  |
-| D45p | not tried |  |  |
-| D45q | not tried |  |  |
+| D45m | held | 341ee262 | ticks each second while each node was killed; no mail came twice |
+| D45n | held | 341ee262 | no run started before its tick; clocks were not stepped |
+| D45o | held | 341ee262 | a schedule ticked on after killed nodes and a restore |
+| D45p | held | 341ee262 | each tick up to the restore was parked; see done-is-refused-for-a-restored-tick |
+| D45q | held | 341ee262 | concurrency = 1 with scheduled and manual runs while nodes were killed |
 | D45r | not tried |  |  |
-| D45s | not tried |  |  |
-| D45a | not tried |  |  |
-| D45b | not tried |  |  |
-| D45c | not tried |  |  |
+| D45s | held | 341ee262 | a key with one workflow went after one turn of a key with 60 at its priority |
+| D45a | held | 341ee262 | about 1,450 stages and children each committed once, through an upgrade, moves, kills and pauses |
+| D45b | held | 341ee262 | signals raced timeouts under those loads: each stage saw its value just if it was ACCEPTED, and 35 were LATE |
+| D45c | held | 341ee262 | after two restores and retries, stages with a timeout of 50 s, a day or none did not run early |
 | D45d | broken | ae0300e5 | resend_sends_what_a_stage_gave_up.py |
-| D45e | broken | ae0300e5 | cancel_after_a_restore_lies_to_a_join.py (arguable: see N129) |
-| D45f | not tried |  |  |
-| D45g | not tried |  |  |
+| D45e | broken | 341ee262 | kept-call-hides-a-restores-doubt. It was broken at ae0300e5: cancel_after_a_restore_lies_to_a_join.py (arguable: see N129) |
+| D45f | broken | 341ee262 | retry-all-drops-an-unread-refusal, cancel-drops-an-unread-refusal |
+| D45g | held | 341ee262 | no stage ran after one or two restores until it was retried, and each took its signal, also from a backup of 0.3.0 with a home |
 | D46 | broken | ae0300e5 | sdk_refusal_disowns_a_booking.py: a keyed call that took effect counts as refused; it held under load with workers killed and paused |
 | D47 | held | ae0300e5 | run n: keyless functions under SIGTERM of workers and nodes ran once; no SIGKILL |
 | D48 | broken | ae0300e5 | declared_function_meets_commuting_tool; versions were not tried |
 | D49 | broken | ae0300e5 | added_home_revives_an_expired_outcome.py |
-| D50 | not tried |  |  |
+| D50 | held | 341ee262 | a home restored from an older backup stopped, and a Begin failed |
 | D51 | held | ae0300e5 | quiet backups, with a home and without, had the commits from before them |
 | D52 | broken | ae0300e5 | retry_after_a_restore_reuses_a_key.py |
 | D53 | held | ae0300e5 | two empty replicas waited; a running gateway stopped a group whose three disks were put back |
-| D54 | not tried |  |  |
+| D54 | held | 341ee262 | one rolling upgrade from each of 0.2.0 (1,349 workflows) and 0.3.0 (1,111, with promises over two databases and stages), with a home, nodes put back and emptied disks |
 | D55 | held | ae0300e5 | approval was added while a workflow was open, and its commit then waited for a yes |
 | D56 | held | ae0300e5 | a second retry, recover beside a live replica, another cluster's name, and a second edit of one version were refused |
 | D57 | not tried |  |  |
 | D58 | not tried |  |  |
 | D59 | held | ae0300e5 | a worker could not use another tool, nor read or abort another name's workflow, and got 401 once removed (but see N230) |
-| D59a | not tried |  |  |
-| D60 | not tried |  |  |
+| D59a | held | 341ee262 | a signaller could not submit or signal outside its pattern, and another name's signal did not reach the stage |
+| D60 | held | 341ee262 | arguments with ?, #, & and / stayed in their place in a URL or were refused, and an echoed secret was hidden; SQL was not tried |
 | D61 | held | ae0300e5 | paging matched the commits after damage and homes' recoveries, and redact_text held at 200 cut lengths |
 | D62 | broken | ae0300e5 | why_misses_an_effect_with_two_homes.py |
 | N1 | not tried |  |  |
-| N2 | not tried |  |  |
-| N3 | not tried |  |  |
-| N4 | not tried |  |  |
-| N5 | not tried |  |  |
+| N2 | broken | 341ee262 | the programs in the documents and examples are unchanged since 0.3.0, and the tests of the tutorial, four quick starts and the Python and TypeScript guides pass; python.md was not run; woke-cannot-be-pickled |
+| N3 | broken | 341ee262 | old-backup-hides-a-databases-loss; disks of both releases, and 17 submissions in a backup of 0.3.0, opened whole |
+| N4 | held | 341ee262 | the upgrade from 0.2.0 under load reached level 5 with nothing lost or repeated |
+| N5 | held | 341ee262 | at level 3 stages, signals, schedules and limits were refused, and a key and priority dropped; on_failure and branches were not tried |
 | N6 | not tried |  |  |
 | N7 | not tried |  |  |
 | N8 | not tried |  |  |
 | N9 | not tried |  |  |
-| N10 | not tried |  |  |
+| N10 | held | 341ee262 | Python: a function's tx that was used after its return aborted the workflow, though the error was caught |
 | N11 | held | ae0300e5 | TypeScript: an overlap under Promise.allSettled aborted |
-| N12 | not tried |  |  |
+| N12 | held | 341ee262 | Python: two sleeps overlapped, the results were in order, and the first function's error was raised |
 | N13 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | N14 | not tried |  |  |
-| N15 | not tried |  |  |
-| N16 | not tried |  |  |
-| N17 | not tried |  |  |
-| N18 | not tried |  |  |
+| N15 | held | 341ee262 | Python refused both writes |
+| N16 | held | 341ee262 | Python refused a record with a field's name in place of its alias |
+| N17 | held | 341ee262 | Python refused a step that was declared after the start; the rest was not tried |
+| N18 | broken | 341ee262 | patch_to_a_default_is_taken_for_a_repeat; 1 was 1.0, and reads and puts were made again |
 | N19 | not tried |  |  |
-| N20 | not tried |  |  |
+| N20 | held | 341ee262 | Python ran a function that raised a retryable error five times |
 | N21 | not tried |  |  |
 | N22 | not tried |  |  |
-| N23 | not tried |  |  |
+| N23 | held | 341ee262 | Python went on after a refusal, and a caught abort still aborted |
 | N24 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | N25 | not tried |  |  |
-| N26 | not tried |  |  |
+| N26 | held | 341ee262 | Python: each of timeout and give_up_after ended a slow run with DEADLINE |
 | N27 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
-| N28 | not tried |  |  |
+| N28 | held | 341ee262 | after a repair, only the committing run's function was called |
 | N29 | not tried |  |  |
 | N30 | not tried |  |  |
-| N31 | not tried |  |  |
-| N32 | not tried |  |  |
-| N33 | not tried |  |  |
+| N31 | held | 341ee262 | tx.id was right in a direct and a submitted Python workflow |
+| N32 | held | 341ee262 | another name in Sluice-Cluster got 403, and one in SLUICE_CLUSTER did not connect; two clusters were not tried |
+| N33 | held | 341ee262 | 400 increments from four Python threads gave 400, through a proxy that cut every 0.15 s |
 | N34 | held | ae0300e5 | a local gateway was paused for 5 s: 40 workflows mailed once each, the slowest in 1.1 s |
-| N35 | not tried |  |  |
-| N36 | not tried |  |  |
+| N35 | held | 341ee262 | a workflow that slept for 7 s committed in its first attempt |
+| N36 | held | 341ee262 | eight held calls ran two at a time with slots=2; workflow_slots was not tried |
 | N37 | not tried |  |  |
-| N38 | not tried |  |  |
-| N39 | not tried |  |  |
-| N40 | not tried |  |  |
-| N41 | not tried |  |  |
-| N42 | not tried |  |  |
+| N38 | held | 341ee262 | a sleeping coroutine was cancelled at its timeout, and a plain function failed after its sleep |
+| N39 | held | 341ee262 | bytes, a Decimal and a time reached a function whole, and a tuple with no hint was a TypeError |
+| N40 | held | 341ee262 | an unfrozen class, an append to a record's list and an update of a missing record each raised as stated |
+| N41 | held | 341ee262 | unset fields stayed unset in an argument, an input and a step's result, and an input could have the member id |
+| N42 | held | 341ee262 | the same arguments were a repeat, and others ID_REUSED |
 | N43 | not tried |  |  |
 | N44 | held | ae0300e5 | TypeScript: an unhandled failed call aborted the attempt (only this clause) |
 | N45 | broken | ae0300e5 | typescript_append_alters_other_elements.py --result: a Date in a direct run's result; Map, Set, NaN, a class and undefined were refused |
 | N46 | not tried |  |  |
 | N47 | broken | ae0300e5 | go_any_rounds_some_ids.py |
 | N48 | not tried |  |  |
-| N49 | not tried |  |  |
-| N50 | not tried |  |  |
-| N51 | not tried |  |  |
-| N52 | not tried |  |  |
+| N49 | held | 341ee262 | in three Python adapters a repair asked only the two turns after the changed read; no crash was tried |
+| N50 | held | 341ee262 | three Python adapters raised on calls or an answer that were cut short, and on an answer with no reason |
+| N51 | held | 341ee262 | in three Python adapters the charge was undone and nothing was written |
+| N52 | held | 341ee262 | in three Python adapters the agent went on after a refusal, and another exception ended it |
 | N53 | not tried |  |  |
-| N54 | not tried |  |  |
+| N54 | held | 341ee262 | a second agent's charge aborted the workflow in three Python adapters |
 | N55 | not tried |  |  |
-| N56 | not tried |  |  |
-| N57 | not tried |  |  |
-| N58 | not tried |  |  |
-| N59 | not tried |  |  |
+| N56 | held | 341ee262 | three Python adapters got through 429, 500, 408, 503 and 429 with Retry-After |
+| N57 | held | 341ee262 | three Python adapters paused with a question when submitted, and raised in a direct run |
+| N58 | held | 341ee262 | in three Python adapters true ran the call, 1 denied it, and a string reached the model |
+| N59 | held | 341ee262 | an after_commit that raised gave CommittedError; checkpointers and sessions were not tried |
 | N60 | not tried |  |  |
-| N61 | not tried |  |  |
+| N61 | held | 341ee262 | conversation_id and error_handlers were refused; the other two were not tried |
 | N62 | not tried |  |  |
-| N63 | not tried |  |  |
-| N64 | not tried |  |  |
-| N65 | not tried |  |  |
+| N63 | held | 341ee262 | an error in onFinish or onStepFinish ended the workflow with nothing written |
+| N64 | held | 341ee262 | workflows committed over stdio in revision 2025-06-18, and over HTTP in 2026-07-28 |
+| N65 | held | 341ee262 | every status but unknown was produced as described, and the workflow stayed open after refused, failed and mismatch |
 | N66 | held | ae0300e5 | load/run.py: a scripted model followed stale commits, and nothing happened twice |
-| N67 | not tried |  |  |
-| N68 | not tried |  |  |
-| N69 | not tried |  |  |
-| N70 | not tried |  |  |
+| N67 | held | 341ee262 | a commit that needed approval said waiting, and an abort then sent nothing |
+| N68 | held | 341ee262 | of 14 tools only commit was marked destructive |
+| N69 | held | 341ee262 | a tool named commit worked as tool_commit; the prefix sluice_ was not tried |
+| N70 | held | 341ee262 | a schema that is closed under $ref took the handle; oneOf was not tried |
 | N71 | not tried |  |  |
 | N72 | broken | ae0300e5 | mcp_cancelled_call_leaves_it_open.py |
-| N73 | not tried |  |  |
+| N73 | held | 341ee262 | a charge and a commit that were sent twice took effect once |
 | N74 | broken | ae0300e5 | scripts in record/ |
-| N75 | not tried |  |  |
+| N75 | held | 341ee262 | the gateway refused four bad keys and a null value |
 | N76 | not tried |  |  |
 | N77 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | N78 | not tried |  |  |
@@ -235,75 +235,75 @@ Of 405 promises, 46 were broken, 99 held and 260 are not tried. A verdict is of 
 | N84 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | N85 | not tried |  |  |
 | N86 | not tried |  |  |
-| N87 | not tried |  |  |
+| N87 | held | 341ee262 | a key of 513 bytes, a value of 66,000 and a 257th call were refused, as was a snapshot of over 4 MiB |
 | N88 | not tried |  |  |
 | N89 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | N90 | not tried |  |  |
 | N91 | not tried |  |  |
-| N92 | not tried |  |  |
-| N93 | not tried |  |  |
+| N92 | held | 341ee262 | 20 slow snapshots had 8 open transactions, with 16 connections |
+| N93 | held | 341ee262 | Retry ran the function again, a refusal reached the workflow, and a refused undo was parked |
 | N94 | broken | ae0300e5 | undo_is_refused_by_its_calls_validator.py: the undo is not given its call's arguments |
-| N95 | not tried |  |  |
+| N95 | held | 341ee262 | an irreversible function was refused without each of its refusal, dedupe and resources |
 | N96 | broken | ae0300e5 | sdk_refusal_disowns_a_booking.py: the workflow aborts on a refusal that the function never gave |
-| N97 | not tried |  |  |
-| N98 | not tried |  |  |
-| N99 | not tried |  |  |
+| N97 | held | 341ee262 | a function that kept raising aborted its workflow, was run until it returned, and was undone; the half hour was not tried |
+| N98 | held | 341ee262 | reads saw all of eight slow held calls that had just committed |
+| N99 | held | 341ee262 | a read and a reversible call failed after a held call on their resource |
 | N100 | not tried |  |  |
-| N101 | not tried |  |  |
-| N102 | not tried |  |  |
-| N103 | not tried |  |  |
-| N104 | not tried |  |  |
+| N101 | held | 341ee262 | config functions listed the declarations, and forget refused one that was offered |
+| N102 | held | 341ee262 | stop returned after a running held call had finished |
+| N103 | held | 341ee262 | a result of 262,000 bytes passed and one of 263,000 failed; the other limits were not tried |
+| N104 | held | 341ee262 | NOT_FOUND for an unknown name, and ID_REUSED for another name |
 | N105 | not tried |  |  |
 | N106 | not tried |  |  |
 | N107 | not tried |  |  |
 | N108 | not tried |  |  |
 | N109 | not tried |  |  |
 | N110 | not tried |  |  |
-| N111 | not tried |  |  |
-| N112 | not tried |  |  |
+| N111 | broken | 341ee262 | second-snapshot-keeps-a-caught-obstacle |
+| N112 | held | 341ee262 | retry and retry-all ran parked workflows, and a worker's retry was refused |
 | N113 | not tried |  |  |
 | N114 | not tried |  |  |
 | N115 | not tried |  |  |
 | N116 | not tried |  |  |
 | N117 | not tried |  |  |
-| N118 | not tried |  |  |
+| N118 | held | 341ee262 | a no gave DENIED, and silence parked; a large preview was not tried |
 | N119 | not tried |  |  |
 | N120 | not tried |  |  |
-| N121 | not tried |  |  |
-| N122 | not tried |  |  |
-| N123 | not tried |  |  |
-| N124 | not tried |  |  |
-| N125 | not tried |  |  |
-| N126 | not tried |  |  |
-| N127 | not tried |  |  |
-| N128 | not tried |  |  |
-| N129 | not tried |  |  |
-| N130 | not tried |  |  |
+| N121 | held | 341ee262 | a wrong digest and a contrary answer failed, and a repeat changed nothing |
+| N122 | held | 341ee262 | approve waited for the commit, and outcome named the approver |
+| N123 | held | 341ee262 | stages of 0.3.0 ran after an upgrade and after a restore |
+| N124 | held | 341ee262 | the order of members made no other value, and no accepted signal was lost under faults |
+| N125 | held | 341ee262 | a signal to an ended plain workflow was LATE, and the status counted a waiting signal |
+| N126 | held | 341ee262 | the refused call was FAILED and its follower DROPPED; holds were not tried |
+| N127 | held | 341ee262 | the stage saw PENDING, and the later refusal was parked |
+| N128 | held | 341ee262 | the handler ran once, with the input and the reason |
+| N129 | held | 341ee262 | a join saw a cancelled child as FAILED, and its handler did not run |
+| N130 | held | 341ee262 | a second parent with a used join's id was parked |
 | N131 | not tried |  |  |
-| N132 | not tried |  |  |
+| N132 | held | 341ee262 | ids named their ticks, and six expressions had the right next run; only UTC |
 | N133 | not tried |  |  |
 | N134 | not tried |  |  |
-| N135 | not tried |  |  |
-| N136 | not tried |  |  |
-| N137 | not tried |  |  |
+| N135 | held | 341ee262 | it showed each schedule's next run; the last run was not checked |
+| N136 | held | 341ee262 | 60 of each priority on one slot ran in about that ratio |
+| N137 | held | 341ee262 | high was refused without the permission; keys of two names were not tried |
 | N138 | not tried |  |  |
 | N139 | not tried |  |  |
 | N140 | not tried |  |  |
 | N141 | not tried |  |  |
 | N142 | broken | ae0300e5 | import_misdrafts_two_operations.py (OpenAPI only) |
 | N143 | not tried |  |  |
-| N144 | not tried |  |  |
-| N145 | not tried |  |  |
-| N146 | not tried |  |  |
-| N147 | not tried |  |  |
-| N148 | not tried |  |  |
-| N149 | not tried |  |  |
-| N150 | not tried |  |  |
+| N144 | held | 341ee262 | a 429 was asked again after its Retry-After of 1.5 s, a 422 was a refusal, and a 307 was not followed |
+| N145 | held | 341ee262 | 12 slow effects had at most 3 in flight with concurrency = 3 and two gateways; drain_rate was not tried |
+| N146 | held | 341ee262 | a long answer failed a read, and its effect was sent once and not parked |
+| N147 | held | 341ee262 | a GET said no-cache, an answer with Age was asked again, and an HTML 200 was not believed |
+| N148 | held | 341ee262 | a read failed on 404; the rest was not tried |
+| N149 | held | 341ee262 | a lost request was looked up one second after its deadline, and only then resent |
+| N150 | held | 341ee262 | a refused resend was parked in doubt; key_lifetime was not tried |
 | N151 | not tried |  |  |
-| N152 | not tried |  |  |
+| N152 | held | 341ee262 | a second read under rate = 0.1 failed retryably and was not sent |
 | N153 | held | ae0300e5 | load/run.py: renewal after a 401 only |
 | N154 | held | ae0300e5 | load/run.py: ca_file and HTTPS_PROXY over HTTP/2; no client certificate |
-| N155 | not tried |  |  |
+| N155 | held | 341ee262 | an error had [secret], a result had the mark, and a call with the mark failed |
 | N156 | not tried |  |  |
 | N157 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | N158 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
@@ -312,7 +312,7 @@ Of 405 promises, 46 were broken, 99 held and 260 are not tried. A verdict is of 
 | N161 | held | ae0300e5 | a gathered batch of six writes, refused in part: four applied once, two parked, and calls on those two records failed |
 | N162 | not tried |  |  |
 | N163 | not tried |  |  |
-| N164 | not tried |  |  |
+| N164 | held | 341ee262 | A second deciding call failed |
 | N165 | not tried |  |  |
 | N166 | held | ae0300e5 | empty, "..", a slash, a fraction, %2e%2e, ? and # in a path; an empty list in a query; a line break in a header |
 | N167 | held | ae0300e5 | a 31-digit number kept its type, a missing value was left out, a list repeated its parameter |
@@ -321,22 +321,22 @@ Of 405 promises, 46 were broken, 99 held and 260 are not tried. A verdict is of 
 | N170 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | N171 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | N172 | not tried |  |  |
-| N173 | not tried |  |  |
-| N174 | not tried |  |  |
+| N173 | held | 341ee262 | tools check refused an unlogged table and a view; the rest was not tried |
+| N174 | held | 341ee262 | 007 was refused for an integer key |
 | N175 | not tried |  |  |
 | N176 | not tried |  |  |
 | N177 | broken | ae0300e5 | scripts in record/ |
-| N178 | not tried |  |  |
+| N178 | held | 341ee262 | A writing statement failed beside a deciding call, and no transaction was open during a call |
 | N179 | not tried |  |  |
-| N180 | not tried |  |  |
+| N180 | held | 341ee262 | config apply refused to change an open promise's collection |
 | N181 | not tried |  |  |
 | N182 | not tried |  |  |
-| N183 | held | ae0300e5 | bad addresses and a line break in the subject were refused at the call; TLS was not tried |
+| N183 | held | 341ee262 | mails with STARTTLS, a login and ca_file arrived whole, and one with a refused recipient was parked unsent |
 | N184 | held | ae0300e5 | load/run.py: 451 was retried, and an interrupted send was parked in doubt |
-| N185 | not tried |  |  |
-| N186 | not tried |  |  |
-| N187 | not tried |  |  |
-| N188 | not tried |  |  |
+| N185 | held | 341ee262 | a server on stdio saw only HOME, LANG, PATH and its env, and was started again after a kill |
+| N186 | held | 341ee262 | a write's error and a result of an unknown type were parked in doubt, and a read's error failed its run |
+| N187 | held | 341ee262 | structured content, a JSON text, a plain text and two texts each gave the stated result |
+| N188 | held | 341ee262 | 28 methods answered an empty POST with JSON, or with an error's code and message |
 | N189 | not tried |  |  |
 | N190 | held | ae0300e5 | an HTTP body of over 4 MiB got TOO_LARGE (only this clause) |
 | N191 | not tried |  |  |
@@ -352,15 +352,15 @@ Of 405 promises, 46 were broken, 99 held and 260 are not tried. A verdict is of 
 | N201 | held | ae0300e5 | a gateway with another cluster's name was refused |
 | N202 | held | ae0300e5 | sluice replica failed for an empty replica that waited for recover |
 | N203 | not tried |  |  |
-| N204 | not tried |  |  |
+| N204 | held | 341ee262 | it refused a Begin, let an open workflow commit, and ended after --drain |
 | N205 | not tried |  |  |
 | N206 | not tried |  |  |
 | N207 | held | ae0300e5 | an empty replica at a new address joined through the @FILE, with no restart of the others |
-| N208 | not tried |  |  |
-| N209 | not tried |  |  |
+| N208 | held | 341ee262 | homes add moved a home's three addresses under load, and homes said why one had stopped |
+| N209 | held | 341ee262 | finish named old replicas and gateways, and an old node stopped after it; a down replica and an old worker were not tried |
 | N210 | held | ae0300e5 | the second edit of one copy was refused |
 | N211 | held | ae0300e5 | a changed request was refused while its effect was parked |
-| N212 | not tried |  |  |
+| N212 | held | 341ee262 | a new url got an owed effect; the repair was not tried |
 | N213 | held | ae0300e5 | a gateway with an unknown --config was refused |
 | N214 | held | ae0300e5 | a password in a URL was refused |
 | N215 | held | ae0300e5 | restores, with a home and without, kept outcomes, submissions and the configuration |
@@ -372,7 +372,7 @@ Of 405 promises, 46 were broken, 99 held and 260 are not tried. A verdict is of 
 | N221 | broken | ae0300e5 | retry_after_a_restore_reuses_a_key.py; it held with no restore |
 | N222 | held | ae0300e5 | give-up of a call with a follower needed a flag, and --drop-followers dropped the mail |
 | N223 | held | ae0300e5 | sluice resolved listed a retry and a give-up |
-| N224 | broken | ae0300e5 | runbook_cannot_resolve_a_follower.py, restored_decider_lists_a_key_never_sent.py, resend_sends_what_a_stage_gave_up.py |
+| N224 | broken | 341ee262 | kept-call-hides-a-restores-doubt, done-is-refused-for-a-restored-tick, restored-promise-cannot-be-settled. It was broken at ae0300e5: runbook_cannot_resolve_a_follower.py, restored_decider_lists_a_key_never_sent.py, resend_sends_what_a_stage_gave_up.py |
 | N225 | held | ae0300e5 | seven methods with each of four roles, and a tool that a token lacks |
 | N226 | not tried |  |  |
 | N227 | not tried |  |  |
@@ -381,7 +381,7 @@ Of 405 promises, 46 were broken, 99 held and 260 are not tried. A verdict is of 
 | N230 | broken | ae0300e5 | removed_tokens_workflows_stay_open.py |
 | N231 | held | ae0300e5 | an invalid certificate left the nodes serving, and a renewed one was taken with no restart |
 | N232 | not tried |  |  |
-| N233 | not tried |  |  |
+| N233 | held | 341ee262 | it showed the leader, a backlog and the last error; rates were not tried |
 | N234 | not tried |  |  |
 | N235 | not tried |  |  |
 | N236 | not tried |  |  |

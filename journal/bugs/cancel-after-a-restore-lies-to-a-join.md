@@ -13,3 +13,5 @@
 **Cost.** A join without a timeout can now see `PENDING`.
 
 **The attempt to break it,** by a model that had not written it. Gave done twice, signalled again after it, and cancelled a woken child that has a handler: the join was told the truth, as it was with a home. With a backup of 0.3.0 it still sees FAILED until upgrade finish.
+
+**Another attempt,** by another such model. Followed the runbook's table in order for a child that was open at the backup, and said done of a scheduled run. Broken: kept-call-hides-a-restores-doubt and done-is-refused-for-a-restored-tick.

@@ -21,3 +21,5 @@ The gateway forgets a failed snapshot at its caller's next call, and tells the l
 ## Cost
 
 One more command in the log after a failed snapshot.
+
+**The attempt to break it,** by a model that had not written it. It held with a direct read after the caught snapshot, and broke with a second snapshot: second-snapshot-keeps-a-caught-obstacle.

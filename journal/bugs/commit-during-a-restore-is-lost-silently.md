@@ -11,3 +11,5 @@ A dump that has every commit is restored on a running server. Tables load in the
 **Test.** The script `databases/commit_during_a_restore_is_lost_silently.py`.
 
 **Cost.** One query of `pg_class` in each transaction. A statement with no floor makes one more round trip. Neither was measured.
+
+**The attempt to break it,** by a model that had not written it. Committed while pg_restore --clean was building a secondary index. Broken: commit-before-a-restores-triggers.

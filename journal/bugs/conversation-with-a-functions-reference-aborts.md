@@ -23,3 +23,5 @@ The model reads one more sentence. A conversation is still refused if its only r
 
 `test_a_reference_within_a_tools_result_is_explained` in sdk/python/tests/test_agent_values.py, and the second test of sdk/typescript/test/held.test.ts.
 The script is internal/lab/repro/scripts/clients/conversation_with_a_functions_reference_aborts.py.
+
+**The attempt to break it,** by a model that had not written it. A tool returned a dict with a reference, through three Python adapters. The messages could be returned, but not if a Decimal stood beside the reference, and Pydantic AI's could not be stored: see history-with-an-objects-reference-is-refused.

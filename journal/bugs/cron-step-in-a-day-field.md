@@ -21,3 +21,5 @@ A row of `TestTicksFollowTheirZone`.
 ## What it cost
 
 A stored schedule of that form changes its days, which the changelog says.
+
+**The attempt to break it,** by a model that had not written it. Looked at the next run of six expressions with steps, ranges and lists in both day fields. All were as in crontab(5).

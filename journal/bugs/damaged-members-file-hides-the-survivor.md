@@ -12,3 +12,5 @@ Two replicas are lost. The third has a sound log and checkpoint, and a flipped b
 **Test.** The script `operator/damaged_members_file_hides_the_survivor.py`, and `TestADamagedMembersFileCostsTheDataOnlyIfItsSumIsDamagedToo`.
 
 **Cost.** If the checksum is damaged too, or the flags are wrong, the data is still set aside, and `recover` does not name `damaged/`.
+
+**The attempt to break it,** by a model that had not written it. Flipped a bit in the ids of MEMBERS, in a cluster with a home. recover refused and blamed --replicas until the replica had been started once, and then kept the commit.

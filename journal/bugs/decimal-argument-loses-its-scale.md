@@ -23,3 +23,5 @@ A model's field that has an alias, or an item of a set, still loses its trailing
 
 `test_an_amount_keeps_its_scale` in sdk/python/tests/test_agent_values.py, and `test_a_steps_result_keeps_its_scale` in test_long_numbers.py.
 The script is internal/lab/repro/scripts/clients/decimal_argument_loses_its_scale.py.
+
+**The attempt to break it,** by a model that had not written it. Scales held in a model, a list of TypedDicts and a tuple, in three Python adapters. Pydantic AI lost it for a tool whose only parameter is a model: see sole-models-decimal-loses-its-scale.

@@ -21,3 +21,5 @@ The script `stage_must_read_before_it_fails`.
 ## Cost
 
 Such a stage's handler, or a stage that joins it, waits for an operator.
+
+**The attempt to break it,** by a model that had not written it. Stages with a handler failed unread by Fail, an exception, a refusal and an unknown tool, or reached a decider or an approval. All were parked, but a cancellation drops the alarm: cancel-drops-an-unread-refusal.

@@ -17,3 +17,5 @@ An integer is a `float64` only if that is the very same integer. Otherwise it is
 ## Tests
 
 `TestAnUntypedIntegerIsAFloatOnlyIfThatIsTheSameNumber` in client.
+
+**The attempt to break it,** by a model that had not written it. Negative and nested ids of 19 digits in a record's map kept every digit. A float64 of 1.7995054071234568e18 in a record or a step now comes back as a json.Number, where 0.3.0 gave a float64.

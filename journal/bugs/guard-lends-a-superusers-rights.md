@@ -12,3 +12,5 @@ By reading, a role that installed the guard first can also leave a trigger, a ru
 **Test.** `admitted/guard-lends-a-superusers-rights.py`, and `TestAMigrationCannotBreakAPromise` for the takeover.
 
 **Cost.** To replace such a guard, an operator must drop its schema while no promise is open. A role that is later granted `TRIGGER` on the table, or `CREATE` on the schema, can still act as their owner.
+
+**The attempt to break it,** by a model that had not written it. With default privileges that grant all on tables, the role had no TRIGGER on the guard's table. The takeover was not tried.

@@ -11,3 +11,5 @@ A database has `ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC
 **Test.** `admitted/guard-refuses-every-write-without-execute.py`.
 
 **Cost.** None. `tools check` does not notice if that grant is later revoked.
+
+**The attempt to break it,** by a model that had not written it. With EXECUTE revoked by default, another role updated an unpromised row while a promise was open.

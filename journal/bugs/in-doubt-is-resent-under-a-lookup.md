@@ -21,3 +21,5 @@ Only the loop for keys read that sign.
 ## What it cost
 
 Such a call is parked even if a lookup would have found it. If its gateway dies before it reports, the answer is a lost one, and the next relay goes by the lookup.
+
+**The attempt to break it,** by a model that had not written it. The default sign, a 500 with Stripe-Should-Retry: false, parked its call after one request, under a lookup with short keys and under a key.

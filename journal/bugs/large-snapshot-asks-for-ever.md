@@ -23,3 +23,5 @@ Such a snapshot takes up to three quarters of the 4 MiB that a workflow has for 
 
 The clause under this name in sdk/scenarios/contract_test.go, which all three SDKs play.
 The script is internal/lab/repro/scripts/clients/large_snapshot_asks_for_ever.py.
+
+**The attempt to break it,** by a model that had not written it. A snapshot of 8,400 orders inside tx.all, with a new order during the pause, asked once in Python and TypeScript.

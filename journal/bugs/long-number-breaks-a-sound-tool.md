@@ -23,3 +23,5 @@ A local tool's `Any` is rounded to a float, as in 0.3.0, and so is a `Decimal` w
 
 `test_a_long_number_is_a_float_where_no_type_wants_its_digits` in sdk/python/tests/test_agent_values.py.
 The script is internal/lab/repro/scripts/clients/long_number_breaks_a_sound_tool.py.
+
+**The attempt to break it,** by a model that had not written it. A fraction of 21 digits for a union of float and str, alone and in a list, and an int of 23 digits, arrived as floats and the exact int in three Python adapters.

@@ -21,3 +21,5 @@ TypeScript keeps a workflow's events until it ends, as Python did.
 ## Tests
 
 "a loser's retraction leaves the winner's text" in sdk/python/tests/test_branches.py and sdk/typescript/test/fidelity.test.ts. Both failed before the fix.
+
+**The attempt to break it,** by a model that had not written it. It held on a submitted workflow's first try, and broke on its second: see second-try-erases-the-winners-text.

@@ -21,3 +21,5 @@ The script `mcp_cancelled_call_leaves_it_open.py`.
 ## What it cost
 
 Nothing.
+
+**The attempt to break it,** by a model that had not written it. A queued call was cancelled with a commit queued behind it. A commit that named the call got mismatch, and the charge was refunded. One that did not name it committed only the charge.

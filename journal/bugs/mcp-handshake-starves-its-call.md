@@ -12,3 +12,5 @@ It is new: the script passes at ae0300e5.
 **Test.** `TestAnMCPHandshakeIsRepeatedOnlyOnceForEachUnrepeatableCall`, and the script `connectors/mcp_handshake_starves_its_call.py`.
 
 **Cost.** Under such a limit each keyless call still draws one 429. If a server is rolled back between two tries, one call in each session that was kept for them is parked in doubt.
+
+**The attempt to break it,** by a model that had not written it. A server of revision 2025-06-18 with no burst still gets no call: see mcp-ping-starves-its-call.

@@ -23,3 +23,5 @@ A stale commit's message also says that the dropped calls' answers no longer cou
 ## What it cost
 
 A plain caller that reused a refused call's index must take the next one.
+
+**The attempt to break it,** by a model that had not written it. A failed HTTP read and a failed add were each reported as stale once a rival had made them succeed. A call with bad arguments stayed a gap over two repairs.

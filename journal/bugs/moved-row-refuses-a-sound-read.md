@@ -12,3 +12,5 @@ The read's text would not do, since it may have a view or a `*`.
 **Test.** `TestAReadStandsIfTheWritesBeforeItHaveOnlyMovedItsRows`, which also has eleven reads that must stay refused.
 
 **Cost.** Nothing while the results agree. After any other write, or with a function of the user's, an unordered read can still be refused. The error names `ORDER BY` as the cure.
+
+**The attempt to break it,** by a model that had not written it. Broken: reads with LATERAL (VALUES), a lateral LIMIT, or an unquoted non-ASCII column missed their workflow's write and committed. A plain read and a UNION were refused.

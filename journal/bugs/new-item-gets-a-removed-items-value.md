@@ -28,3 +28,5 @@ A new item that equals a removed one in every member is still taken for that one
 
 "no item is given the stored value of another" in sdk/python/tests/test_long_numbers.py and sdk/typescript/test/fidelity.test.ts.
 The script is internal/lab/repro/scripts/clients/new_item_gets_a_removed_items_value.py.
+
+**The attempt to break it,** by a model that had not written it. In TypeScript, a list of Python's floats was reversed and another appended to, with the right values. An item that is written with an explicit default loses that member, in Python and TypeScript: see backfill-of-a-list-is-not-stored.

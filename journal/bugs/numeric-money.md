@@ -11,3 +11,5 @@ A check, a debit and a credit of 10 on a balance of 100.00 were all refused, and
 **Test.** `TestAnAddToAFractionIsAnErrorAndNoRefusal` and `TestCheckNamesAColumnOrARoleThatAToolCannotUse`.
 
 **Cost.** A program that caught the refusal now gets an error.
+
+**The attempt to break it,** by a model that had not written it. A take from a numeric of 10.50 failed with its own words.

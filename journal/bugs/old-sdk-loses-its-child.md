@@ -22,3 +22,5 @@ To call them derived would have brought back [hex-id-runs-twice-with-a-home](hex
 ## Cost
 
 Under that SDK, a parent that repeats a chosen id of that spelling aborts, as in 0.3.0.
+
+**The attempt to break it,** by a model that had not written it. Ids committed under 0.3.0 with a home, and ran again after the upgrade and outcome_memory, with each SDK. Both were parked, and ordered nothing twice.

@@ -13,3 +13,5 @@ A role that may only delete cannot lock. So its rows are counted first, and the 
 **Test.** `TestAStatementMissesNoRowThatIsDeletedAndInsertedAgain` and `TestChange`.
 
 **Cost.** A locking `SELECT` runs twice more, and such a `DELETE` is never part of a script.
+
+**The attempt to break it,** by a model that had not written it. Under load, plain UPDATEs of all three tiers missed no row that two other programs kept replacing; narrow grants were not tried. A subquery with FOR UPDATE FETCH FIRST did not commit within 6 s on an idle database.

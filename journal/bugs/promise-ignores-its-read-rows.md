@@ -13,3 +13,5 @@
 **Cost.** Every write to a collection's table looks into the guard. It left [promise-ignores-its-sql-reads](promise-ignores-its-sql-reads.md).
 
 **The attempt to break it,** by a model that had not written it. Changed a read row under nine types of key, and each was kept. But the guard's SQL brought guard-lends-a-superusers-rights, guard-refuses-every-write-without-execute, guard-breaks-the-owners-dump and guard-stops-a-gateway-that-is-put-back.
+
+**Another attempt,** by another such model. Updates of read rows were refused for 14 types of key, at two isolation levels. TRUNCATE of a partition passed, and the guard starved a booked check beside an updated_at trigger.

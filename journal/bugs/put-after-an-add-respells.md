@@ -11,3 +11,5 @@ A workflow took a unit, read the row and put it back with another note. The unto
 **Test.** `TestAPutAfterAnAddKeepsTheSpellingToo`.
 
 **Cost.** None.
+
+**The attempt to break it,** by a model that had not written it. An add, a get and a put kept a numeric's 10.50 and a jsonb's 2.0.

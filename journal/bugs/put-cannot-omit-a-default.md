@@ -11,3 +11,5 @@ A put that omitted a column failed even if the column held its default. 0.3.0 co
 **Test.** `TestAPutMayOmitAColumnThatHoldsItsDefault`.
 
 **Cost.** Two round trips at the call for each such column.
+
+**The attempt to break it,** by a model that had not written it. A put omitted a text, a numeric(6,2) and an array that held their defaults, and committed with those unchanged.

@@ -13,3 +13,5 @@ The manual said so. In the test, a put of a balance took a customer from "gold" 
 **Cost.** A put that omits a column is no longer blind, so it loads its row.
 
 **The attempt to break it,** by a model that had not written it. Inserted or deleted the row during the run, and inserted it by the run's own statement: nothing was reset. A put fails needlessly if the omitted column already has its default.
+
+**Another attempt,** by another such model. Broken by a second put in the same workflow, which erased what an insert trigger had filled in: second-put-erases-a-filled-column.

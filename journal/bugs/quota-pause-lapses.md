@@ -21,3 +21,5 @@ A probe's 429 is always reported. That alone failed `TestAServiceThatBadEffectsH
 ## What it cost
 
 If only bad effects have paused a service, the next sound one waits for a probe.
+
+**The attempt to break it,** by a model that had not written it. Three services (keyless, with a rate for each key, and MCP) answered 429 for 145 s, with two gateways. Each got about one request in 8 s to the end, and all 60 effects then arrived once.

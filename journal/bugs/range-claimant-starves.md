@@ -31,3 +31,5 @@ The scripts `rest_does_not_end_a_turn`, `long_rest_is_followed_by_a_turn` and `t
 ## Cost
 
 Writers wait until the turn's budget ends, where its first stale seal used to let them go. A second run that does not fit in what is left has paid its model in vain.
+
+**The attempt to break it,** by a model that had not written it. Four slow reports of a table, each with a write in a second database, committed in 16 runs and 21 s beside four tireless writers. No writer waited over 0.8 s.

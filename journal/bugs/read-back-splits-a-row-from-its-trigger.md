@@ -11,3 +11,5 @@ One trigger fills in an order's list price, and another copies it to an invoice.
 **Test.** `admitted/read-back-splits-a-row-from-its-trigger.py`, and `TestAPromiseIsMadeOnlyIfItCanBeApplied`.
 
 **Cost.** A workflow that reads back `DEFAULT now()` from an audited table is refused before its call. If a trigger leaves a column alone in the rehearsal and sets it after the call, the workflow is parked, as in 0.3.0.
+
+**The attempt to break it,** by a model that had not written it. Broken by a trigger that copies the price to an unconfigured column of the same row: read-back-splits-a-row-from-itself.

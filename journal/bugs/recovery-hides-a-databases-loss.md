@@ -10,3 +10,5 @@ A copy under another name still forgets all this, when its first gateway reaches
 **Test.** `TestARestoreOfSluiceHidesNoLossOfADatabase`.
 
 **Cost.** A cluster that is restored under its own name beside an older database now waits for a replay.
+
+**The attempt to break it,** by a model that had not written it. Restored Sluice before and after a database's loss and its replay. Losses were named and nothing was repeated, but for a backup of 0.3.0: old-backup-hides-a-databases-loss.

@@ -12,3 +12,5 @@ The protocol says that it waits only until the newer undo fails anew. 0.3.0 send
 **Test.** The script `operator/refused_undo_keeps_a_resent_refund.py`.
 
 **Cost.** A newer undo also leaves the order if it is parked unsent because its key has expired. `why` still does not show an undo that waits for a withheld one.
+
+**The attempt to break it,** by a model that had not written it. Three undos with a home, of which the newest was refused after its resend and the middle one had no key. Both were parked, and the oldest was sent.

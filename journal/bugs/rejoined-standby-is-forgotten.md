@@ -11,3 +11,5 @@ The old primary returns as a standby at a quiet time, and the gateway sees it. L
 **Test.** The script `databases/rejoined_standby_is_forgotten.py`.
 
 **Cost.** One write for each change of roles.
+
+**The attempt to break it,** by a model that had not written it. Four failovers with two gateways, where gateways and the primary restarted while the rejoined standby was down. Commits waited, and none was lost.

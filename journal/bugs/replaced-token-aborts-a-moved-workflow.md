@@ -12,3 +12,5 @@ An operator adds a token of the same name, moves the clients over, and deletes t
 **Test.** The script `operator/replaced_token_aborts_a_moved_workflow.py`.
 
 **Cost.** None measured. An attempt that the new token has resumed on another gateway is still aborted, since the log does not know which token began it.
+
+**The attempt to break it,** by a model that had not written it. Removed a replaced token with three HTTP workflows open. The one that had not moved was aborted and refunded, and the two that had moved were not, though one awaited approval.

@@ -9,3 +9,5 @@
 **Test.** `TestAReplayStopsAtWhatItCannotStoreExactly`, `TestSeedsOfLossesLeaveEachCommitInItsPlaceOrNamed`.
 
 **Cost.** A table with `created_at DEFAULT now()` or an audit trigger needs `--inexact` or a person. We first meant to record what the database generated, but no query lists the rows that a statement or a trigger wrote.
+
+**The attempt to break it,** by a model that had not written it. The replay stopped at a clock default, a nested domain's default, a uuid, a serial and a deferred trigger. It stored another time for the literal "now": replay-moves-now.

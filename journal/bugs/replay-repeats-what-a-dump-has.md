@@ -12,3 +12,5 @@ With a single host that was once promoted, `dropdb`, `createdb`, one workflow an
 **Test.** The script `databases/replay_repeats_what_a_dump_has.py`.
 
 **Cost.** Two gateways may each store a copy of such a row.
+
+**The attempt to break it,** by a model that had not written it. An open order committed between createdb and pg_restore. It held with one database, and broke with two: joint-commit-spoils-a-restore.

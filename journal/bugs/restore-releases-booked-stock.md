@@ -11,3 +11,5 @@
 **Test.** `TestARestoreKeepsReservationsUntilTheyAreResolved`, which replaces a test that asserted the release.
 
 **Cost.** The rows stay reserved until an operator acts. The bound is one number, so a resolved promise is released only once all older ones are resolved too. It takes force at level 5.
+
+**The attempt to break it,** by a model that had not written it. Held units stayed reserved for a promise from after the backup, over two restores, and with a restored dump. Broken by restore-frees-a-promised-row, restored-promise-cannot-be-settled and old-backup-releases-booked-stock.

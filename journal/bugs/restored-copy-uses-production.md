@@ -33,3 +33,5 @@ A backup of 0.3.0 or earlier names no cluster, and nor does its state, so its co
 A restore that really renames a cluster needs one `config apply`.
 
 **The attempt to break it,** by a model that had not written it. Restored a backup with an owed mail under another name, ran workflows, applied the same file and restarted a node. The copy sent nothing.
+
+**Another attempt,** by another such model. On a copy with a schedule and a worker, ran upgrade finish, applied the same file and ran retry-all. It stayed inert, and sent nothing.

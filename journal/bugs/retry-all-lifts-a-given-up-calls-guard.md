@@ -9,3 +9,5 @@
 **Fix.** The request says that it is one of many, and then leaves the guard. The workflow runs, and is parked again if it calls that service.
 
 **Test.** `TestARetryOfAllDoesNotSayThatAGivenUpCallIsUndone`.
+
+**The attempt to break it,** by a model that had not written it. A directly run id kept its guard until retry ID. But retry-all lifts the guard of an unread refusal: retry-all-drops-an-unread-refusal.

@@ -11,3 +11,5 @@ A server has revoked `pg_control_system()` from `PUBLIC`, and the `url` lists it
 **Test.** The script `databases/role_without_pg_control_system_never_commits.py`.
 
 **Cost.** With neither an identifier nor a mark, a listed standby is taken to follow the primary.
+
+**The attempt to break it,** by a model that had not written it. Commits and a plain failover worked with that role. A failover after a restart that the standby had missed did not: restart-makes-a-standby-a-rival.

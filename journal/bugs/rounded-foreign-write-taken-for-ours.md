@@ -21,3 +21,5 @@ Only every digit confirms a write. A store that rounds has not stored the commit
 ## What it cost
 
 If such a store gets a number that no float holds, and its answer is lost, the write is parked.
+
+**The attempt to break it,** by a model that had not written it. A write's answer was lost, and the store then had a long fraction in a nested list rounded. The write was parked.

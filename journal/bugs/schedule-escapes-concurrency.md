@@ -21,3 +21,5 @@ It has no key.
 ## What it cost
 
 A scheduled run queues behind its workflow's other runs that have no key.
+
+**The attempt to break it,** by a model that had not written it. A schedule ticked each second beside two runs by hand, with concurrency = 1, while each node was killed. No runs overlapped.

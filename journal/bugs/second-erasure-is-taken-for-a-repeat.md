@@ -24,3 +24,5 @@ A repeat that adds such a null aborts, and one that swaps it for another is made
 
 `test_calls_that_erase_other_members_are_no_repeats` in sdk/python/tests/test_agent_values.py.
 The script is internal/lab/repro/scripts/clients/second_erasure_is_taken_for_a_repeat.py.
+
+**The attempt to break it,** by a model that had not written it. Two patches that each spell out a default of True are still taken for a repeat: see patch-to-a-default-is-taken-for-a-repeat.

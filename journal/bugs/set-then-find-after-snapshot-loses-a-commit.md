@@ -22,3 +22,5 @@ A commit names each record that a function has written without reading it. If su
 
 The clause under this name in sdk/scenarios/contract_test.go, which all three SDKs play.
 The script is internal/lab/repro/scripts/clients/set_then_find_after_snapshot_loses_a_commit.py.
+
+**The attempt to break it,** by a model that had not written it. In Go, a set after a snapshot was refused with a later search, with a later get, with a search in a sibling of All, and with an earlier search that missed the record.

@@ -22,3 +22,5 @@ A later grant replaces nothing, since one that aborts at the obstacle may name a
 ## Cost
 
 One number in a submission's row.
+
+**The attempt to break it,** by a model that had not written it. Put the slow read, the failing read or both in a snapshot. Each workflow charged twice in over 30 starts, and committed after the outage.

@@ -17,3 +17,5 @@ The semicolon is escaped, and line breaks become LF first. Two other reports wer
 ## Tests
 
 `TestAServicesOwnQueryKeepsAParameterWithASemicolon` and `TestAMailKeepsEveryLineBreak`.
+
+**The attempt to break it,** by a model that had not written it. A url with a semicolon kept it beside an argument with ampersands and semicolons. A mail with leading dots, bare CRs and accents kept its lines.

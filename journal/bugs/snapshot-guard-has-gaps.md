@@ -11,3 +11,5 @@ A snapshot read 100, a rival added 50, and the caller committed 110. It had read
 **Test.** `TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, `TestTheLaneChecksASnapshotsReadOnWhichAWriteRests` and `TestOnlyAdds`.
 
 **Cost.** A statement that calls a function of the user's fails if a record that only its snapshot has read has changed, unless it has `touches_records = false`.
+
+**The attempt to break it,** by a model that had not written it. Broken five ways: a row that the rival deleted, a cascade, a get of another table's row, a read that names its collection, and a function inside an INSERT. A plain UPDATE, a put and a bare function call were refused after a rival's write.

@@ -12,3 +12,5 @@ To ask that each child be locked, as was first proposed, would fail `FROM ONLY` 
 **Test.** `TestNoSnapshotReadsAColumnAChildOrAViewThatWasReplacedAfterItsMoment`.
 
 **Cost.** Four more catalog look-ups for each table of a snapshot's read. Any `ADD COLUMN` makes an open snapshot of that table be validated.
+
+**The attempt to break it,** by a model that had not written it. A view that was replaced between two reads gave the right sum. A replaced function did not: snapshot-of-a-replaced-function.

@@ -22,3 +22,5 @@ A replay may parse the recorded searches once more.
 
 The clause under this name in sdk/scenarios/contract_test.go, which all three SDKs play.
 The script is internal/lab/repro/scripts/clients/snapshot_with_all_asks_for_ever.py.
+
+**The attempt to break it,** by a model that had not written it. Snapshots with tx.all, a missing record, hosted reads, a refusal and tx.start asked once in Python, and one with tx.all did in TypeScript. Two functions that made the same read of a random quote swapped their answers in the replay, which asked once more.

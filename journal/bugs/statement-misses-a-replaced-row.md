@@ -17,3 +17,5 @@ so any outside write to a busy row would fail it. A lock on the table would stop
 **Cost.** One more query for each such statement, which scans for its rows twice. In batches of 50 workflows with one `UPDATE` by key, on four shared cores, four alternating runs took 108 to 155 µs a workflow without it, and 215 to 244 µs with it.
 
 **The attempt to break it,** by a model that had not written it. The row is still missed with a backslash, a dollar quote, narrow grants or a locking SELECT, and the new lock mistypes a parameter of a sound statement with WITH. A SKIP LOCKED queue, and a wide update beside 16 writers, committed.
+
+**Another attempt,** by another such model. No UPDATE missed a replaced row under load. But the lock keeps a DELETE with a LIMIT subquery on a large table from committing: batch-delete-never-gets-its-lock.

@@ -11,3 +11,5 @@ A payment of 2.5 was refused at the commit as no integer. 0.3.0 committed it.
 **Test.** `TestALockTakesTheTypesOfItsStatementsParameters`.
 
 **Cost.** One more round trip for such a statement, outside a script.
+
+**The attempt to break it,** by a model that had not written it. A parameter that a WITH clause makes numeric, and the condition compares with a bigint, was given 2.5. It committed.

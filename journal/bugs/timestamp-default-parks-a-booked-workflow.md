@@ -13,3 +13,5 @@
 **Cost.** One more `UPDATE`, only if the value differs. Triggers see it.
 
 **The attempt to break it,** by a model that had not written it. Added an updated_at trigger, a role that may not update the column, and a row changed in the same second. Each still parks a booked workflow: updated-at-parks-a-read-back, read-back-needs-an-unrehearsed-update and same-second-hides-an-update-trigger.
+
+**Another attempt,** by another such model. Broken by a column that is generated from an unconfigured DEFAULT now(): generated-date-parks-a-read-back.

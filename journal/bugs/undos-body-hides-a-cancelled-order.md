@@ -12,3 +12,5 @@ With a constant path, nothing says which of the body's values is an id, so a ver
 **Test.** `TestOnlyItsPathTellsAnUndoApartIfThatNamesSomething`.
 
 **Cost.** A tool that leaves a trace, whose undo has only a customer in its path and the order's id in its body, needs `never_returns_undone` for a retry to commit.
+
+**The attempt to break it,** by a model that had not written it. With the version in the undo's query, or in If-Match beside an argument in the path, a retry that got the cancelled order aborted.

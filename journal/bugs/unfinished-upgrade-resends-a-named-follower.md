@@ -12,3 +12,5 @@ This is what remains of [runbook-cannot-resolve-a-follower](runbook-cannot-resol
 **Test.** The script `operator/unfinished_upgrade_resends_a_named_follower.py`.
 
 **Cost.** A cluster must finish its upgrade before it can resend. A `retry` or a cancellation at level 4 is not refused, so only the runbook keeps those from their old bugs.
+
+**The attempt to break it,** by a model that had not written it. Ran resend at level 4 in an upgraded cluster with a home, with no restore. It was refused, and said to finish the upgrade.

@@ -11,3 +11,5 @@
 **Test.** `TestAPromiseIsMadeOnlyIfItCanBeApplied`.
 
 **Cost.** One more pin for such a row.
+
+**The attempt to break it,** by a model that had not written it. During a parked promise, a delete and a change of key of an unconfigured parent were both refused.

@@ -21,3 +21,5 @@ To note a look at a refusal, `Woke` had been given a callback as a field, and `e
 ## Cost
 
 None.
+
+**The attempt to break it,** by a model that had not written it. asdict, deepcopy and passing tx.woke to a tool work. Pickling does not: woke-cannot-be-pickled.

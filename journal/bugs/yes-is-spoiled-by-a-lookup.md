@@ -21,3 +21,5 @@ The script `lookups_stay_fresh_while_a_parent_awaits_a_yes`.
 ## Cost
 
 With homes, such an attempt's row changes that often. A parent still runs again if one of its ids ends, or a home is added, while it waits.
+
+**The attempt to break it,** by a model that had not written it. With a home and tokens, a parent with a chosen child for a day from now waited for several times record_memory. One yes committed it.
