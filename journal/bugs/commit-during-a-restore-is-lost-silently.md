@@ -22,3 +22,5 @@ A gateway adds the constraint to tables of 0.3.0 if its role owns them. A restor
 **Test.** `TestNothingCommitsWhileADumpIsBeingRestored`, and the script `databases/commit_during_a_restore_is_lost_silently.py`.
 
 **Cost.** One query of `pg_class` in each transaction, which tries two advisory locks. A first version kept those, and `TestAScriptResetsAfterAnyCodeThatNeedsIt` found them. A statement with no floor makes one more round trip. Neither was measured.
+
+**The attempt to break it,** by a model that had not written it. Committed while pg_restore --clean was building a secondary index. Broken: commit-before-a-restores-triggers.
