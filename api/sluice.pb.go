@@ -5342,7 +5342,7 @@ type SteerRequest struct {
 	AnswerJson    string                 `protobuf:"bytes,4,opt,name=answer_json,json=answerJson,proto3" json:"answer_json,omitempty"`
 	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`                              // for CANCEL
 	ResultJson    string                 `protobuf:"bytes,7600,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"` // for DONE
-	InBulk        bool                   `protobuf:"varint,7601,opt,name=in_bulk,json=inBulk,proto3" json:"in_bulk,omitempty"`            // for RETRY: nobody has looked at this workflow, so a call of it that was given up may still stand
+	InBulk        bool                   `protobuf:"varint,7601,opt,name=in_bulk,json=inBulk,proto3" json:"in_bulk,omitempty"`            // for RETRY and CANCEL: nobody has looked at this workflow, so a call that was given up is not settled by this
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

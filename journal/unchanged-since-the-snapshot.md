@@ -27,7 +27,7 @@ A Bloom filter of a fixed size was considered for the keys that a read has shown
 
 - An insert and an add are known by their text. Their triggers are taken to overwrite nothing with a value of the caller's.
 - Where a function hides which tables are used, two SQL tools with unrelated resources are independent, as they declare.
-- A run that has read one row of a list itself may write that row, though the list has changed. Otherwise no worker could take a job. Sluice does not know [which columns that read has shown](bugs/another-column-clears-a-list.md).
+- A run that has read one row of a list itself may write that row, though the list has changed. Otherwise no worker could take a job. Sluice does not know [which columns that read has shown](bugs/snapshots-list-loses-an-update.md).
   It knows the row by a resource's name, or by a record's key among the statement's parameters.
 
 ## Cost

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/replica"
 )
 
@@ -170,6 +169,9 @@ worth = { service = "db", tier = "read", resources = ["wallets/{id}"], request =
 funds = { service = "db", tier = "read", resources = ["funds/{id}"], request = { sql = "SELECT cents FROM wallets WHERE id = $1", params = ["{id}"] } }
 nameless = { service = "db", tier = "read", resources = [], request = { sql = "SELECT cents FROM wallets WHERE id = $1", params = ["{id}"] } }
 everyone = { service = "db", tier = "read", resources = ["wallet"], isolation = "claim", request.sql = "SELECT id, cents FROM wallets" }
+all = { service = "db", tier = "read", resources = ["wallet/all"], isolation = "claim", request.sql = "SELECT id, cents FROM wallets" }
+owned = { service = "db", tier = "read", resources = ["wallet/{id}"], request = { sql = "SELECT owned($1)", params = ["{id}"] } }
+store_part = { service = "db", resources = ["wallet/{id}/balance"], request = { sql = "INSERT INTO levers SELECT store($1)::text", params = ["{id}"] } }
 get_owner = { records = "owners", op = "get", key = "{id}" }
 drop_owner = { records = "owners", op = "delete", key = "{id}" }
 expel = { service = "db", resources = ["wallet/{id}"], request = { sql = "DELETE FROM owners WHERE id = $1", params = ["{id}"] } }
@@ -194,6 +196,7 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 		CREATE FUNCTION store(text) RETURNS void LANGUAGE sql AS 'UPDATE wallets SET cents = 110 WHERE id = $1';
 		CREATE FUNCTION file_report() RETURNS void LANGUAGE sql AS 'UPDATE lines SET cents = 1';
 		ALTER TABLE wallets ADD owner text REFERENCES owners ON DELETE CASCADE;
+		CREATE FUNCTION owned(text) RETURNS numeric LANGUAGE sql AS 'SELECT sum(cents) FROM wallets WHERE owner = $1';
 		CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.name := now(); RETURN NEW; END';
 		CREATE TRIGGER stamp BEFORE UPDATE ON owners FOR EACH ROW EXECUTE FUNCTION stamp();
 		CREATE TABLE levers AS SELECT '' AS id;
@@ -233,6 +236,11 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 		{"nameless", "", "set_cents", false},
 		{"cents", "", "note_and_store", false},
 		{"everyone", "", "note_and_store new", true},
+		{"all", "", "set_cents", false},
+		{"owned", "get_owner", "drop_owner", false},
+		{"cents", "", "store_part", false},
+		{"all", "cents", "set_cents", true},
+		{"everyone", "get_wallet eve", "drop_wallet eve", true},
 		{"glance", "", "rename", true},
 		{"glance", "", "file_report", true},
 		{"cents", "get_wallet", "store", true},
@@ -317,21 +325,6 @@ func TestASecondPutLeavesAColumnThatATriggerHasFilled(t *testing.T) {
 	w.call("put_wallet", "{'id':'ann','row':{'cents':2,'currency':'EUR'}}").has("answer.kind", "OK")
 	w.commit().has("outcome.state", "COMMITTED")
 	wantRow(t, db, "SELECT concat(cents, ' ', rate) FROM wallets WHERE id = 'ann'", "2 7")
-}
-
-func TestAReadOfAnotherColumnDoesNotStandInForAList(t *testing.T) {
-	if knownbug.Open(t, "another-column-clears-a-list", "is not FAILED") {
-		return
-	}
-	_, c := startWithWallets(t, walletStatements)
-	w := c.begin("w")
-	s := c.snapshot("of-w", "'caller':'w','caller_attempt':1,")
-	s.call("everyone", "{}").has("answer.kind", "OK")
-	s.commit().has("outcome.state", "COMMITTED")
-	c.once("rival", "pay_in", "{'id':'bob','n':50}")
-	w.call("currency", "{'id':'bob'}").has("answer.kind", "OK")
-	w.call("set_cents", "{'id':'bob'}")
-	w.commit().has("repair.answers.1.kind", "FAILED")
 }
 
 // The rival's update is not committed when the gateway makes the read again, so only the lane can find it.

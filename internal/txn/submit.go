@@ -221,6 +221,9 @@ func (m *Machine) steer(r *api.SteerRequest) *wire.Reply {
 			return &wire.Reply{Error: err}
 		}
 	case api.SteerRequest_CANCEL:
+		if r.InBulk && submissions.ParkedForRefusal(row) {
+			return cluster.Failure(api.Error_INVALID, "workflow %q is parked: %s", row.Workflow, row.Reason)
+		}
 		if err := m.cancel(row, r.Reason); err != nil {
 			return &wire.Reply{Error: err}
 		}

@@ -1,6 +1,6 @@
 # abort-drops-an-unread-refusal: one `sluice abort` parks a stage for its refused booking, and ends it too
 
-**Open.** Found by a model that tested the fixes from outside.
+**Fixed.** Found by a model that tested the fixes from outside.
 
 A workflow charges and books. The booking is refused and given up, and its stage hangs before it reads of that. An operator runs `sluice abort` once. The stage fails, the charge stands with no booking, and nothing is parked. Neither `abort`, `submissions show` nor `why` mentions the refusal.
 
@@ -8,4 +8,8 @@ A workflow charges and books. The booking is refused and given up, and its stage
 
 **Cause.** `Operator.Abort` in `tools/admin/operator.go` sends an `Abort`, which [parks the stage](cancel-drops-an-unread-refusal.md) and says nothing of it. It then sends a cancellation, which `Machine.cancel` takes for the operator's second. 0.3.0 was not tried.
 
-**Proposed rule.** The cancellation that follows an abort never ends a stage that is parked for a refusal, and the command prints that refusal.
+**Fix.** The command's own cancellation says that nobody has read the reason, as a retry in bulk does. It then fails with the refusal.
+
+**Test.** The script of this name, which CI plays.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # literal-segment-hides-an-overwrite: a resource such as `customer/{key}/balance` lets an insert's function write a stale balance
 
-**Open.** Found by a model that tested the fixes from outside.
+**Fixed.** Found by a model that tested the fixes from outside.
 
 This is the story of [insert-hides-a-functions-overwrite](insert-hides-a-functions-overwrite.md), with `customer/{key}/balance` as every tool's resource. A snapshot read 100, a rival added 50, and 110 was committed.
 
@@ -8,4 +8,8 @@ This is the story of [insert-hides-a-functions-overwrite](insert-hides-a-functio
 
 **Cause.** `hasSeenAKeyOf` in `gateway/run/seenvalues.go` wants every segment after the first to be among the read's values. The word `balance` is not. 0.3.0 has it too.
 
-**Proposed rule.** A resource that the read itself names has been seen, and only segments that come from arguments can show that a key is new.
+**Fix.** A resource is new only if the read has shown none of its segments. The same tester saw a list named `money/all` pass for another row than `money/ann`, so names no longer tell a write apart from a read that has shown its key.
+
+**Test.** `TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, and the script of this name.
+
+**Cost.** An insert that calls a function, and whose resource has a seen customer beside a new key, now fails if the read has changed.

@@ -1,6 +1,6 @@
 # short-pin-turns-a-refusal-into-text: a number that equals a short PIN costs a refusal all of its members
 
-**Open.** Found by a model that tested the fixes from outside.
+**Fixed.** Found by a model that tested the fixes from outside.
 
 A service's PIN was 1000, and it refused with `{"why": "too heavy", "max_kg": 1000}`. The worker got one string, which was not JSON, so code that reads `why` from the body cannot.
 
@@ -8,4 +8,8 @@ A service's PIN was 1000, and it refused with `{"why": "too heavy", "max_kg": 10
 
 **Cause.** Since [short-secret-shows-in-errors](short-secret-shows-in-errors.md), `Redactor.replace` in `gateway/driver/secret.go` also hides short numbers. It puts an unquoted mark there, and then quotes the whole document since that is invalid. 0.3.0 keeps the object.
 
-**Proposed rule.** A hidden number becomes a string, and the rest of the document stays as it is.
+**Fix.** A hidden number becomes a string, and the rest stays.
+
+**Test.** `TestAHiddenNumberLeavesTheRestOfItsDocument`.
+
+**Cost.** None.

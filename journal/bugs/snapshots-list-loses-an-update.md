@@ -10,3 +10,5 @@ No fix was built. Without that exemption, a worker that picks a job from a list 
 A fix must compare the columns that the two reads use. PostgreSQL shows those in `EXPLAIN VERBOSE`, and in a view's dependencies.
 
 **Test.** `TestAReadOfAnotherColumnDoesNotClearARowOfASnapshotsList` is expected to fail.
+
+**One more way.** The rule needs the columns that a statement assigns, and those that a read shows. PostgreSQL records both only for a stored view or function, so Sluice would have to make a temporary one, which a role or a standby may not allow. That was not built.

@@ -38,6 +38,8 @@ type Reach struct {
 	Known  bool     // otherwise it is all those of its database
 	// RowsStandAlone says of a record tool that its write changes no other record, and that no policy decides whether its record shows.
 	RowsStandAlone bool
+	// Cascades has, from Overwrites, those of the tables that a foreign key leads to.
+	Cascades []string
 }
 
 // Surveyor is a Promiser whose steps may use more than they name, as through a view, a trigger or a cascade.

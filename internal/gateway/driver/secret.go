@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/url"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -118,20 +119,31 @@ func (r *Redactor) Hide(value []byte) []byte { return r.replace(value, "[secret]
 
 func (r *Redactor) replace(value []byte, mark string) []byte {
 	for _, secret := range *r.spellings.Load() {
-		switch {
-		case !bytes.Contains(value, secret.text):
+		if !bytes.Contains(value, secret.text) {
 			continue
-		case secret.short:
-			value = replaceWord(value, secret.text, mark)
-		default:
-			value = bytes.ReplaceAll(value, secret.text, []byte(mark))
 		}
-		if !gjson.ValidBytes(value) { // it was a number
+		hide := func(text []byte) []byte {
+			if secret.short {
+				return replaceWord(text, secret.text, mark)
+			}
+			return bytes.ReplaceAll(text, secret.text, []byte(mark))
+		}
+		if gjson.ValidBytes(value) {
+			value = scalars.ReplaceAllFunc(value, func(scalar []byte) []byte {
+				if scalar[0] == '"' || bytes.Equal(hide(scalar), scalar) {
+					return scalar
+				}
+				return template.AppendString(nil, string(scalar)) // a number that is hidden becomes a string
+			})
+		}
+		if value = hide(value); !gjson.ValidBytes(value) { // the secret had some of JSON's own marks
 			value = template.AppendString(nil, string(value))
 		}
 	}
 	return value
 }
+
+var scalars = regexp.MustCompile(`"(?:[^"\\]|\\.)*"|[\w.+-]+`)
 
 // Quote returns the start of a service's own words, as a JSON string without secrets.
 func (r *Redactor) Quote(words string) string {

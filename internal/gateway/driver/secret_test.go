@@ -40,3 +40,10 @@ func TestAResultKeepsAWordThatIsAlsoAShortKey(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestAHiddenNumberLeavesTheRestOfItsDocument(t *testing.T) {
+	got := NewRedactor(nil, "1000").Hide([]byte(`{"why":"over 1000","max":1000,"has":10001}`))
+	if string(got) != `{"why":"over [secret]","max":"[secret]","has":10001}` {
+		t.Errorf("got %s", got)
+	}
+}

@@ -92,13 +92,18 @@ func needsTables(c, read *Call) bool {
 	return c.Tool.Service.Name == read.Tool.Service.Name && (c.isSQL() || read.isSQL() || c.Tool.Deletes() && c.Tool.Records != cmp.Or(read.Tool.Searches, read.Tool.Records))
 }
 
-// cascadesInto reports whether the delete of a record takes with it rows of another table, which a snapshot's read has used.
+// cascadesInto reports whether the delete of a record may take with it other rows, which a snapshot's read has used.
+// A trigger is taken to leave the rest of its own table alone, or no worker could delete a job that it has picked from a list.
 func (t *Attempt) cascadesInto(c *Call, read *snapshotRead) bool {
-	if read.Call == nil || !c.Tool.Deletes() {
+	if read.Call == nil || !c.Tool.Deletes() || !t.mayShareTables(c, read.Call) {
 		return false
 	}
-	return slices.ContainsFunc(t.reaches[c.Tool.Name].Tables, func(table string) bool {
-		return table != tableOf(c.Tool.Records) && slices.Contains(t.reaches[read.Tool.Name].Tables, table)
+	written, used := t.reaches[c.Tool.Name], t.reaches[read.Tool.Name]
+	if !used.Known {
+		return !written.Known || len(written.Cascades) > 0
+	}
+	return slices.ContainsFunc(used.Tables, func(table string) bool {
+		return slices.Contains(written.Cascades, table) || !written.Known && table != tableOf(c.Tool.Records)
 	})
 }
 
@@ -110,7 +115,7 @@ func (t *Attempt) mayRestOn(c *Call, read *snapshotRead) bool {
 		return e.counts() && e.apart == nil && e.Op == nil && e.Tool.Name == read.Tool.Name && t.runner.signRead(e.Call) == read.seen.call
 	}
 	switch {
-	case c.index < read.from, c.Op != nil && hasRead(c.Resources[0]) && !t.cascadesInto(c, read):
+	case c.index < read.from, c.Op != nil && (hasRead(c.Resources[0]) || read.Call != nil && !read.isSQL()) && !t.cascadesInto(c, read):
 		return false
 	case read.Call == nil:
 		return true
@@ -121,7 +126,7 @@ func (t *Attempt) mayRestOn(c *Call, read *snapshotRead) bool {
 	case c.Op != nil, read.Op != nil && c.isGivenKeyOf(read.Call):
 		return true
 	case read.isSQL() && read.bound:
-		return t.sharesAnUnreadResource(c, read.Call)
+		return t.sharesAnUnreadResource(c, read.Call, read.seen.values)
 	}
 	// A run that has picked a row from its snapshot, and has read that row itself, does not depend on the others.
 	return !earlier(func(e *Call) bool {
@@ -131,14 +136,14 @@ func (t *Attempt) mayRestOn(c *Call, read *snapshotRead) bool {
 
 // sharesAnUnreadResource compares a statement with a SQL read. Any read of one row stands in for a list that had the row.
 // But only the whole row stands in for a read of that very row, since other SQL may show other columns.
-func (t *Attempt) sharesAnUnreadResource(c, read *Call) bool {
+func (t *Attempt) sharesAnUnreadResource(c, read *Call, values seenValues) bool {
 	byNames, shared := t.namesCanTellApart(c, read), t.sharedTables(c, read)
 	for _, written := range orEverything(c.touches(), byNames) {
 		for _, seen := range orEverything(read.Resources, byNames) {
 			part := written
 			if frontier.Overlap(seen, written) {
 				part = max(seen, written) // the narrower
-			} else if byNames {
+			} else if byNames && !(familyOf(written) == familyOf(seen) && values.showOtherKey(written, seen)) {
 				continue
 			}
 			fromList := keyIn(part) != keyIn(seen)
@@ -209,7 +214,7 @@ func (c *Call) hasKeyOf(resource string) bool {
 
 // isGivenKeyOf reports whether a record's key is among a statement's parameters.
 func (c *Call) isGivenKeyOf(read *Call) bool {
-	params, _ := c.Tool.Request.Statement.Bind(&template.Values{Arguments: c.Arguments}) // Vet reports an error
+	params := parametersOf(c.Call)
 	return !slices.ContainsFunc(read.keySegments(), func(segment string) bool {
 		return !slices.ContainsFunc(params, func(param gjson.Result) bool { return param.String() == segment })
 	})
@@ -224,4 +229,12 @@ func (c *Call) keySegments() []string {
 	}
 	segments, _ := records.Table.Segments(key) // a bound call's key has them all
 	return segments
+}
+
+func parametersOf(c *catalog.Call) []gjson.Result {
+	if c.Tool.Request == nil || c.Tool.Request.Statement == nil {
+		return nil
+	}
+	params, _ := c.Tool.Request.Statement.Bind(&template.Values{Arguments: c.Arguments}) // Vet reports an error
+	return params
 }

@@ -18,13 +18,13 @@ import (
 // maxSeenValues bounds a token. A read with more may have shown any key.
 const maxSeenValues = 4096
 
-// seenValues are the checksums, in order, of the strings and numbers in a read's arguments and result.
+// seenValues are the checksums, in order, of the strings and numbers in a read's parameters and result.
 type seenValues struct {
 	listed bool
 	sums   []uint32
 }
 
-func valuesIn(documents ...[]byte) seenValues {
+func valuesIn(documents []gjson.Result) seenValues {
 	var sums []uint32
 	var add func(_, value gjson.Result) bool
 	add = func(name, value gjson.Result) bool {
@@ -39,7 +39,7 @@ func valuesIn(documents ...[]byte) seenValues {
 		return true
 	}
 	for _, document := range documents {
-		add(gjson.Result{}, gjson.ParseBytes(document))
+		add(gjson.Result{}, document)
 	}
 	slices.Sort(sums)
 	if sums = slices.Compact(sums); len(sums) > maxSeenValues {
@@ -53,6 +53,14 @@ func checksum(value string) uint32 { return crc32.ChecksumIEEE([]byte(value)) }
 func (v seenValues) lacks(value string) bool {
 	_, found := slices.BinarySearch(v.sums, checksum(value))
 	return v.listed && !found
+}
+
+// showOtherKey reports whether a read on one resource has shown the key of another, as a list named account/all does.
+func (v seenValues) showOtherKey(other, own string) bool {
+	owned := strings.Split(own, "/")
+	return v.listed && slices.ContainsFunc(strings.Split(other, "/"), func(segment string) bool {
+		return !slices.Contains(owned, segment) && !v.lacks(segment)
+	})
 }
 
 // encode starts with one more than the number of checksums, or with 0 if they are not listed.
@@ -88,6 +96,7 @@ func (read *snapshotRead) hasSeenAKeyOf(c *Call) bool {
 		return c.isGivenKeyOf(read.Call)
 	}
 	return len(c.touches()) == 0 || slices.ContainsFunc(c.touches(), func(resource string) bool {
-		return !slices.ContainsFunc(strings.Split(resource, "/")[1:], read.seen.values.lacks)
+		segments := strings.Split(resource, "/")[1:] // of which some may be constants
+		return len(segments) == 0 || len(slices.DeleteFunc(segments, read.seen.values.lacks)) > 0
 	})
 }

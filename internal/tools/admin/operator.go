@@ -147,7 +147,7 @@ func (o *Operator) Abort(ctx context.Context, id, reason string) error {
 		}
 	}
 	// An attempt that was listed may have ended by itself since, and then its submission would start another.
-	s, err := o.sluice.Steer(ctx, &api.SteerRequest{Workflow: id, Action: api.SteerRequest_CANCEL, Reason: reason})
+	s, err := o.sluice.Steer(ctx, &api.SteerRequest{Workflow: id, Action: api.SteerRequest_CANCEL, Reason: reason, InBulk: true})
 	switch {
 	case status.Code(err) == codes.NotFound: // it was not submitted
 		return missed

@@ -16,12 +16,12 @@ import (
 
 // writtenSQL lists the table $1, those that the transaction has locked in order to write them, and all to which their changes cascade.
 // $2 says whether rows may be deleted. A table is opaque if a rule, another server or a trigger that is not its own takes part in a write.
-const writtenSQL = `WITH RECURSIVE written (oid) AS (
-		SELECT to_regclass(nullif($1, ''))::oid
-		UNION SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND relation >= 16384 AND mode NOT IN ('AccessShareLock', 'RowShareLock')
-		UNION SELECT conrelid FROM written JOIN pg_constraint ON contype = 'f' AND (confupdtype NOT IN ('a', 'r') OR $2::bool AND confdeltype NOT IN ('a', 'r'))
+const writtenSQL = `WITH RECURSIVE written (oid, cascaded) AS (
+		SELECT to_regclass(nullif($1, ''))::oid, false
+		UNION SELECT relation, false FROM pg_locks WHERE pid = pg_backend_pid() AND relation >= 16384 AND mode NOT IN ('AccessShareLock', 'RowShareLock')
+		UNION SELECT conrelid, true FROM written JOIN pg_constraint ON contype = 'f' AND (confupdtype NOT IN ('a', 'r') OR $2::bool AND confdeltype NOT IN ('a', 'r'))
 			AND coalesce(pg_partition_root(confrelid), confrelid) = coalesce(pg_partition_root(written.oid), written.oid))
-	SELECT coalesce(json_agg(json_build_object('Root', ` + rootNameSQL + `, 'Name', c.oid::regclass::text, 'IsView', relkind = 'v',
+	SELECT coalesce(json_agg(json_build_object('Root', ` + rootNameSQL + `, 'Name', c.oid::regclass::text, 'Cascaded', cascaded, 'IsView', relkind = 'v',
 		'Triggers', EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal AND NOT ` + ownTriggerSQL + `),
 		'Opaque', NOT (relkind IN ('p', 'v') OR relkind = 'r' AND NOT relhassubclass)
 			OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid AND ev_type <> '1')
@@ -29,8 +29,8 @@ const writtenSQL = `WITH RECURSIVE written (oid) AS (
 	FROM written JOIN pg_class c USING (oid)`
 
 type writtenTable struct {
-	Root, Name               string
-	IsView, Triggers, Opaque bool
+	Root, Name                         string
+	Cascaded, IsView, Triggers, Opaque bool
 }
 
 // Overwrites implements driver.Surveyor.
@@ -69,6 +69,9 @@ func askOverwrites(ctx context.Context, conn *pgconn.PgConn, service *catalog.Se
 	for _, w := range written {
 		if !w.IsView {
 			reach.Tables = append(reach.Tables, w.Root)
+		}
+		if w.Cascaded {
+			reach.Cascades = append(reach.Cascades, w.Root)
 		}
 		reach.Known = reach.Known && !w.Opaque && !(w.IsView && w.Triggers)
 		if reach.Known && w.Triggers {

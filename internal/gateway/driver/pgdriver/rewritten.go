@@ -15,7 +15,7 @@ import (
 var errRewritten = errors.New("a table or a function has been rewritten or replaced since the snapshot was taken")
 
 // sameRelationsSQL is true if that holds of all the user's relations among `used`.
-// A read takes no lock on a function, an operator, a cast or an enum's label, so none at all may have changed.
+// A read takes no lock on a schema, a function, an operator, a cast or an enum's label, so none at all may have changed.
 const sameRelationsSQL = ` SELECT NOT EXISTS (SELECT FROM used LEFT JOIN pg_class c USING (oid) WHERE used.oid >= 16384 AND (
 		c.relfilenode = coalesce(pg_relation_filenode(c.oid), 0)
 		AND (SELECT ARRAY[nspname::text, c.relname::text] FROM pg_namespace WHERE oid = c.relnamespace) =
@@ -29,7 +29,7 @@ const sameRelationsSQL = ` SELECT NOT EXISTS (SELECT FROM used LEFT JOIN pg_clas
 			UNION ALL SELECT xmax FROM pg_policy WHERE polrelid = c.oid) parts (deleter) WHERE ` + hasCommittedSQL + `)
 	) IS NOT TRUE) AND NOT EXISTS (SELECT FROM (SELECT xmax FROM pg_proc WHERE oid >= 16384 AND prorettype <> 'trigger'::regtype AND NOT starts_with(proname, 'sluice_')
 		UNION ALL SELECT xmax FROM pg_enum UNION ALL SELECT xmax FROM pg_operator WHERE oid >= 16384
-		UNION ALL SELECT xmax FROM pg_cast WHERE oid >= 16384) code (deleter) WHERE deleter::text <> '0' AND ` + hasCommittedSQL + `)`
+		UNION ALL SELECT xmax FROM pg_namespace UNION ALL SELECT xmax FROM pg_cast WHERE oid >= 16384) code (deleter) WHERE deleter::text <> '0' AND ` + hasCommittedSQL + `)`
 
 // hasCommittedSQL is true if the `deleter` of a row that the snapshot sees has committed. Such a one is no older than the snapshot's xmin, which gives its epoch.
 const hasCommittedSQL = `(SELECT CASE WHEN deleter::text <> '0' AND ahead < 2147483648 THEN pg_xact_status((oldest + ahead)::text::xid8) = 'committed' END

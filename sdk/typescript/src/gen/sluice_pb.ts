@@ -2799,7 +2799,7 @@ export type SteerRequest = Message<"sluice.v1.SteerRequest"> & {
   resultJson: string;
 
   /**
-   * for RETRY: nobody has looked at this workflow, so a call of it that was given up may still stand
+   * for RETRY and CANCEL: nobody has looked at this workflow, so a call that was given up is not settled by this
    *
    * @generated from field: bool in_bulk = 7601;
    */
