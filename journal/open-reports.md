@@ -7,17 +7,14 @@
 | of | what remains |
 | --- | --- |
 | [recover-commits-an-aborted-workflow](bugs/recover-commits-an-aborted-workflow.md) | An unconfirmed commit is named and parked, but its outcome and its embedded records can be read |
-| [commits-on-its-cancelled-order](bugs/commits-on-its-cancelled-order.md) | A hosted function that returns its cancelled order with another result is not caught |
 | [removed-tokens-workflows-stay-open](bugs/removed-tokens-workflows-stay-open.md) | An attempt is missed if its gateway has restarted first |
-| [replay-repeats-what-a-dump-has](bugs/replay-repeats-what-a-dump-has.md) | A gateway that starts on a promoted server's empty database stores a mark whose key the dump may have |
-| [commit-during-a-restore-is-lost-silently](bugs/commit-during-a-restore-is-lost-silently.md) | A restore is not noticed if Sluice's tables already exist, as when a gateway has made them in the empty database |
-| [standby-behind-a-moved-name-is-not-awaited](bugs/standby-behind-a-moved-name-is-not-awaited.md) | A name that moves while its old connections stay open is not noticed |
-| [undos-body-hides-a-cancelled-order](bugs/undos-body-hides-a-cancelled-order.md) | With a constant path, a version in the undo's body passes for an id |
+| [replay-repeats-what-a-dump-has](bugs/replay-repeats-what-a-dump-has.md) | A gateway that withdraws a joint commit closes its lane in the empty database, under a key that the dump has |
 | [replaced-token-aborts-a-moved-workflow](bugs/replaced-token-aborts-a-moved-workflow.md) | A workflow that has resumed on another gateway still aborts |
 | [drain-times-out-a-neighbour](bugs/drain-times-out-a-neighbour.md) | A neighbour that needs a function or a keyless call can still time out |
 
 The fixes of the bugs that the attempts to break the first fixes found have had no such attempt themselves. Nor has any fix whose entry records none.
 
+One thing was seen and not traced: `on_failure` once ran after an operator had aborted a raced workflow.
 One thing was seen and not traced. A `get` was twice repaired to an outdated value, just after a statement had changed its row.
 
 ## Not taken up yet
@@ -29,7 +26,6 @@ One thing was seen and not traced. A `get` was twice repaired to an outdated val
 | crowded-drains-only-by-deadlines | Waits grow without bound |
 | job-queue-gets-a-tenth, wide-claims-exceed-their-tenth | Rests give a queue too little time, or writers |
 | starved-gateway-aborts-a-waiter-as-idle, result-collector-thrashes, sick-gateway-unexplained-stall | Starved nodes waste or abort work |
-| sound-work-is-refused | A second put of a row that a trigger has normalized is refused |
 | the checks | Twenty-four tests and rules were loosened, or excuse too much. The worst lets any workflow end at its deadline |
 
 ## Checks that second readers found weaker

@@ -9,6 +9,7 @@ import (
 )
 
 func TestOnlyTheDefaultsTombstonesAreBoundedInNumber(t *testing.T) {
+	const rowFormat = 1
 	nowUs, tombstones := int64(0), uint64(0)
 	s := LoadStore(table.NewSet(table.Memory{}), func() int64 { return nowUs }, func(_, _ uint64) bool { return false },
 		func() *wire.Settings { return nil }, &tombstones)
@@ -20,6 +21,7 @@ func TestOnlyTheDefaultsTombstonesAreBoundedInNumber(t *testing.T) {
 	want := func(workflow string, kept bool) {
 		t.Helper()
 		stored, _ := s.rows.Get(tombstoneKey(workflow)).MarshalVT()
+		stored = append([]byte{rowFormat}, stored...)
 		_, isSwept := s.Sweep(s.owed)
 		if refused := s.Ended(&wire.Attempt{Workflow: workflow, Attempt: 1}) != nil; refused != kept || isSwept(stored) == kept {
 			t.Errorf("at %d µs and %d tombstones, %q is refused: %t, and swept: %t", nowUs, tombstones, workflow, refused, isSwept(stored))
