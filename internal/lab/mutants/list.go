@@ -384,7 +384,7 @@ var mutants = []mutant{
 		{"f.logged = logged", "_ = logged"},
 	}},
 	{name: "pg-slow-kind-not-rationed", file: "internal/gateway/driver/pgdriver/transaction.go", edits: []edit{
-		{"slow && !due && !a.long {", "slow && !due && !a.long && false {"},
+		{"(slow && !due ||", "(slow && !due && false ||"},
 	}},
 	{name: "pg-pool-not-reset", file: "internal/gateway/driver/pgdriver/pgdriver.go", edits: []edit{
 		{"defer d.resetAndRelease(ctx, conn)", "defer conn.Release()"},

@@ -77,7 +77,8 @@ func missingGuard(ctx context.Context, conn *pgconn.PgConn) (string, error) {
 // keeperFunction makes a function for a table's triggers. It stands in the table's schema, and does nothing in a database that has no guard,
 // so a dump of that schema is whole by itself. It is dropped first, since one that was replaced would keep its owner.
 func keeperFunction(signature, result, body string) string {
-	return fmt.Sprintf("DROP FUNCTION IF EXISTS %[1]s CASCADE; CREATE FUNCTION %[1]s RETURNS %[2]s LANGUAGE plpgsql AS "+
+	return fmt.Sprintf("DO $$ BEGIN DROP FUNCTION %[1]s CASCADE; EXCEPTION WHEN undefined_function THEN END $$; "+
+		"CREATE FUNCTION %[1]s RETURNS %[2]s LANGUAGE plpgsql AS "+
 		"$$ BEGIN IF to_regnamespace('sluice_guard') IS NOT NULL THEN %[3]s END IF; RETURN NULL; END $$; GRANT EXECUTE ON FUNCTION %[1]s TO PUBLIC;", signature, result, body)
 }
 
