@@ -194,9 +194,9 @@ const (
 	// A true no: the predicate is false, the bound would be passed, or the
 	// service declined. The call changed nothing, and the workflow may go on.
 	Answer_REFUSED Answer_Kind = 2
-	// Kept until the commit. value_json is the string "{{sluice:N}}", N being the
-	// call's index. In the arguments of a later held call it stands for this
-	// call's result, and "{{sluice:N.path}}" for a part of it.
+	// Kept until the commit. value_json is the call's placeholder: see BeginResponse.
+	// In the arguments of a later held call it stands for this call's result,
+	// and with ".path" before its closing braces for a part of that.
 	Answer_HELD Answer_Kind = 3
 	// The call was not made, and changed nothing: see error.
 	Answer_FAILED Answer_Kind = 4
@@ -527,7 +527,7 @@ const (
 	SteerRequest_ACTION_UNSPECIFIED SteerRequest_Action = 0
 	SteerRequest_ANSWER             SteerRequest_Action = 1    // a PAUSED workflow's question
 	SteerRequest_CANCEL             SteerRequest_Action = 2    // unless it has ended: the reply says which came first
-	SteerRequest_RETRY              SteerRequest_Action = 3    // a PARKED workflow. With tokens, only an operator may
+	SteerRequest_RETRY              SteerRequest_Action = 3    // a workflow that is PARKED, pauses between attempts, slept through a restore or had a call given up. With tokens, only an operator may
 	SteerRequest_DONE               SteerRequest_Action = 7600 // it has committed in the history that a restore has lost. Likewise only an operator may say so
 )
 
@@ -4635,7 +4635,7 @@ type SubmitRequest struct {
 	Priority  Priority `protobuf:"varint,1401,opt,name=priority,proto3,enum=sluice.v1.Priority" json:"priority,omitempty"`
 	UnsetJson string   `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"`  // of input_json: see "Unset fields"
 	After     After    `protobuf:"varint,1370,opt,name=after,proto3,enum=sluice.v1.After" json:"after,omitempty"`     // not with at_ms or delay_ms
-	Children  []string `protobuf:"bytes,1371,rep,name=children,proto3" json:"children,omitempty"`                     // with CHILDREN: up to 256 ids that come before it in CommitRequest.submissions
+	Children  []string `protobuf:"bytes,1371,rep,name=children,proto3" json:"children,omitempty"`                     // with CHILDREN: up to 255 ids that come before it in CommitRequest.submissions
 	TimeoutMs int64    `protobuf:"varint,1372,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"` // with after: unless 0, it waits this long at least, and then runs without what has not come
 	// Only in a commit: the id was derived from the parent's, so no other workflow submits it. Leave it out for an id that a program has chosen.
 	Derived       bool `protobuf:"varint,7400,opt,name=derived,proto3" json:"derived,omitempty"`
@@ -5351,7 +5351,7 @@ type SteerRequest struct {
 	AnswerJson    string                 `protobuf:"bytes,4,opt,name=answer_json,json=answerJson,proto3" json:"answer_json,omitempty"`
 	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`                              // for CANCEL
 	ResultJson    string                 `protobuf:"bytes,7600,opt,name=result_json,json=resultJson,proto3" json:"result_json,omitempty"` // for DONE
-	InBulk        bool                   `protobuf:"varint,7601,opt,name=in_bulk,json=inBulk,proto3" json:"in_bulk,omitempty"`            // for RETRY: nobody has looked at this workflow, so a call of it that was given up may still stand
+	InBulk        bool                   `protobuf:"varint,7601,opt,name=in_bulk,json=inBulk,proto3" json:"in_bulk,omitempty"`            // for RETRY and CANCEL: nobody has looked at this workflow, so a call that was given up is not settled by this
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5530,7 +5530,8 @@ type Offer struct {
 	Tries    uint32 `protobuf:"varint,2,opt,name=tries,proto3" json:"tries,omitempty"`       // the workflow is parked when it has been released as RAISED this often. 0 means 4
 	Branches uint32 `protobuf:"varint,3,opt,name=branches,proto3" json:"branches,omitempty"` // 0 means 1, and the most is 128
 	// Another of Take.names, which has no on_failure itself. If the workflow fails, other than by a cancellation, that one is submitted
-	// with the same input, as "on-failure@" and the failure's epoch. What the cluster gives up on then fails too, and is not parked.
+	// with the same input, as "on-failure@" and the failure's epoch. What the cluster gives up on then fails too.
+	// An unfit input, a restore, an unread refusal and an undo that is given up still park it.
 	OnFailure     string `protobuf:"bytes,1370,opt,name=on_failure,json=onFailure,proto3" json:"on_failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -8828,7 +8829,7 @@ type Parked struct {
 	ArgumentsJson     string                 `protobuf:"bytes,5,opt,name=arguments_json,json=argumentsJson,proto3" json:"arguments_json,omitempty"`
 	Compensation      bool                   `protobuf:"varint,6,opt,name=compensation,proto3" json:"compensation,omitempty"`
 	InDoubt           bool                   `protobuf:"varint,7,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"` // it may have taken effect; otherwise it was refused
-	Lost              bool                   `protobuf:"varint,1170,opt,name=lost,proto3" json:"lost,omitempty"`                   // or else its database has confirmed it, and lost it. It cannot be retried
+	Lost              bool                   `protobuf:"varint,1170,opt,name=lost,proto3" json:"lost,omitempty"`                   // or else its database has confirmed it, and lost it. Those are retried oldest first
 	Reason            string                 `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
 	Followers         []uint64               `protobuf:"varint,9,rep,packed,name=followers,proto3" json:"followers,omitempty"`                                          // the effects directly behind it
 	Round             uint32                 `protobuf:"varint,10,opt,name=round,proto3" json:"round,omitempty"`                                                        // 1, and one more after each RETRY

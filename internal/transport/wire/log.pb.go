@@ -678,6 +678,7 @@ type Command struct {
 	//	*Command_Verdicts
 	//	*Command_Confirmed
 	//	*Command_Lacking
+	//	*Command_Replicated
 	//	*Command_Reached
 	//	*Command_Replay
 	//	*Command_Chunks
@@ -1154,6 +1155,15 @@ func (x *Command) GetLacking() *Lacking {
 	return nil
 }
 
+func (x *Command) GetReplicated() *Replicated {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Replicated); ok {
+			return x.Replicated
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetReached() *Reached {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Reached); ok {
@@ -1389,6 +1399,10 @@ type Command_Lacking struct {
 	Lacking *Lacking `protobuf:"bytes,1171,opt,name=lacking,proto3,oneof"`
 }
 
+type Command_Replicated struct {
+	Replicated *Replicated `protobuf:"bytes,8100,opt,name=replicated,proto3,oneof"`
+}
+
 type Command_Reached struct {
 	Reached *Reached `protobuf:"bytes,1500,opt,name=reached,proto3,oneof"`
 }
@@ -1500,6 +1514,8 @@ func (*Command_Verdicts) isCommand_Body() {}
 func (*Command_Confirmed) isCommand_Body() {}
 
 func (*Command_Lacking) isCommand_Body() {}
+
+func (*Command_Replicated) isCommand_Body() {}
 
 func (*Command_Reached) isCommand_Body() {}
 
@@ -7410,7 +7426,7 @@ type Verdict struct {
 	// If accepted, the participants in which its subordinate may not have committed yet. If busy, those that cannot be reached.
 	Awaited       []string `protobuf:"bytes,1100,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	Written       []string `protobuf:"bytes,1300,rep,name=written,proto3" json:"written,omitempty"`                  // if accepted, the participants to which it has written
-	Overwritten   []uint64 `protobuf:"fixed64,7100,rep,packed,name=overwritten,proto3" json:"overwritten,omitempty"` // if accepted, a digest of each record that it has put or deleted unread, as that was before
+	Overwritten   []uint64 `protobuf:"fixed64,7100,rep,packed,name=overwritten,proto3" json:"overwritten,omitempty"` // if accepted, a digest of each record that it has written unread, as that was before
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -12140,7 +12156,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tcommitted\x18\xb0; \x01(\x04R\tcommitted\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\x84\x17\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xc0\x17\n" +
 	"\aCommand\x12 \n" +
 	"\vstops_clock\x18\x94\n" +
 	" \x01(\bR\n" +
@@ -12201,7 +12217,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x11approval_decision\x18\x1e \x01(\v2\x1b.sluice.v1.ApprovalDecisionH\x00R\x10approvalDecision\x124\n" +
 	"\bverdicts\x18\x82\x01 \x01(\v2\x15.sluice.wire.VerdictsH\x00R\bverdicts\x127\n" +
 	"\tconfirmed\x18\x92\t \x01(\v2\x16.sluice.wire.ConfirmedH\x00R\tconfirmed\x121\n" +
-	"\alacking\x18\x93\t \x01(\v2\x14.sluice.wire.LackingH\x00R\alacking\x121\n" +
+	"\alacking\x18\x93\t \x01(\v2\x14.sluice.wire.LackingH\x00R\alacking\x12:\n" +
+	"\n" +
+	"replicated\x18\xa4? \x01(\v2\x17.sluice.wire.ReplicatedH\x00R\n" +
+	"replicated\x121\n" +
 	"\areached\x18\xdc\v \x01(\v2\x14.sluice.wire.ReachedH\x00R\areached\x12.\n" +
 	"\x06replay\x18\x94\t \x01(\v2\x13.sluice.wire.ReplayH\x00R\x06replay\x12.\n" +
 	"\x06chunks\x18\xac\x02 \x01(\v2\x13.sluice.wire.ChunksH\x00R\x06chunks\x12/\n" +
@@ -13480,51 +13499,52 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*api.ApprovalDecision)(nil),        // 124: sluice.v1.ApprovalDecision
 	(*Confirmed)(nil),                   // 125: sluice.wire.Confirmed
 	(*Lacking)(nil),                     // 126: sluice.wire.Lacking
-	(*Reached)(nil),                     // 127: sluice.wire.Reached
-	(*Replay)(nil),                      // 128: sluice.wire.Replay
-	(*api.GetOutcomeRequest)(nil),       // 129: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 130: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 131: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 132: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 133: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 134: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 135: sluice.v1.ListSubmissionsRequest
-	(*api.ListSchedulesRequest)(nil),    // 136: sluice.v1.ListSchedulesRequest
-	(*api.ListResolutionsRequest)(nil),  // 137: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 138: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 139: sluice.v1.ListApprovalsRequest
-	(*Audit)(nil),                       // 140: sluice.wire.Audit
-	(*api.Error)(nil),                   // 141: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 142: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 143: sluice.v1.Status
-	(*api.HotResource)(nil),             // 144: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 145: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 146: sluice.v1.ListWorkflowsResponse
-	(*AuditReply)(nil),                  // 147: sluice.wire.AuditReply
-	(*Timeline)(nil),                    // 148: sluice.wire.Timeline
-	(*Reach)(nil),                       // 149: sluice.wire.Reach
-	(*ReplayReply)(nil),                 // 150: sluice.wire.ReplayReply
-	(*api.Submission)(nil),              // 151: sluice.v1.Submission
-	(*api.ListSchedulesResponse)(nil),   // 152: sluice.v1.ListSchedulesResponse
-	(*DueSchedules)(nil),                // 153: sluice.wire.DueSchedules
-	(*Skip)(nil),                        // 154: sluice.wire.Skip
-	(*api.Assignment)(nil),              // 155: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 156: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 157: sluice.v1.ListApprovalsResponse
-	(*api.Owed)(nil),                    // 158: sluice.v1.Owed
-	(*Floor)(nil),                       // 159: sluice.wire.Floor
-	(*api.Preview)(nil),                 // 160: sluice.v1.Preview
-	(Reservation)(0),                    // 161: sluice.wire.Reservation
-	(*api.SubmitRequest)(nil),           // 162: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 163: sluice.v1.Take
-	(*LostPromises)(nil),                // 164: sluice.wire.LostPromises
-	(*Pass)(nil),                        // 165: sluice.wire.Pass
-	(*api.ConfigureRequest)(nil),        // 166: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 167: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 168: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 169: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 170: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 171: sluice.v1.Return
+	(*Replicated)(nil),                  // 127: sluice.wire.Replicated
+	(*Reached)(nil),                     // 128: sluice.wire.Reached
+	(*Replay)(nil),                      // 129: sluice.wire.Replay
+	(*api.GetOutcomeRequest)(nil),       // 130: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 131: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 132: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 133: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 134: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 135: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 136: sluice.v1.ListSubmissionsRequest
+	(*api.ListSchedulesRequest)(nil),    // 137: sluice.v1.ListSchedulesRequest
+	(*api.ListResolutionsRequest)(nil),  // 138: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 139: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 140: sluice.v1.ListApprovalsRequest
+	(*Audit)(nil),                       // 141: sluice.wire.Audit
+	(*api.Error)(nil),                   // 142: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 143: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 144: sluice.v1.Status
+	(*api.HotResource)(nil),             // 145: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 146: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 147: sluice.v1.ListWorkflowsResponse
+	(*AuditReply)(nil),                  // 148: sluice.wire.AuditReply
+	(*Timeline)(nil),                    // 149: sluice.wire.Timeline
+	(*Reach)(nil),                       // 150: sluice.wire.Reach
+	(*ReplayReply)(nil),                 // 151: sluice.wire.ReplayReply
+	(*api.Submission)(nil),              // 152: sluice.v1.Submission
+	(*api.ListSchedulesResponse)(nil),   // 153: sluice.v1.ListSchedulesResponse
+	(*DueSchedules)(nil),                // 154: sluice.wire.DueSchedules
+	(*Skip)(nil),                        // 155: sluice.wire.Skip
+	(*api.Assignment)(nil),              // 156: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 157: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 158: sluice.v1.ListApprovalsResponse
+	(*api.Owed)(nil),                    // 159: sluice.v1.Owed
+	(*Floor)(nil),                       // 160: sluice.wire.Floor
+	(*api.Preview)(nil),                 // 161: sluice.v1.Preview
+	(Reservation)(0),                    // 162: sluice.wire.Reservation
+	(*api.SubmitRequest)(nil),           // 163: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 164: sluice.v1.Take
+	(*LostPromises)(nil),                // 165: sluice.wire.LostPromises
+	(*Pass)(nil),                        // 166: sluice.wire.Pass
+	(*api.ConfigureRequest)(nil),        // 167: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 168: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 169: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 170: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 171: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 172: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	10,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -13572,211 +13592,212 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	64,  // 42: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
 	125, // 43: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
 	126, // 44: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
-	127, // 45: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
-	128, // 46: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
-	23,  // 47: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	16,  // 48: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	75,  // 49: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
-	17,  // 50: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	24,  // 51: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	15,  // 52: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	22,  // 53: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	24,  // 54: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	27,  // 55: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	44,  // 56: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	32,  // 57: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	101, // 58: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	113, // 59: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
-	129, // 60: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	130, // 61: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	131, // 62: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	132, // 63: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	133, // 64: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	134, // 65: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	135, // 66: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	136, // 67: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
-	137, // 68: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	138, // 69: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	139, // 70: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	140, // 71: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
-	40,  // 72: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	14,  // 73: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	141, // 74: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	142, // 75: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	26,  // 76: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	36,  // 77: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	100, // 78: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	47,  // 79: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	95,  // 80: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	57,  // 81: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	41,  // 82: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	83,  // 83: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	74,  // 84: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	143, // 85: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	144, // 86: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	145, // 87: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	146, // 88: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	96,  // 89: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	147, // 90: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
-	148, // 91: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
-	149, // 92: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
-	150, // 93: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
-	63,  // 94: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	151, // 95: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	151, // 96: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	152, // 97: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
-	153, // 98: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
-	154, // 99: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
-	155, // 100: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	156, // 101: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	157, // 102: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	15,  // 103: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	19,  // 104: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	23,  // 105: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	20,  // 106: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	111, // 107: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	105, // 108: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	158, // 109: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
-	33,  // 110: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
-	159, // 111: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
-	18,  // 112: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	16,  // 113: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	21,  // 114: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	20,  // 115: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	20,  // 116: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	1,   // 117: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	26,  // 118: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	26,  // 119: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	26,  // 120: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	29,  // 121: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	31,  // 122: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	120, // 123: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	43,  // 124: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	44,  // 125: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	24,  // 126: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	24,  // 127: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
-	61,  // 128: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
-	36,  // 129: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	39,  // 130: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	109, // 131: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	43,  // 132: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	32,  // 133: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	44,  // 134: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	46,  // 135: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	53,  // 136: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	141, // 137: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	42,  // 138: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	59,  // 139: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	57,  // 140: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	41,  // 141: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	39,  // 142: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	24,  // 143: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
-	32,  // 144: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
-	39,  // 145: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	117, // 146: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	160, // 147: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	26,  // 148: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	45,  // 149: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	161, // 150: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
-	2,   // 151: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	67,  // 152: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	48,  // 153: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	95,  // 154: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
-	141, // 155: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	95,  // 156: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	141, // 157: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	57,  // 158: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	162, // 159: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	15,  // 160: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
-	95,  // 161: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
-	121, // 162: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	57,  // 163: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	32,  // 164: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	109, // 165: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	163, // 166: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	3,   // 167: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	62,  // 168: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	61,  // 169: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	164, // 170: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
-	159, // 171: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
-	165, // 172: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	67,  // 173: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	61,  // 174: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	61,  // 175: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
-	66,  // 176: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 177: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	45,  // 178: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	161, // 179: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	109, // 180: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 181: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	68,  // 182: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	84,  // 183: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	83,  // 184: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	166, // 185: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	84,  // 186: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	71,  // 187: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	81,  // 188: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 189: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	72,  // 190: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	87,  // 191: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	167, // 192: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	80,  // 193: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	81,  // 194: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 195: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	71,  // 196: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	73,  // 197: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	168, // 198: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	75,  // 199: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
-	77,  // 200: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
-	76,  // 201: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
-	168, // 202: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	84,  // 203: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	79,  // 204: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	88,  // 205: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	87,  // 206: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	86,  // 207: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	52,  // 208: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	169, // 209: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	85,  // 210: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
-	90,  // 211: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	111, // 212: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	112, // 213: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	91,  // 214: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	170, // 215: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	171, // 216: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	106, // 217: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	102, // 218: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 219: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 220: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	98,  // 221: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	99,  // 222: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	109, // 223: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	108, // 224: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	97,  // 225: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	45,  // 226: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	125, // 227: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	125, // 228: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
-	36,  // 229: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 230: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	96,  // 231: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	60,  // 232: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	92,  // 233: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 234: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	104, // 235: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	109, // 236: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	107, // 237: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	108, // 238: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	109, // 239: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 240: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	67,  // 241: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 242: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 243: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	109, // 244: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	245, // [245:245] is the sub-list for method output_type
-	245, // [245:245] is the sub-list for method input_type
-	245, // [245:245] is the sub-list for extension type_name
-	245, // [245:245] is the sub-list for extension extendee
-	0,   // [0:245] is the sub-list for field type_name
+	127, // 45: sluice.wire.Command.replicated:type_name -> sluice.wire.Replicated
+	128, // 46: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
+	129, // 47: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
+	23,  // 48: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	16,  // 49: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	75,  // 50: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
+	17,  // 51: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	24,  // 52: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	15,  // 53: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	22,  // 54: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	24,  // 55: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	27,  // 56: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	44,  // 57: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	32,  // 58: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	101, // 59: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	113, // 60: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
+	130, // 61: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	131, // 62: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	132, // 63: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	133, // 64: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	134, // 65: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	135, // 66: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	136, // 67: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	137, // 68: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
+	138, // 69: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	139, // 70: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	140, // 71: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	141, // 72: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	40,  // 73: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	14,  // 74: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	142, // 75: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	143, // 76: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	26,  // 77: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	36,  // 78: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	100, // 79: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	47,  // 80: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	95,  // 81: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	57,  // 82: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	41,  // 83: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	83,  // 84: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	74,  // 85: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	144, // 86: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	145, // 87: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	146, // 88: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	147, // 89: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	96,  // 90: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	148, // 91: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	149, // 92: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
+	150, // 93: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
+	151, // 94: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	63,  // 95: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	152, // 96: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	152, // 97: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	153, // 98: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
+	154, // 99: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
+	155, // 100: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
+	156, // 101: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	157, // 102: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	158, // 103: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	15,  // 104: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	19,  // 105: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	23,  // 106: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	20,  // 107: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	111, // 108: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	105, // 109: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	159, // 110: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	33,  // 111: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
+	160, // 112: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
+	18,  // 113: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	16,  // 114: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	21,  // 115: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	20,  // 116: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	20,  // 117: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	1,   // 118: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	26,  // 119: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	26,  // 120: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	26,  // 121: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	29,  // 122: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	31,  // 123: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	120, // 124: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	43,  // 125: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	44,  // 126: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	24,  // 127: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	24,  // 128: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
+	61,  // 129: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
+	36,  // 130: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	39,  // 131: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	109, // 132: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	43,  // 133: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	32,  // 134: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	44,  // 135: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	46,  // 136: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	53,  // 137: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	142, // 138: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	42,  // 139: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	59,  // 140: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	57,  // 141: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	41,  // 142: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	39,  // 143: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	24,  // 144: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
+	32,  // 145: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
+	39,  // 146: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	117, // 147: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	161, // 148: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	26,  // 149: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	45,  // 150: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	162, // 151: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	2,   // 152: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	67,  // 153: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	48,  // 154: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	95,  // 155: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
+	142, // 156: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	95,  // 157: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	142, // 158: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	57,  // 159: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	163, // 160: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	15,  // 161: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
+	95,  // 162: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
+	121, // 163: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	57,  // 164: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	32,  // 165: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	109, // 166: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	164, // 167: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	3,   // 168: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	62,  // 169: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	61,  // 170: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	165, // 171: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
+	160, // 172: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
+	166, // 173: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	67,  // 174: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	61,  // 175: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	61,  // 176: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
+	66,  // 177: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 178: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	45,  // 179: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	162, // 180: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	109, // 181: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	4,   // 182: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	68,  // 183: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	84,  // 184: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	83,  // 185: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	167, // 186: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	84,  // 187: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	71,  // 188: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	81,  // 189: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 190: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	72,  // 191: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	87,  // 192: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	168, // 193: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	80,  // 194: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	81,  // 195: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	79,  // 196: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	71,  // 197: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	73,  // 198: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	169, // 199: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	75,  // 200: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
+	77,  // 201: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
+	76,  // 202: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
+	169, // 203: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	84,  // 204: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	79,  // 205: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	88,  // 206: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	87,  // 207: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	86,  // 208: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	52,  // 209: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	170, // 210: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	85,  // 211: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
+	90,  // 212: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	111, // 213: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	112, // 214: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	91,  // 215: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	171, // 216: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	172, // 217: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	106, // 218: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	102, // 219: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 220: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 221: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	98,  // 222: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	99,  // 223: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	109, // 224: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	108, // 225: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	97,  // 226: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	45,  // 227: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	125, // 228: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	125, // 229: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
+	36,  // 230: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 231: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	96,  // 232: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	60,  // 233: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	92,  // 234: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 235: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	104, // 236: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	109, // 237: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	107, // 238: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	108, // 239: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	109, // 240: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 241: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	67,  // 242: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 243: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 244: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	109, // 245: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	246, // [246:246] is the sub-list for method output_type
+	246, // [246:246] is the sub-list for method input_type
+	246, // [246:246] is the sub-list for extension type_name
+	246, // [246:246] is the sub-list for extension extendee
+	0,   // [0:246] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -13830,6 +13851,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Command_Verdicts)(nil),
 		(*Command_Confirmed)(nil),
 		(*Command_Lacking)(nil),
+		(*Command_Replicated)(nil),
 		(*Command_Reached)(nil),
 		(*Command_Replay)(nil),
 		(*Command_Chunks)(nil),

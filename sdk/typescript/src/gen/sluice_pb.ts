@@ -1567,9 +1567,9 @@ export enum Answer_Kind {
   REFUSED = 2,
 
   /**
-   * Kept until the commit. value_json is the string "{{sluice:N}}", N being the
-   * call's index. In the arguments of a later held call it stands for this
-   * call's result, and "{{sluice:N.path}}" for a part of it.
+   * Kept until the commit. value_json is the call's placeholder: see BeginResponse.
+   * In the arguments of a later held call it stands for this call's result,
+   * and with ".path" before its closing braces for a part of that.
    *
    * @generated from enum value: HELD = 3;
    */
@@ -2247,7 +2247,7 @@ export type SubmitRequest = Message<"sluice.v1.SubmitRequest"> & {
   after: After;
 
   /**
-   * with CHILDREN: up to 256 ids that come before it in CommitRequest.submissions
+   * with CHILDREN: up to 255 ids that come before it in CommitRequest.submissions
    *
    * @generated from field: repeated string children = 1371;
    */
@@ -2806,7 +2806,7 @@ export type SteerRequest = Message<"sluice.v1.SteerRequest"> & {
   resultJson: string;
 
   /**
-   * for RETRY: nobody has looked at this workflow, so a call of it that was given up may still stand
+   * for RETRY and CANCEL: nobody has looked at this workflow, so a call that was given up is not settled by this
    *
    * @generated from field: bool in_bulk = 7601;
    */
@@ -2844,7 +2844,7 @@ export enum SteerRequest_Action {
   CANCEL = 2,
 
   /**
-   * a PARKED workflow. With tokens, only an operator may
+   * a workflow that is PARKED, pauses between attempts, slept through a restore or had a call given up. With tokens, only an operator may
    *
    * @generated from enum value: RETRY = 3;
    */
@@ -2946,7 +2946,8 @@ export type Offer = Message<"sluice.v1.Offer"> & {
 
   /**
    * Another of Take.names, which has no on_failure itself. If the workflow fails, other than by a cancellation, that one is submitted
-   * with the same input, as "on-failure@" and the failure's epoch. What the cluster gives up on then fails too, and is not parked.
+   * with the same input, as "on-failure@" and the failure's epoch. What the cluster gives up on then fails too.
+   * An unfit input, a restore, an unread refusal and an undo that is given up still park it.
    *
    * @generated from field: string on_failure = 1370;
    */
@@ -5173,7 +5174,7 @@ export type Parked = Message<"sluice.v1.Parked"> & {
   inDoubt: boolean;
 
   /**
-   * or else its database has confirmed it, and lost it. It cannot be retried
+   * or else its database has confirmed it, and lost it. Those are retried oldest first
    *
    * @generated from field: bool lost = 1170;
    */
