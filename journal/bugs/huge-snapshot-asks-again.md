@@ -17,6 +17,9 @@ The reads are kept in parts, which helps up to 3 MiB. Two other ways were reject
 - To record the result of such a snapshot, as 0.3.0 did, would again commit Bob's statement with Ada's balance. That is worse.
 - To fail at the pause would fail the reports whose data is quiet, or whose question does not quote it.
 
+No record of bounded size can do. A later closure may keep any one of the rows that were read, and Go and JavaScript cannot tell it from the earlier closure. So the record must hold every row.
+A fix is possible with a store for reads outside the assignment, which a worker fetches in pages. That has not been tried.
+
 ## Cost
 
 A person is asked in vain. Make such a report in one workflow, and submit its result to another that asks.

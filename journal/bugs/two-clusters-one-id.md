@@ -6,6 +6,9 @@
 
 **Why no gateway can tell.** The second cluster gets the very bytes that a sound caller of its own would send, and the clusters do not know of each other. So it can refuse this caller only by refusing every caller that names no cluster.
 
+**Why no fix is possible.** Take two histories. In one, a caller commits `invoice/17` in cluster A, and then sends it to cluster B. In the other, A does not exist. B has the same state and gets the same bytes in both, so it answers alike.
+The manual's own `curl` example must commit in the second, and so B commits in the first. A required header would not help a caller that copies the name from whichever gateway answers.
+
 **What was considered.** To require the header away from loopback would stop every remote caller of 0.3.0, and gain little. There a gateway needs a token unless it is `--insecure`, and a token serves a second cluster only if its operator has put it in both files.
 
 **Test.** The script `connectors/two_clusters_one_id.py`, which CI expects to fail.

@@ -60,7 +60,7 @@ func rerunBesideAWaitingSeal(s stage) {
 	s.wireAll(f)
 	digest := s.rig.Asked(s.t, s.name)
 	second := s.run(object{"id": s.name})
-	second.entered().order("throw", object{})
+	second.entered().throw()
 	equal(s.t, "the error of a second run that says no", second.done().Error.Type, "unknown")
 	s.rig.Judge(s.t, "approve", s.name, digest)
 	first.committed()
@@ -72,7 +72,7 @@ func branchBesideItsSiblingsSeal(s stage) {
 	asks, declines := j.entered(), j.entered()
 	s.wireAll(asks)
 	digest := s.rig.Asked(s.t, s.name)
-	declines.order("throw", object{})
+	declines.throw()
 	Await(s.t, "the first abort", func() bool {
 		out, _ := s.rig.Operate(s.t, "history")
 		return strings.Contains(out, s.name)
