@@ -281,8 +281,14 @@ func (t Text) lockingSelect() *Change {
 	if len(locking) == 0 || locking.has("skip") {
 		return nil
 	}
-	locking, limit := t[len(query):].cut("limit")
-	c := &Change{Source: slices.Concat(query, limit.after("LIMIT")), Locking: locking}
+	locking = t[len(query):]
+	for _, clause := range []string{"limit", "offset", "fetch"} { // all that may follow
+		locking, _ = locking.cut(clause)
+	}
+	c := &Change{Source: slices.Clone(query), Locking: locking}
+	if limits := t[len(query)+len(locking):]; len(limits) > 0 {
+		c.Source = append(c.Source, limits[1:].after(limits[0].text)...)
+	}
 	return c.renumbered()
 }
 

@@ -140,3 +140,39 @@ func TestAFunctionMissesNoRowThatIsDeletedAndInsertedAgain(t *testing.T) {
 	}
 	runAll(t, map[string]func(*lab){"in the lane": func(l *lab) { replaceDuring(l, "bufferable", "SELECT take($1)") }})
 }
+
+// Nobody else uses the table, so no statement may take a difference between two scans for a replaced row.
+func TestAStatementThatMayChooseItsRowsGetsItsLocks(t *testing.T) {
+	const (
+		small = "CREATE TABLE quotes AS SELECT generate_series(1, 1000) id; CREATE VIEW drawn AS SELECT id FROM quotes ORDER BY random() LIMIT 100"
+		// Over a quarter of shared_buffers, a scan starts where the last has stopped. Each row has its own page.
+		large = `CREATE TABLE quotes WITH (fillfactor = 10) AS SELECT generate_series(1, setting::int / 4 + 1000) id, repeat('x', 800)
+			FROM pg_settings WHERE name = 'shared_buffers'; CREATE INDEX ON quotes (id); ANALYZE quotes`
+	)
+	cases := map[string]func(*lab){}
+	for name, c := range map[string]struct{ schema, choice string }{
+		"in a large table": {large, "SELECT id FROM quotes WHERE repeat <> '' LIMIT 100"},
+		"at random":        {small, "SELECT id FROM drawn"},
+		"with FETCH":       {small, "SELECT id FROM quotes FOR UPDATE FETCH FIRST 100 ROWS ONLY"},
+		"with OFFSET":      {small, "SELECT id FROM quotes WHERE id IN (SELECT id FROM quotes LIMIT 105) FOR UPDATE OFFSET 5"},
+	} {
+		cases[name] = func(l *lab) {
+			sql := "DELETE FROM quotes WHERE id IN (" + c.choice + ")"
+			l.start(c.schema+"; CREATE TABLE before AS SELECT count(*) n FROM quotes", statement("held", "bufferable", sql, ""), statement("sent", "irreversible", sql, ""))
+			l.one("accepted", l.call("held", "{}"))
+			l.one("accepted", l.call("held", "{}"))
+			call := l.call("sent", "{}").Call
+			call.Key = "purge"
+			if answer := l.driver.Send(l.Context(), soon(), call); answer.Kind != driver.Done {
+				l.Fatalf("outside the lane it gets %v", answer)
+			}
+			l.want("SELECT n - (SELECT count(*) FROM quotes) FROM before", "300")
+		}
+	}
+	cases["and changes those that it has locked"] = func(l *lab) {
+		l.start(large, statement("held", "bufferable", "DELETE FROM quotes WHERE id IN (SELECT id FROM quotes WHERE repeat <> '' LIMIT 100)", ""))
+		l.one("accepted", l.call("held", "{}"))
+		l.want("SELECT count(*) FROM quotes WHERE xmax <> 0", "0")
+	}
+	runAll(t, cases)
+}

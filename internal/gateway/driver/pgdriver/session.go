@@ -26,6 +26,7 @@ func (d *Driver) configure(config *pgconn.Config, lockTimeout, statementTimeout 
 		"lock_timeout": milliseconds(lockTimeout), "statement_timeout": milliseconds(statementTimeout),
 		"idle_in_transaction_session_timeout": milliseconds(d.service.Timeout),
 		"tcp_user_timeout":                    milliseconds(d.service.Timeout), "tcp_keepalives_idle": "5",
+		"synchronize_seqscans": "off", // or a statement with a LIMIT would find other rows than its targets, which are locked
 	}
 	maps.Copy(settings, more)
 	for name, value := range config.RuntimeParams {

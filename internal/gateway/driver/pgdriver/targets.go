@@ -1,6 +1,7 @@
 package pgdriver
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -31,6 +32,7 @@ type targets struct {
 // targetLock returns a digest of the row versions that it has seen and not locked, or their number, or no row if there are none.
 type targetLock struct {
 	sql    string
+	again  string   // takes the place of sql once that has returned a row, if it is set
 	params []int    // among the statement's
 	types  []uint32 // that they have there, which a part of the statement may not imply
 	// mayRepeat says that the same answer twice means rows that a policy keeps from being locked.
@@ -57,6 +59,11 @@ const (
 	lockTargetsSQL = `SELECT pg_catalog.sum(pg_catalog.hashtextextended(skipped::text, 0)) FROM (
 		SELECT %[1]s.tableoid, %[1]s.ctid FROM %[2]s EXCEPT SELECT * FROM (SELECT %[1]s.tableoid, %[1]s.ctid FROM %[2]s FOR NO KEY UPDATE OF %[1]s) locked
 	) skipped HAVING pg_catalog.count(*) > 0`
+	// lockVersionsSQL evaluates the condition only once, since it may choose other rows each time, as through a view with ORDER BY random().
+	// It is not the first try, because it opens every partition of the table.
+	lockVersionsSQL = `WITH sluice_seen AS MATERIALIZED (SELECT DISTINCT %[1]s.tableoid, %[1]s.ctid FROM %[2]s)
+		SELECT pg_catalog.sum(pg_catalog.hashtextextended(skipped::text, 0)) FROM sluice_seen skipped
+		WHERE NOT EXISTS (SELECT FROM %[3]s t WHERE t.tableoid = skipped.tableoid AND t.ctid = skipped.ctid FOR NO KEY UPDATE) HAVING pg_catalog.count(*) > 0`
 	// lockAndCountSQL takes a query and its locking clause. It is for rows whose versions cannot be read.
 	lockAndCountSQL = `SELECT seen - locked FROM (SELECT pg_catalog.count(*) FROM (%[1]s) q) a (seen),
 		(SELECT pg_catalog.count(*) FROM (%[1]s %[2]s) q) b (locked) WHERE seen > locked`
@@ -115,7 +122,7 @@ func (d *Driver) lockTargets(ctx context.Context, send sender, statement *catalo
 			if try == maxTargetLocks {
 				return 0, lockError{}
 			}
-			before = skipped
+			before, lock.sql = skipped, cmp.Or(lock.again, lock.sql)
 		}
 	}
 	if known.count == nil {
@@ -173,6 +180,7 @@ func (t *targets) add(ctx context.Context, send sender, change *sqltext.Change, 
 	switch mayLock := traits.Table && traits.MayLock; {
 	case mayLock && traits.SeesVersions:
 		lock.sql, lock.mayRepeat = fmt.Sprintf(lockTargetsSQL, change.Alias, change.Source), true
+		lock.again = fmt.Sprintf(lockVersionsSQL, change.Alias, change.Source, change.Table)
 		t.locks = append(t.locks, lock)
 	case mayLock, change.Locking != nil:
 		lock.mayRepeat = traits.Policies
