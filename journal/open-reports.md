@@ -8,7 +8,6 @@
 | --- | --- |
 | [recover-commits-an-aborted-workflow](bugs/recover-commits-an-aborted-workflow.md) | An unconfirmed commit is named and parked, but its outcome and its embedded records can be read |
 | [removed-tokens-workflows-stay-open](bugs/removed-tokens-workflows-stay-open.md) | An attempt is missed if its gateway has restarted first |
-| [replay-repeats-what-a-dump-has](bugs/replay-repeats-what-a-dump-has.md) | A gateway that withdraws a joint commit closes its lane in the empty database, under a key that the dump has |
 | [replaced-token-aborts-a-moved-workflow](bugs/replaced-token-aborts-a-moved-workflow.md) | A workflow that has resumed on another gateway still aborts |
 | [drain-times-out-a-neighbour](bugs/drain-times-out-a-neighbour.md) | A neighbour that needs a function or a keyless call can still time out |
 

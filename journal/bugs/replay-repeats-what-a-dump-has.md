@@ -9,7 +9,7 @@ With a single host that was once promoted, `dropdb`, `createdb`, one workflow an
 
 **Fix.** The row that names a primary, and a mark that is put back, have the time of their writing in their keys (`pgdriver/notes.go`), so no dump has those keys. To write only above the floor would not do, since an audit of the empty database lowers the floor.
 A server's first mark cannot have the time in its key, since gateways that start together must agree on one mark. From level 5 it has the server's start and the table's file there. Until then gateways of 0.3.0 must find it under the plain key.
-By reading, one such row is left: a gateway that withdraws a joint commit from the empty database closes its lane there.
+By reading, one such row was left: a gateway that withdrew a joint commit from the empty database closed its lane there.
 
 **Test.** `TestAGatewayLeavesNoKeyOfADumpInAnEmptyDatabase`, and the script `databases/replay_repeats_what_a_dump_has.py`.
 

@@ -20,11 +20,18 @@ const (
 		ON CONFLICT (lane) DO UPDATE SET last_grant = excluded.last_grant RETURNING decided, intent_id, forgotten`
 	openLanesSQL  = `SELECT lane FROM sluice_progress WHERE starts_with(lane, $1) AND last_grant <> $2`
 	hasVerdictSQL = `SELECT EXISTS (SELECT FROM sluice_verdicts WHERE lane = $1 AND number = $2)`
+
+	// A row that has decided nothing is closed by a note (notes.go), since its database may await a dump that has the row.
+	dropUnusedSQL = `DELETE FROM sluice_progress WHERE lane = $1 AND decided = 0 RETURNING lane, last_grant`
+	noteClosedSQL = `WITH unused AS (` + dropUnusedSQL + `) INSERT INTO sluice_progress (lane, last_grant)
+		SELECT 'closed ' || lane || ` + noteEndSQL + `, last_grant FROM unused WHERE NOT EXISTS (` + closingNoteSQL + `)`
+	closingNoteSQL = `SELECT last_grant FROM sluice_progress WHERE starts_with(lane, 'closed ' || $1 || ' #') LIMIT 1`
+	lastGrantSQL   = `greatest(last_grant, CASE WHEN decided = 0 THEN (` + closingNoteSQL + `) END) AS last_grant`
 )
 
 var _ driver.LaneCloser = (*Driver)(nil)
 
-// CloseLane implements driver.LaneCloser. It makes the lane's row if there is none, or an old relay would make it.
+// CloseLane implements driver.LaneCloser. It also closes a lane that has no row, or an old relay would make one.
 func (d *Driver) CloseLane(ctx context.Context, deadline time.Time, lane string, intent *wire.StoppedIntent) (bool, driver.Answer) {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -34,7 +41,7 @@ func (d *Driver) CloseLane(ctx context.Context, deadline time.Time, lane string,
 	var at progress
 	var hasVerdict string
 	err := d.borrow(ctx, func(conn *pgconn.PgConn) (err error) {
-		at, err = closeLane(ctx, conn, lane, query{sql: hasVerdictSQL, params: texts(lane, number(intent.Number)), onRow: scan(&hasVerdict)})
+		at, err = d.closeLane(ctx, conn, lane, query{sql: hasVerdictSQL, params: texts(lane, number(intent.Number)), onRow: scan(&hasVerdict)})
 		if err != nil {
 			return err
 		}
@@ -51,7 +58,7 @@ func (d *Driver) CloseLane(ctx context.Context, deadline time.Time, lane string,
 }
 
 // closeLane ends a lane's sessions, closes its row and returns that. The other queries run in the same transaction.
-func closeLane(ctx context.Context, conn *pgconn.PgConn, lane string, others ...query) (at progress, err error) {
+func (d *Driver) closeLane(ctx context.Context, conn *pgconn.PgConn, lane string, others ...query) (at progress, err error) {
 	queries := append([]query{
 		{sql: terminateSQL, params: texts(sessionPrefix(lane), number(closedGrant))},
 		{sql: terminateNamelessSQL, params: texts(lane, number(closedGrant))},
@@ -60,6 +67,9 @@ func closeLane(ctx context.Context, conn *pgconn.PgConn, lane string, others ...
 		}},
 		{sql: durableSQL}, // a pipeline is one transaction
 	}, others...)
+	if d.primary.provesHistories() { // 0.3.0 knows only the row
+		queries = append(queries, query{sql: noteClosedSQL, params: texts(lane)})
+	}
 	for {
 		if _, err = exchange(ctx, conn, queries...); !hasCode(err, lockNotAvailable) {
 			return at, err
@@ -72,7 +82,7 @@ func closeLane(ctx context.Context, conn *pgconn.PgConn, lane string, others ...
 //
 //	a relay is paused with an intent     the cluster is restored, and the workflow's id is run again and commits
 //	the relay wakes, and applies it      the workflow's rows appear twice
-func closeEarlierLanes(ctx context.Context, conn *pgconn.PgConn, lane string) error {
+func (d *Driver) closeEarlierLanes(ctx context.Context, conn *pgconn.PgConn, lane string) error {
 	family, own := path.Split(lane)
 	var earlier []string
 	list := query{sql: openLanesSQL, params: texts(family, number(closedGrant)), onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
@@ -84,7 +94,7 @@ func closeEarlierLanes(ctx context.Context, conn *pgconn.PgConn, lane string) er
 		return err
 	}
 	for _, other := range earlier {
-		if _, err := closeLane(ctx, conn, other); err != nil {
+		if _, err := d.closeLane(ctx, conn, other); err != nil {
 			return err
 		}
 	}

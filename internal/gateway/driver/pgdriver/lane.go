@@ -20,7 +20,7 @@ import (
 
 const (
 	createLaneSQL = `INSERT INTO sluice_progress (lane) VALUES ($1) ON CONFLICT DO NOTHING`
-	lockLaneSQL   = `SELECT decided, intent_id, last_grant, forgotten FROM sluice_progress WHERE lane = $1 FOR NO KEY UPDATE`
+	lockLaneSQL   = `SELECT decided, intent_id, ` + lastGrantSQL + `, forgotten FROM sluice_progress WHERE lane = $1 FOR NO KEY UPDATE`
 	moveLaneSQL   = `UPDATE sluice_progress SET decided = $2, intent_id = $3, last_grant = $4, forgotten = greatest(forgotten, $5) WHERE lane = $1`
 
 	storeVerdictSQL = `INSERT INTO sluice_verdicts VALUES ($1, $2, $3, $4, $5, $6)`
@@ -488,7 +488,7 @@ func (d *Driver) openSession(ctx context.Context, batch *driver.Batch) (*laneSes
 		err = d.noteTypes(ctx, conn)
 	}
 	if err == nil && batch.After == 0 {
-		err = closeEarlierLanes(ctx, conn, batch.Lane)
+		err = d.closeEarlierLanes(ctx, conn, batch.Lane)
 	}
 	if err != nil {
 		s.close()

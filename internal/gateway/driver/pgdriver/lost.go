@@ -106,7 +106,7 @@ func (d *Driver) CloseVote(ctx context.Context, deadline time.Time, lane string)
 		if err := createOwnTables(ctx, conn); err != nil {
 			return err
 		}
-		if _, err := closeLane(ctx, conn, voteName(d.service.Name, lane)); err != nil {
+		if _, err := d.closeLane(ctx, conn, voteName(d.service.Name, lane)); err != nil {
 			return err
 		}
 		return d.primary.vouchFor(ctx, conn)

@@ -7,7 +7,8 @@ package pgdriver
 
 const (
 	noteNameSQL  = `split_part(lane, ' #', 1)`
-	storeNoteSQL = `INSERT INTO sluice_progress (lane, intent_id) SELECT $1::text || ' #' || extract(epoch FROM clock_timestamp())::text, $2::numeric
+	noteEndSQL   = `' #' || extract(epoch FROM clock_timestamp())::text`
+	storeNoteSQL = `INSERT INTO sluice_progress (lane, intent_id) SELECT $1::text || ` + noteEndSQL + `, $2::numeric
 		WHERE NOT EXISTS (SELECT FROM sluice_progress WHERE ` + noteNameSQL + ` = $1 AND intent_id = $2) ON CONFLICT DO NOTHING`
 	deleteNoteSQL = `DELETE FROM sluice_progress WHERE ` + noteNameSQL + ` = $1`
 )

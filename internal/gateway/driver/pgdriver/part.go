@@ -36,6 +36,8 @@ type part struct {
 	timedOut bool
 	prepared bool          // and no COMMIT has been sent to the coordinator
 	finished driver.Answer // see joint.recall
+	// makesNoRow says that a missing vote or decision may have been lost. The batch's transaction then finds the loss.
+	makesNoRow bool
 }
 
 func (j *joint) newPart(d *Driver, s *laneSession) *part {
@@ -105,12 +107,21 @@ func (p *part) beginSubordinate(ctx context.Context) error {
 	})
 }
 
-// createDecision precedes connect.
+// createDecision precedes connect. A batch carries no floor that is in its own lane, so the lane's count and decision stand in for that.
 func (p *part) createDecision(ctx context.Context) error {
-	if p.session != nil && p.session.rowCreated {
+	if p.session != nil && p.session.rowCreated && p.driver.primary.has(p.session.conn) {
 		return nil
 	}
-	return createRow(ctx, p.joint.parts[0].session.conn, p.decisionName())
+	coordinator, batch := p.joint.parts[0], p.joint.batch
+	lane, decision := &progress{}, &progress{}
+	if _, err := exchange(ctx, coordinator.session.conn, readRow(batch.Lane, &lane), readRow(p.decisionName(), &decision)); err != nil {
+		return err
+	}
+	p.makesNoRow = lane.decided < batch.After || decision.decided > 0
+	if p.makesNoRow {
+		return nil
+	}
+	return createRow(ctx, coordinator.session.conn, p.decisionName(), coordinator.driver.proofFor(batch))
 }
 
 // connect gives a subordinate a session and a vote.
@@ -124,12 +135,12 @@ func (p *part) connect(ctx context.Context) (err error) {
 	if answer := p.joint.batch.Permits(ctx, p.driver.service.Name, preparedOn(p.session.conn).server); answer.Kind != driver.Done {
 		return errors.New(answer.Reason)
 	}
-	if !p.session.rowCreated {
-		if err := createRow(ctx, p.session.conn, p.voteName()); err != nil {
+	if !p.session.rowCreated && !p.makesNoRow {
+		if err := createRow(ctx, p.session.conn, p.voteName(), p.driver.proofFor(p.joint.batch)); err != nil {
 			return err
 		}
-		p.session.rowCreated = true
 	}
+	p.session.rowCreated = true
 	return nil
 }
 

@@ -19,11 +19,11 @@ import (
 // subordinate. A prepared subordinate keeps the vote locked, so no later batch can replace the decision before that subordinate has ended.
 
 const (
-	createRowSQL = `INSERT INTO sluice_progress (lane) SELECT $1 WHERE NOT EXISTS (SELECT FROM sluice_progress WHERE lane = $1) ON CONFLICT DO NOTHING`
-	readRowSQL   = `SELECT decided, intent_id FROM sluice_progress WHERE lane = $1`
-	touchRowSQL  = `UPDATE sluice_progress SET decided = decided WHERE lane = $1 RETURNING decided, intent_id`
-	// fenceSQL also waits for a lane's first transaction, which makes the row.
-	fenceSQL = `INSERT INTO sluice_progress (lane) VALUES ($1) ON CONFLICT (lane) DO UPDATE SET decided = sluice_progress.decided`
+	readRowSQL  = `SELECT decided, intent_id FROM sluice_progress WHERE lane = $1`
+	touchRowSQL = `UPDATE sluice_progress SET decided = decided WHERE lane = $1 RETURNING decided, intent_id`
+	// fenceSQL also waits for a lane's first transaction, which makes the row. No subordinate comes before its decision's row, $2.
+	fenceSQL = `INSERT INTO sluice_progress (lane) SELECT $1 FROM sluice_progress WHERE lane = $2
+		ON CONFLICT (lane) DO UPDATE SET decided = sluice_progress.decided`
 
 	// preparedSQL lists each subordinate's name, vote, token and age in milliseconds.
 	preparedSQL = `SELECT gid, lane, split_part(gid, ' ', 3), greatest(0, extract(epoch FROM clock_timestamp() - prepared) * 1000)::int8
@@ -61,8 +61,13 @@ func endPrepared(ctx context.Context, conn *pgconn.PgConn, how, vote string, tok
 
 // createRow commits a vote or a decision before the first subordinate. The vote tells whoever finds
 // that subordinate its lane, and the decision shows that a database is the coordinator, and not a stranger.
-func createRow(ctx context.Context, conn *pgconn.PgConn, name string) error {
-	_, err := exchange(ctx, conn, query{sql: createRowSQL, params: texts(name)}, query{sql: durableSQL})
+// A new row needs the proof of the floor, since a database without that may await a dump that has the row (notes.go).
+func createRow(ctx context.Context, conn *pgconn.PgConn, name string, proof []query) error {
+	var found *progress
+	if _, err := exchange(ctx, conn, readRow(name, &found)); err != nil || found != nil {
+		return err
+	}
+	_, err := exchange(ctx, conn, append(proof, query{sql: createLaneSQL, params: texts(name)}, query{sql: durableSQL})...)
 	return err
 }
 
@@ -114,7 +119,7 @@ func (d *Driver) Finish(ctx context.Context, deadline time.Time, lane string, ot
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	participant := other.(*Driver)
-	name := voteName(participant.service.Name, lane)
+	name, decisionRow := voteName(participant.service.Name, lane), decisionName(participant.service.Name, lane)
 	before, after := &progress{}, &progress{}
 	var decision *progress
 	var token uint64
@@ -127,7 +132,7 @@ func (d *Driver) Finish(ctx context.Context, deadline time.Time, lane string, ot
 		return participant.unfinished(err)
 	}
 	// The write makes the decision durable, as in laneSession.recall.
-	err := d.askPresent(ctx, query{sql: fenceSQL, params: texts(lane)}, readRow(decisionName(participant.service.Name, lane), &decision), query{sql: durableSQL})
+	err := d.askPresent(ctx, query{sql: fenceSQL, params: texts(lane, decisionRow)}, readRow(decisionRow, &decision), query{sql: durableSQL})
 	switch {
 	case err != nil:
 		answer := d.unfinished(err)

@@ -9,13 +9,18 @@ import (
 	"testing"
 
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/driver/pgdriver/pgtest"
 	"sluice/internal/transport/wire"
 )
 
 // depositDuringARestore pauses a restore once Sluice's tables are loaded, and wallets is not. It runs before just ahead of the dump.
 func depositDuringARestore(l *lab, before string, options ...string) {
-	dump := before + l.db.DumpSQL(l, options...)
-	cut := strings.Index(dump, "-- Data for Name: wallets")
+	depositBefore(l, "-- Data for Name: wallets", before+l.db.DumpSQL(l, options...))
+}
+
+// depositBefore pauses the restore of a dump ahead of some text in it.
+func depositBefore(l *lab, text, dump string) {
+	cut := strings.Index(dump, text)
 	input, pipe := io.Pipe()
 	defer pipe.Close()
 	ended := make(chan error, 1)
@@ -52,6 +57,11 @@ func TestNothingCommitsWhileADumpIsBeingRestored(t *testing.T) {
 		"into new tables":      func(l *lab) { depositDuringARestore(start(l), "", "--clean") },
 		"into existing tables": func(l *lab) { depositDuringARestore(start(l), empty, "--data-only") },
 		"by inserts":           func(l *lab) { depositDuringARestore(start(l), empty, "--data-only", "--inserts", "--disable-triggers") },
+		"before the triggers": func(l *lab) {
+			start(l).db.Run(l, "CREATE TABLE bills ();"+trigger("bill", "AFTER UPDATE ON wallets", "INSERT INTO bills DEFAULT VALUES"))
+			depositBefore(l, "CREATE TRIGGER bill", l.db.DumpSQL(l, "--clean"))
+			l.want("SELECT count(*) FROM bills", "2")
+		},
 		"into those of 0.3.0": func(l *lab) {
 			start(l).db.Run(l, "ALTER TABLE sluice_progress DROP CONSTRAINT IF EXISTS sluice_restore; ALTER TABLE sluice_calls DROP CONSTRAINT IF EXISTS sluice_restore")
 			l.await(func() bool {
@@ -83,4 +93,66 @@ func TestAGatewayLeavesNoKeyOfADumpInAnEmptyDatabase(t *testing.T) {
 	p.db.Run(t, "DROP TABLE sluice_progress")
 	startGateway()
 	p.must(p.db.Psql(t, strings.NewReader(dump)))
+}
+
+func (r *jointRelay) provingHistories() *jointRelay {
+	for _, d := range r.drivers {
+		d.ProveHistoriesIf(func() bool { return true })
+	}
+	return r
+}
+
+func TestAJointCommitLeavesNoKeyOfADumpInAnEmptyDatabase(t *testing.T) {
+	foldedAndNot(t, func(t *testing.T) {
+		server := pgtest.Start(t)
+		for _, c := range []struct {
+			emptied []string
+			floor   driver.Floor
+		}{
+			{emptied: []string{"s"}}, {emptied: []string{"p"}}, {emptied: []string{"s", "p"}},
+			{[]string{"p"}, driver.Floor{Lanes: map[string]uint64{"cluster/p/1": 1}}},
+		} {
+			all := newDatabases(t, server, server)
+			r := all.relay(t, 1, nil)
+			order := func() steps { return steps{r.add("s/a", -1), r.add("p/a", -1)} }
+			if c.floor.Lanes == nil {
+				r.decide("accepted", order())
+			} else { // only its floor shows that the participant has lost anything
+				r.decide("accepted", steps{r.add("s/a", -1), r.saw("p/a", `{"n":100}`)})
+			}
+			dumps := map[string]string{}
+			for _, name := range c.emptied {
+				dumps[name] = all[name].DumpSQL(t, "--data-only", "--table=sluice_progress")
+				all[name].Run(t, "DELETE FROM sluice_progress")
+			}
+
+			r = all.relay(t, 2, nil).provingHistories()
+			r.after = 1
+			batch := r.batch(order())
+			batch.Floors = map[string]driver.Floor{"p": c.floor}
+			if verdicts, answer := r.driver.Decide(t.Context(), soon(), batch); !answer.Behind && answer.Kind != driver.Mismatch {
+				t.Fatalf("the lane answers %v, %v", verdicts, answer)
+			}
+			r.finishIn("p")
+			_, lane := r.driver.CloseLane(t.Context(), soon(), jointLane, &wire.StoppedIntent{})
+			if vote := r.drivers["p"].CloseVote(t.Context(), soon(), jointLane); lane.Kind != driver.Done || vote.Kind != driver.Done {
+				t.Fatalf("closing gets %v and %v", lane, vote)
+			}
+			for name, dump := range dumps {
+				r.must(all[name].Psql(t, strings.NewReader(dump)))
+			}
+		}
+	})
+}
+
+func TestALaneOrAVoteThatIsClosedBeforeItHasARowTakesNoIntent(t *testing.T) {
+	foldedAndNot(t, func(t *testing.T) {
+		server := pgtest.Start(t)
+		r := newDatabases(t, server, server).relay(t, 1, nil).provingHistories()
+		batch := r.batch(steps{r.add("s/a", -1), r.add("p/a", -1)})
+		r.drivers["p"].CloseVote(t.Context(), soon(), jointLane)
+		r.wantAnswer(batch, driver.Refused, "later grant")
+		r.driver.CloseLane(t.Context(), soon(), jointLane, &wire.StoppedIntent{})
+		r.wantAnswer(batch, driver.Mismatch, "closed")
+	})
 }

@@ -8,7 +8,8 @@ CREATE INDEX IF NOT EXISTS sluice_calls_expires ON sluice_calls (expires);
 
 -- One row for each lane, that is, for each cluster and service. Every intent up to number `decided` has
 -- its verdict, and `intent_id` identifies the last of them. A relay whose grant is below `last_grant` is turned away.
--- The greatest grant closes a lane for good. The rows named "vote ..." and "decision ..." are for workflows over several databases.
+-- The greatest grant closes a lane for good. It is in a row named "closed ..." if the lane had decided nothing.
+-- The rows named "vote ..." and "decision ..." are for workflows over several databases.
 -- Those named "mark ..." tell a promoted server from its rivals, and "primary at ..." a superseded primary from a standby.
 CREATE TABLE IF NOT EXISTS sluice_progress (
     lane       text PRIMARY KEY,
