@@ -28,6 +28,7 @@ var slow = []string{
 	"child-ignores-first-tried",
 	"commit-during-a-restore-is-lost-silently",
 	"commits-go-on-after-a-named-loss",
+	"committed-statement-starves-behind-readers",
 	"coordinators-replay-overwrites-a-later-commit",
 	"cron-step-in-a-day-field",
 	"decline-on-an-old-verdicts-value",
