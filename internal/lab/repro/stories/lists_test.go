@@ -39,6 +39,7 @@ var slow = []string{
 	"finished-upgrade-is-not-on-disk",
 	"fresh-holds-undo-is-parked-as-late",
 	"hex-id-runs-twice-with-a-home",
+	"holds-trigger-starves-behind-readers",
 	"home-outage-makes-a-timely-signal-late",
 	"loads-make-a-deciders-outage-park",
 	"mcp-429-slows-nothing",
