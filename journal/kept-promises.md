@@ -50,6 +50,21 @@ The same advisory lock that drains the promises keeps a new one from starting un
 Under load such a table is always kept. A refused writer leaves the time in a sequence, which its rollback does not undo, and new promises on that table then stand back for 5 s in every 15.
 A rehearsal passes the trigger, so that its workflow reaches the log's queue. A lane passes a search's entry, or searches under two prefixes could not overlap.
 
+## Work that is owed
+
+A committed statement, an undo and a second pass cannot abort. The guard refused them like any writer, and a stream of bookings starved them.
+
+| option | verdict |
+| --- | --- |
+| let them pass the guard | Wrong. They would change what a promise has read |
+| queue them in the log | The log does not know what a statement or a trigger touches |
+| drain the database's promises | One parked promise would stop every booking |
+| **a wait queue in the guard** | Chosen. A refusal names the entry in its way, and new promises may not make that entry |
+
+A place in the queue lapses 15 s after its last refusal, so a dead gateway's holds nobody up for long.
+Work that meets a pin, held units or more than three entries holds every new promise back.
+The database cannot tell a parked promise from a slow one, so a place counts for one minute in every five. Overlapping calls that each take over a minute could still starve it.
+
 ## What it costs
 
 `BenchmarkPromisedPayments` ran each version in turn, three times, on four cores of a busy machine with PostgreSQL 15.

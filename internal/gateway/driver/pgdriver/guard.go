@@ -39,11 +39,6 @@ const (
 	// outsideGuardSQL is true for a row of pg_proc that is not the guard's.
 	outsideGuardSQL = `pronamespace IS DISTINCT FROM to_regnamespace('sluice_guard') AND NOT starts_with(proname, '` + keeperPrefix + `')`
 
-	// changesRowSQL is for a trigger whose second argument names the held column, which no workflow reads. An update of that
-	// is Sluice's own, whatever a trigger adds to it. If readers could refuse it, a stream of them would starve a booked workflow's second pass.
-	changesRowSQL = `tg_op <> 'UPDATE' OR to_jsonb(old) -> tg_argv[1] IS NOT DISTINCT FROM to_jsonb(new) -> tg_argv[1] ` +
-		`AND (to_jsonb(old) - tg_argv[1])::text <> (to_jsonb(new) - tg_argv[1])::text`
-
 	// keepersSQL lists the arguments of those of the guard's triggers that are enabled in all the `parts` of the table c.
 	keepersSQL = `ARRAY(SELECT encode(tgargs, 'hex') FROM pg_trigger g WHERE tgrelid = c.oid AND starts_with(tgname, 'sluice_room_keep_')
 		AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (parts) AND tgname = g.tgname AND tgenabled IN ('D', 'R')))`
@@ -62,7 +57,8 @@ var sqlComment = regexp.MustCompile(`(?m)^\s*--.*$`)
 
 // GuardStatements installs a database's guard, for a role whose name is as it would stand in SQL.
 func GuardStatements(role string) string {
-	return strings.Join(strings.Fields(sqlComment.ReplaceAllString(guardSQL, "")), " ") + " GRANT SELECT, INSERT, DELETE ON sluice_guard.kept TO " + role + ";"
+	return strings.Join(strings.Fields(sqlComment.ReplaceAllString(guardSQL, "")), " ") +
+		" GRANT SELECT, INSERT, DELETE ON sluice_guard.kept TO " + role + "; GRANT INSERT, UPDATE, DELETE ON sluice_guard.waiting TO " + role + ";"
 }
 
 // missingGuard says what to run if the database's guard is missing or incomplete, or else returns "".
@@ -79,6 +75,17 @@ func missingGuard(ctx context.Context, conn *pgconn.PgConn) (string, error) {
 func keeperFunction(signature, result, body string) string {
 	return fmt.Sprintf("DROP FUNCTION IF EXISTS %[1]s CASCADE; CREATE FUNCTION %[1]s RETURNS %[2]s LANGUAGE plpgsql AS "+
 		"$$ BEGIN IF to_regnamespace('sluice_guard') IS NOT NULL THEN %[3]s END IF; RETURN NULL; END $$; GRANT EXECUTE ON FUNCTION %[1]s TO PUBLIC;", signature, result, body)
+}
+
+// passUnchanged starts a trigger's code. It returns from an update that changes nothing, and from one of the held column, which no workflow reads.
+// That update is Sluice's own, whatever a trigger adds to it. Rows are compared as they are stored, which works for every value of every type.
+func passUnchanged(held string) string {
+	code := "IF tg_op = 'UPDATE' THEN IF old OPERATOR(pg_catalog.*=) new THEN RETURN NULL; END IF; "
+	if held != "" { // the column may have yet to be added, or have been dropped
+		code += fmt.Sprintf("IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = tg_relid AND attname = tg_argv[1]::name) "+
+			"THEN IF old.%[1]s IS DISTINCT FROM new.%[1]s THEN RETURN NULL; END IF; END IF; ", quote(held))
+	}
+	return code + "END IF; "
 }
 
 // inEachPartition runs a command on a table and all its partitions. PostgreSQL gives those only the table's row triggers.
@@ -125,9 +132,10 @@ func (k KeptTable) Statements() string {
 		"delete":   fmt.Sprintf("ROW WHEN (%s(%s))", keeper, from),
 		"truncate": fmt.Sprintf("STATEMENT WHEN (%s(0))", keeper),
 	}
+	inTheWay := fmt.Sprintf("CASE WHEN tg_op = 'TRUNCATE' THEN 0 WHEN sluice_guard.keeps_row(%[1]s) THEN %[1]s ELSE %s END", from, to)
 	statements := []string{
 		keeperFunction(keeper+"(bigint)", "boolean", "RETURN sluice_guard.keeps_row($1);"),
-		keeperFunction(keeper+"()", "trigger", "IF "+changesRowSQL+" THEN PERFORM sluice_guard.refuse_writer(tg_table_name); END IF;"),
+		keeperFunction(keeper+"()", "trigger", passUnchanged(k.Held)+"PERFORM sluice_guard.refuse_writer(tg_table_name, "+inTheWay+");"),
 	}
 	for _, event := range keptEvents {
 		head := fmt.Sprintf("CREATE OR REPLACE TRIGGER sluice_room_keep_%s AFTER %s ON ", event, strings.ToUpper(event))
@@ -149,7 +157,7 @@ func (p *promising) judgeGuard(t *table) {
 	for i, c := range t.key {
 		k.Key, inputs, values = append(k.Key, c.quoted), append(inputs, fmt.Sprintf("k%d text", i)), append(values, fmt.Sprintf("u.k%d::%s", i, c.Base))
 	}
-	p.sql.keep = "INSERT INTO sluice_guard.kept SELECT u.cluster, u.promise, u.mask # (" + k.hash(values) + ") FROM " + unnest(inputs)
+	p.sql.keep = "INSERT INTO sluice_guard.kept SELECT u.cluster, u.promise, u.mask # sluice_guard.admit_entry(" + k.hash(values) + ") FROM " + unnest(inputs)
 	isOutdated := func(arguments string) bool { return !strings.HasPrefix(arguments, fmt.Sprintf("%x", k.version())) }
 	p.unkeptRemedy = "nothing keeps the rows that a promise has read; run: " + k.Statements()
 	if len(p.Keepers) < len(keptEvents) || slices.ContainsFunc(p.Keepers, isOutdated) {

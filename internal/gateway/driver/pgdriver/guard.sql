@@ -3,7 +3,7 @@
 -- Its functions run with their owner's rights. So no other role may ever have been able to add to the schema or the table, not even by a default privilege.
 DO $$ DECLARE other text; BEGIN
     IF to_regnamespace('sluice_guard') IS NOT NULL THEN
-        IF to_regclass('sluice_guard.kept') IS NULL OR NOT EXISTS (SELECT FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner
+        IF to_regclass('sluice_guard.kept') IS NULL OR to_regclass('sluice_guard.waiting') IS NULL OR NOT EXISTS (SELECT FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner
             WHERE nspname = 'sluice_guard' AND (rolsuper OR rolname = current_user)) THEN
             RAISE object_not_in_prerequisite_state USING MESSAGE = 'the schema sluice_guard belongs to another role, or has lost its table',
                 HINT = 'Stop the workflows that make promises, and wait for the open ones. Then DROP SCHEMA sluice_guard CASCADE, and run sluice tools check again.';
@@ -21,6 +21,14 @@ DO $$ DECLARE other text; BEGIN
         -- Entries never conflict with each other. One with the id 0 conflicts with all that have its `what`.
         EXCLUDE USING gist (int8range(what, what, '[]') WITH &&, int8range(id, nullif(id, 0), '[]') WITH &&)
     );
+    -- Work that Sluice owes, and the entries that have been in its way: see guardqueue.go. A second pass has its promise.
+    CREATE TABLE sluice_guard.waiting (
+        work    text PRIMARY KEY,
+        promise bigint,
+        behind  bigint[] NOT NULL,
+        since   timestamptz NOT NULL,
+        until   timestamptz NOT NULL
+    );
     -- The last turn that writers were given: see admit_writer. Unlike a row, it outlasts their rollback.
     CREATE SEQUENCE sluice_guard.turn;
     FOR other IN SELECT 'PUBLIC' UNION SELECT quote_ident(rolname) FROM (SELECT nspacl FROM pg_namespace WHERE nspname = 'sluice_guard'
@@ -28,12 +36,12 @@ DO $$ DECLARE other text; BEGIN
         WHERE r.oid = grantee AND rolname <> current_user
     LOOP
         EXECUTE 'REVOKE ALL ON SCHEMA sluice_guard FROM ' || other;
-        EXECUTE 'REVOKE ALL ON sluice_guard.kept, sluice_guard.kept_id_seq, sluice_guard.turn FROM ' || other;
+        EXECUTE 'REVOKE ALL ON sluice_guard.kept, sluice_guard.kept_id_seq, sluice_guard.waiting, sluice_guard.turn FROM ' || other;
     END LOOP;
 END $$;
 GRANT USAGE ON SCHEMA sluice_guard TO PUBLIC;
--- For pg_dump. The table holds only hashes, about which anybody may ask is_kept.
-GRANT SELECT ON sluice_guard.kept, sluice_guard.kept_id_seq, sluice_guard.turn TO PUBLIC;
+-- For pg_dump. The tables hold only ids and hashes, about which anybody may ask is_kept.
+GRANT SELECT ON sluice_guard.kept, sluice_guard.kept_id_seq, sluice_guard.waiting, sluice_guard.turn TO PUBLIC;
 
 -- A transaction above READ COMMITTED cannot see a newer entry, but a constraint can. So it tries an insert, and takes that back.
 CREATE OR REPLACE FUNCTION sluice_guard.is_kept(hash bigint) RETURNS boolean LANGUAGE plpgsql
@@ -63,10 +71,21 @@ CREATE OR REPLACE FUNCTION sluice_guard.keeps_row(hash bigint) RETURNS boolean L
     RETURN sluice_guard.is_kept(hash) OR sluice_guard.is_kept(~hash) AND sluice_guard.in_lane();
 END $$;
 
--- A writer cannot wait instead. Its statement has already been judged without the promised writes.
-CREATE OR REPLACE FUNCTION sluice_guard.refuse_writer(written name) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
-    RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', HINT = 'Try again, or start the transaction with SELECT sluice_guard.drain_promises().',
+-- A writer cannot wait instead. Its statement has already been judged without the promised writes. The error's column is the entry in its way.
+CREATE OR REPLACE FUNCTION sluice_guard.refuse_writer(written name, what bigint) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+    RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', COLUMN = what, HINT = 'Try again, or start the transaction with SELECT sluice_guard.drain_promises().',
         MESSAGE = 'a Sluice workflow has read from ' || written || ', and awaits the answer to its deciding call';
+END $$;
+
+-- Returns an entry that a new promise may make, since no owed work waits for its end. Work that has met many entries keeps every promise back,
+-- or it would have to learn of them one by one. It does so for one minute in five, since the promise in its way may be parked.
+CREATE OR REPLACE FUNCTION sluice_guard.admit_entry(entry bigint) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
+    IF EXISTS (SELECT FROM sluice_guard.waiting w WHERE (entry = ANY (behind) OR cardinality(behind) > 3)
+        AND clock_timestamp() < until AND floor(extract(epoch FROM clock_timestamp() - since))::bigint % 300 < 60
+        AND (promise IS NULL OR EXISTS (SELECT FROM sluice_guard.kept WHERE promise = w.promise))) THEN
+        RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', MESSAGE = 'committed work waits for the open promises';
+    END IF;
+    RETURN entry;
 END $$;
 
 -- A table's writers share an advisory lock, and a promise that reads the table takes it alone. A SQL read's entry is the table's id.
@@ -85,7 +104,7 @@ BEGIN
         RETURN;
     END IF;
     PERFORM setval('sluice_guard.turn', (seconds << 31) + id) FROM sluice_guard.turn WHERE seconds - (last_value >> 31) NOT BETWEEN 0 AND 14;
-    PERFORM sluice_guard.refuse_writer(written);
+    PERFORM sluice_guard.refuse_writer(written, id);
 END $$;
 
 CREATE OR REPLACE FUNCTION sluice_guard.admit_reader(id int) RETURNS void LANGUAGE plpgsql AS $$
@@ -95,6 +114,7 @@ BEGIN
     IF EXISTS (SELECT FROM sluice_guard.turn WHERE last_value & 2147483647 = id AND seconds - (last_value >> 31) BETWEEN 0 AND 4) THEN
         RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', MESSAGE = 'the writers of a table have their turn';
     END IF;
+    PERFORM sluice_guard.admit_entry(id);
     PERFORM pg_advisory_xact_lock(hashtext('sluice_guard'), id);
 END $$;
 
@@ -103,6 +123,7 @@ CREATE OR REPLACE FUNCTION sluice_guard.admit_promise() RETURNS boolean LANGUAGE
     IF NOT pg_try_advisory_xact_lock_shared(hashtext('sluice_guard'), 0) THEN
         RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', MESSAGE = 'a migration is under way';
     END IF;
+    PERFORM sluice_guard.admit_entry(0);
     RETURN true;
 END $$;
 
@@ -113,12 +134,23 @@ SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     s pg_sequence;
     remaining numeric;
+    widest numeric;
 BEGIN
     FOR s IN SELECT * FROM pg_sequence WHERE NOT seqcycle AND seqrelid = ANY (ARRAY(
         SELECT objid FROM pg_depend WHERE refclassid = 'pg_class'::regclass AND refobjid = target AND classid = refclassid AND deptype = 'i'
         UNION ALL SELECT refobjid FROM pg_attrdef d JOIN pg_depend ON (classid, objid) = (d.tableoid, d.oid) WHERE adrelid = target))
     LOOP
         CONTINUE WHEN NOT has_sequence_privilege(s.seqrelid, 'USAGE, SELECT');
+        -- A column may be narrower than its sequence.
+        WITH RECURSIVE types (id, modifier) AS (
+            SELECT atttypid, atttypmod FROM pg_attrdef d JOIN pg_depend ON (classid, objid) = (d.tableoid, d.oid)
+                JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE adrelid = target AND refobjid = s.seqrelid
+            UNION ALL SELECT typbasetype, typtypmod FROM types JOIN pg_type ON oid = id WHERE typtype = 'd')
+        SELECT min(CASE WHEN id = 'int2'::regtype THEN 32767 WHEN id = 'int4'::regtype THEN 2147483647
+            WHEN id = 'numeric'::regtype AND modifier >= 4 AND (modifier - 4) & 1024 = 0
+                THEN 10::numeric ^ (((modifier - 4) >> 16) - ((modifier - 4) & 1023)) - 1 END) INTO widest FROM types;
+        s.seqmax := least(s.seqmax, widest);
+        s.seqmin := greatest(s.seqmin, -widest);
         remaining := (CASE WHEN s.seqincrement > 0 THEN s.seqmax ELSE s.seqmin END::numeric - pg_sequence_last_value(s.seqrelid)) / s.seqincrement
             - least(1e6, (s.seqmax::numeric - s.seqmin) / abs(s.seqincrement) / 16);
         CONTINUE WHEN remaining > 1e6 * inserts;

@@ -176,6 +176,20 @@ func TestASequenceCannotRunOutBetweenThePasses(t *testing.T) {
 	runAll(t, checks)
 }
 
+func TestASequenceCannotOutrunItsColumnBetweenThePasses(t *testing.T) {
+	checks := map[string]func(*lab){}
+	for kind, widest := range map[string]string{"smallint": "32767", "integer": "2147483647", "small": "32767", "numeric(8, 2)": "999999"} {
+		checks[kind] = func(l *lab) {
+			l.startPromising("CREATE DOMAIN small AS int2; CREATE SEQUENCE ids; CREATE TABLE t (k text PRIMARY KEY, n int, id "+kind+" DEFAULT nextval('ids'))",
+				collection("t", "n")+"own_keys = true\n")
+			l.pass("accepted", wire.Pass_PROMISE, 1, exclusive(l.put("t/a", `{"n":1}`)))
+			l.db.Run(l, "SELECT setval('ids', "+widest+" - 9)")
+			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 2, exclusive(l.put("t/b", `{"n":1}`))).Reason, "ids could run out")
+		}
+	}
+	runAll(t, checks)
+}
+
 // After a restore the log has no locks for its promises.
 func TestAPromiseThatTheLogHasLost(t *testing.T) {
 	runAll(t, map[string]func(*lab){

@@ -76,7 +76,7 @@ func (u usedTable) hasTriggers() bool {
 func (u usedTable) statements() string {
 	function := fmt.Sprintf("%s.%s%x", u.Schema, keeperPrefix, u.id())
 	call := fmt.Sprintf("EXECUTE FUNCTION %s('%d', %s);", function, u.id(), quoteText(u.Held))
-	return keeperFunction(function+"()", "trigger", "IF "+changesRowSQL+" THEN PERFORM sluice_guard.admit_writer(tg_argv[0]::int, tg_table_name); END IF;") +
+	return keeperFunction(function+"()", "trigger", passUnchanged(u.Held)+"PERFORM sluice_guard.admit_writer(tg_argv[0]::int, tg_table_name);") +
 		fmt.Sprintf(" CREATE OR REPLACE TRIGGER sluice_room_read AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW %s", u, call) +
 		" " + inEachPartition("CREATE OR REPLACE TRIGGER sluice_room_read_truncate AFTER TRUNCATE ON ", u.String(), " "+call)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/singleflight"
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
@@ -82,6 +83,9 @@ type Driver struct {
 	goroutines goroutines.Pool // for loads
 	background context.Context // ends at Close
 	stop       context.CancelFunc
+
+	queued   sync.Map // the keys of the calls that it has put in the guard's wait queue (guardqueue.go)
+	queueing singleflight.Group
 }
 
 var _ driver.Decider = (*Driver)(nil)

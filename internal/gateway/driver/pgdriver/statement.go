@@ -41,7 +41,7 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 		}
 	}
 	if call.Undo || call.Tool.Held() {
-		return d.withFreshPlans(try, asItIs)
+		return d.sendOwed(ctx, call, try)
 	}
 	return d.insist(ctx, deadline, try)
 }

@@ -430,6 +430,7 @@ func (t *transaction) fail(a *attempt, step int, err error) error {
 	case cause == causeSession:
 		return err
 	case cause == causePromise:
+		t.driver.queueSecondPass(a.Pass, err)
 		t.conclude(a, heldVerdict(step))
 	case cause == causeLock:
 		t.failOnLock(a, step, err)

@@ -40,7 +40,7 @@ def story(lab):
     assert done, said
     ended = _lab.attempt(gateway.client(), "o2", ship(pallets), 15)
     return (
-        web.made("book") == ["o1"],
+        written == "done" and web.made("book") == ["o1"],
         "the operator's write to be possible, and no pallet to be booked twice",
         f"the write: {written}; o2: {ended}; bookings {web.made('book')}; parked {gateway.parked()}",
     )
