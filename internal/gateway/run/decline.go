@@ -50,7 +50,7 @@ func conditions(a *wire.Access) (reads []*wire.Op) {
 		if !a.Account {
 			value, refused = record.Apply(value, op)
 		}
-		_, isInteger := record.Number(a.Base.Value, op.Field)
+		found, isInteger := record.Number(a.Base.Value, op.Field)
 		if op.Kind == wire.Op_GET || !isInteger || strings.Contains(op.Field, ".") {
 			return exactly
 		}
@@ -59,7 +59,13 @@ func conditions(a *wire.Access) (reads []*wire.Op) {
 				Kind: wire.Op_CHECK, Field: op.Field, Min: less(op.Min, shift), Max: less(op.Max, shift), Refused: refused,
 			})
 		}
-		if !refused {
+		if _, again := added[op.Field]; a.Decided && len(a.Base.Value) > 0 && op.Kind == wire.Op_ADD && !refused && !again {
+			if found == 0 {
+				return exactly
+			}
+			reads = append(reads, hasSignOf(found, op.Field))
+		}
+		if !refused && op.Kind == wire.Op_ADD {
 			added[op.Field] += op.Delta
 		}
 	}
@@ -67,6 +73,16 @@ func conditions(a *wire.Access) (reads []*wire.Op) {
 		return exactly // an add was refused because it would overflow
 	}
 	return reads
+}
+
+// hasSignOf returns a check that a missing row fails, and that a popular row goes on passing. A database's add may need its row:
+//
+//	A credits an account     B deletes it, and its owner     A declines, since it has an account with no owner
+func hasSignOf(n int64, field string) *wire.Op {
+	if n < 0 {
+		return &wire.Op{Kind: wire.Op_CHECK, Field: field, Max: new(int64(-1))}
+	}
+	return &wire.Op{Kind: wire.Op_CHECK, Field: field, Min: new(int64(1))}
 }
 
 func less(bound *int64, n int64) *int64 {
