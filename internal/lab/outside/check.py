@@ -15,12 +15,15 @@ from types import SimpleNamespace
 
 import cases.rules
 import reports.rules
+from excuses import BOARD_RATE, MOST_AT_DEADLINE, VENUE_RATE, Excuses
 from records import scan
 from stages.rules import Stages
 
 HELD = {"note", "mail", "fax", "wire", "pay", "book", "h_set", "h_once", "h_pay"}
 REVERSIBLE = {"debit", "credit", "swap", "bump", "hold", "h_swap", "h_poke"}
 SERVICE_OF = {"debit": "bank", "credit": "bank", "swap": "board", "bump": "board", "h_swap": "h_swap"}
+# The first segments of their resources. In the trial `outages`, a swap has a "cell" too.
+SEGMENT_OF = {"debit": "account", "credit": "account", "swap": "tally", "bump": "tally", "h_swap": "cell"}
 UNKEYED = {"fax", "h_poke", "h_once"}
 READS = {
     "get",
@@ -65,16 +68,12 @@ OWN_ENDINGS = re.compile(
     r"on purpose|already in use with other input|other input|db2? answered (23514|23505)|venue answered 422"
     r"|denied|said no|held until the commit: call it first"
 )
-# Why a fault or an operator may park a submission. Any other cause is judged as if the workflow had failed.
-PARKED_BY_FAULTS = re.compile(
-    r"it has lost \d+ attempts|restored from a backup|its question changed after each|an operator has given up"
-)
 SHORT_HOLD = 6  # seconds, in the trials `holds` and `wild_waits`
-BOARD_RATE, VENUE_RATE = 30, 3  # requests a second in the trial `rates`. The venue's is for each value of "n"
 RATE_WINDOW, RATE_SLACK = 10, 1.1  # seconds. A tenth may go together, and a request may be a second on its way
 ROW_WRITES = {"pg_put", "pg_take", "pg_give", "pg_recount", "pg_order"}
 ANY = object()
 HARNESS = "the harness works"
+DEADLINE, FEW_DEADLINES = "a fault or a rate accounts for each deadline", "few workflows end at their deadlines"
 
 
 def read(folder):
@@ -97,7 +96,7 @@ def read(folder):
         outcomes={outcome["id"]: outcome for outcome in events("outcomes")},
         restored=events("restored"),
         restored_state=whole("restored.json"),
-        unfinished=sum(record.unfinished for record in records.values()),
+        unfinished=Counter({name: record.unfinished for name, record in records.items()}),
         damaged=[line for record in records.values() for line in record.damaged],
     )
 
@@ -286,7 +285,11 @@ class Check:
             self.violations[name].append(" ".join(map(str, detail))[:900])
 
     def harness(self):
-        self.figures["unfinished events"] += self.r.unfinished
+        self.figures["unfinished events"] += self.r.unfinished.total()
+        ended = Counter(event["name"] for event in self.r.harness if event["k"] in ("killed", "died"))
+        unexplained = self.r.unfinished - ended
+        del unexplained["harness"]  # whose own end fails the trial
+        self.rule(HARNESS, not unexplained, "more events are unfinished than their process was killed:", unexplained)
         self.rule(HARNESS, not self.r.damaged, "a record is damaged:", *self.r.damaged)
         for event in self.r.harness:
             if event["k"] == "verdict":
@@ -677,6 +680,11 @@ class Check:
             made[effect["tool"], effect["args"]["memo"]].append(effect)
         sightings = [event for event in of(self.r.harness, "settled") if event.get("parked", {}).get("compensation")]
 
+        def ties(tool: str) -> set[str]:
+            """The order of two undos never lapses if they share one of these (I12)."""
+            has_cell = tool == "swap" and self.r.harness[0].get("name") == "outages"
+            return {SERVICE_OF[tool], SEGMENT_OF[tool], *["cell"] * has_cell}
+
         def is_parked(effect, t):
             """Says whether an operator saw an effect's undo parked both before and after a time, in one round."""
             rounds = defaultdict(list)
@@ -709,7 +717,7 @@ class Check:
                     {older["args"]["memo"], newer["args"]["memo"]} <= group for group in groups
                 ):
                     first, second = undone[newer["id"]], undone[older["id"]]
-                    lapsed = SERVICE_OF[older["tool"]] != SERVICE_OF[newer["tool"]] and (
+                    lapsed = ties(older["tool"]).isdisjoint(ties(newer["tool"])) and (
                         second["t"] > newer["t"] + self.r.harness[0].get("retry_timeout", 30)
                         or is_parked(newer, second["t"])
                     )
@@ -902,7 +910,8 @@ class Check:
             if o.get("error", {}).get("code") == "FAILED"
         ]
         parked = {(e["workflow"], e.get("reason", "")): e["t"] for e in of(self.r.harness, "parked_submission")[::-1]}
-        failures += [("", t, id, reason) for (id, reason), t in parked.items() if not PARKED_BY_FAULTS.search(reason)]
+        excuses = Excuses(self.r)
+        failures += [("", t, id, reason) for (id, reason), t in parked.items() if not excuses.parking(id, reason, t)]
         for end in self.ends:
             self.counts["a repair ends"] += bool(end.get("repairs"))
             if "error" in end and end["error"] not in ("declined", "FailedError") and not end.get("impatient"):
@@ -919,6 +928,10 @@ class Check:
         runs = defaultdict(list)
         for run in of(self.r.clients, "returned"):
             runs[run["id"], run["call"]].append((run["t"], run["purchases"]))
+        late = {id for _, _, id, message in failures if "passed its deadline" in message}
+        workflows = len(self.r.outcomes)
+        self.rule(FEW_DEADLINES, len(late) <= MOST_AT_DEADLINE * workflows, len(late), "of", workflows)
+        self.counts[DEADLINE] += workflows - len(late)
         for call, seen, id, message in failures:
             how = "run" if call else "submitted"
             if "approvals" in message:
@@ -926,7 +939,14 @@ class Check:
                 continue
             if "does not hold what Sluice committed" in message and of(self.r.harness, "recover") and how == "run":
                 continue  # docs/runbooks.md says that a record with something withheld is refused
-            excused = re.search("h_poke|passed its deadline", message)
+            if "passed its deadline" in message:
+                self.figures[f"{how} ended at its deadline"] += 1
+                began = self.begins[call]["t"] if call else self.first_begin.get(id, 0)
+                self.rule(DEADLINE, excuses.deadline(began, seen), id, seen, message)
+                continue
+            excused = re.search("h_poke", message)
+            if excused and not excuses.doubt(id, seen):
+                excused = None
             # Two purchases fill half a lifetime if a decider or a write goes first. The refused run was the last.
             caller = "" if self.begins.get(call, {}).get("submit") else call
             _, purchases = max((run for run in runs[id, caller] if run[0] <= seen), default=(0, 0))

@@ -316,6 +316,7 @@ class Cluster:
             self.signal(number, *names)
             doomed = [(name, self.processes.pop(name)) for name in names if name in self.processes]
         for name, process in doomed:
+            self.log("killed", name=name)
             try:
                 process.wait(60)
             except subprocess.TimeoutExpired:

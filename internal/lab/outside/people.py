@@ -110,6 +110,8 @@ class People:
                     return
                 give_up = "GIVE_UP_AND_SEND_FOLLOWERS" if parked.get("has_followers_in_run") else "GIVE_UP"
                 word = {"action": "DONE", "result": {"n": 0} | result} if result else {"action": give_up}
+            if word["action"].startswith("GIVE_UP"):
+                self.c.log("give_up", id=parked["workflow"])
             self.c.ask("Resolve", effect=parked["effect"], round=parked["round"], **word)
             if word["action"] == "GIVE_UP" and not undo:  # the call does not stand, so its workflow may make it again
                 self.c.insist("Steer", workflow=parked["workflow"], action="RETRY")

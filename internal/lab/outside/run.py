@@ -120,7 +120,7 @@ def main():
         ended = pool.map(lambda name: trial(tools, out / name, name, args.seed, args.minutes * 60), args.trials)
         results = dict(zip(args.trials, ended, strict=True))
     (out / "summary.json").write_text(json.dumps(results, indent=1))
-    return verdicts.show(list(results.values()))
+    return verdicts.show(list(results.values()), whole=results.keys() == trials.TRIALS.keys())
 
 
 if __name__ == "__main__":

@@ -16,9 +16,10 @@ import probes
 import reports.trial
 import shipments
 import stages.trial
-from check import BOARD_RATE, VENUE_RATE, of
+from check import of
 from cluster import GATEWAYS, Cluster, members, remove, until
 from database_faults import Databases
+from excuses import BOARD_RATE, LIMITS, VENUE_RATE
 from faults import Clocks, Gateways, OneAtATime, Replicas, Services, Sick, Starved, Workers
 from people import People
 from records import lines
@@ -200,7 +201,7 @@ def two_databases(c, seconds):
     load(c, 100, 0.002, keys=400, postgres=0.8, **mix)
     time.sleep(3)
     in_doubt = ["kill_coordinator", "kill_both"]
-    for fault in ("resolve_by_hand", "pause_one", "kill_gateways", "kill_behind_gateways"):
+    for fault in ("resolve_by_hand", "resolve_by_a_replica", "pause_one", "kill_gateways", "kill_behind_gateways"):
         Databases(c, [fault], rest=(4, 6)).play(time.time() + 0.1)
     side_by_side(
         c,
@@ -210,6 +211,17 @@ def two_databases(c, seconds):
         Gateways(c, ["kill", "pause", "restart", "resets", "lose_replicas"], rest=(2, 6)),
         Workers(c, ["kill", "pause"], rest=(6, 12)),
     )
+
+
+def one_database_down(c: Cluster, _seconds: float) -> None:
+    """With no other load, no commit is in doubt that could excuse the probe."""
+    c.boot()
+    lane = Databases(c, ["pause_one"])
+    assert until(lambda: all(map(lane.commits, c.databases)), 30)
+    lane.play(time.time() + 0.1)
+
+
+PROBES["one_database_down"] = (one_database_down, {"second_database": True})
 
 
 def failover(c, seconds):
@@ -252,8 +264,10 @@ def popular(c: Cluster, seconds: float) -> None:
 def lost_commits(c, seconds):
     """A database fails over to a standby that is behind. After a replay every rule must hold, so all that a replay
     leaves to a person is left out: another program's writes, and statements that are not bufferable.
+    The trial `lost_exactly` also leaves out SQL and the table with a trigger, and never passes `--inexact`.
     """
-    load(c, 80, 0.002, keys=400, postgres=0.8, without=["pg_hold", "pg_send"])
+    inexact = ["pg_row", "pg_order"] if c.folder.name == "lost_exactly" else []
+    load(c, 80, 0.002, keys=400, postgres=0.8, without=["pg_hold", "pg_send", *inexact])
     c.kill("outsider")
     time.sleep(3)
     side_by_side(
@@ -277,8 +291,7 @@ def rates(c, seconds):
     for. Quotas run out too.
     """
     load(c, 60, 0.002, keys=600)
-    limits = {"post": 30, "bank": 55}
-    c.services("/control", limits=limits, metered=["board", "venue", *limits])
+    c.services("/control", limits=LIMITS, metered=["board", "venue", *LIMITS])
     side_by_side(
         c,
         seconds,
@@ -409,8 +422,9 @@ def holds(c, seconds):
 
 def outages(c, seconds):
     """Most workflows are submitted, and services are down for many times their `retry_timeout`. So calls are kept from
-    run to run, and undos wait.
+    run to run, and undos wait. A swap shares a first segment with a hosted function, so their undos keep their order.
     """
+    c.words['["tally/{key}"], request = { path = "/swap"'] = '["tally/{key}", "cell/{key}"], request = { path = "/swap"'
     load(c, 60, 0.002, keys=600, submits=0.6)
     side_by_side(
         c,
@@ -561,6 +575,7 @@ def overload(c, seconds):
             time.sleep(0.03)
             c.signal(SIGCONT, victim)
             time.sleep(0.01)
+        c.log("healed", lane="nodes", fault="throttle")
 
     def call(end):
         while time.time() < end:
@@ -618,6 +633,7 @@ TRIALS = {
     "popular": (popular, {"words": RECOUNTED}),
     "popular_failover": (popular, {"words": RECOUNTED, "second_database": True, "standby": "sync"}),
     "lost_commits": (lost_commits, {"standby": "async"}),
+    "lost_exactly": (lost_commits, {"standby": "async"}),
     "rates": (rates, {"words": RATED}),
     "sick": (sick, {}),
     "crowded": (crowded, {"words": {"MEMORY": "2s", "LEDGER": "exact_bounds = true, sole_writer = true"}}),
@@ -674,7 +690,7 @@ def drain(c):
     c.services("/control", noise=0, down=[])
     c.services("/plan", stop=True)
     c.people.cancelling, began = False, time.time()
-    c.log("calm")
+    c.log("calm", open=c.ask("ListWorkflows", limit=1000).get("workflows"))  # to explain a deadline
 
     def quiet():
         return not owed(c) and not time.sleep(1.5) and not owed(c)

@@ -39,6 +39,7 @@ RULES = {
             "reads": (lambda share: 0.75 <= share <= 0.92, 1.0),  # of 100 requests, with one of slack at each end
             "quiet key waited": (lambda seconds: seconds < 2, 7),
             "and passed": (lambda deliveries: deliveries > 20, 0),
+            "backlog at the end": (lambda deliveries: deliveries > 0, 0),
         },
     ),
     "used_quota": Rule(
@@ -224,6 +225,11 @@ RULES = {
         "D14d",
         "no restart leads to a rival on the same timeline",
         {"used": (False, True), "left": (6, 7), "parked": ([], [{"reason": "lost"}])},
+    ),
+    "higher_rival": Rule(
+        "D14d",
+        "no restart leads to a rival on a higher timeline",
+        {"used": (False, True), "left": (5, 6), "parked": ([], [{"reason": "lost"}])},
     ),
     "second_signals": Rule(
         "D45b",

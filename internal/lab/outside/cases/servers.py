@@ -121,6 +121,11 @@ def rival_primary(s: Scene) -> Json:
     return restart_beside_the_other_server(s)
 
 
+def higher_rival(s: Scene) -> Json:
+    """Follows rival_primary. That server is promoted once more, and so has the highest timeline."""
+    return rival_primary(s)
+
+
 def late_word_of_an_old_primary(s: Scene) -> Json:
     """A gateway is paused with a statement's answer unread. The primary dies, and its standby lacks that statement.
     The gateway wakes once the others have audited the standby, and cannot reach that server itself.

@@ -98,7 +98,9 @@ def shared_rate(s: Scene) -> Json:
     requests, quiet = s.service.about("busy"), s.service.about("quiet")[0]["t"]
     verbs = [request["verb"] for request in requests if began + 1 < request["t"] < began + 6]
     passed = sum(request["verb"] == "ship" and request["t"] > quiet for request in requests)
-    return {"reads": verbs.count("look") / len(verbs), "quiet key waited": quiet - began, "and passed": passed}
+    left = sum(request["verb"] == "ship" and request["t"] >= began + 6 for request in requests)
+    saw = {"reads": verbs.count("look") / len(verbs), "quiet key waited": quiet - began, "and passed": passed}
+    return saw | {"backlog at the end": left}
 
 
 def used_quota(s: Scene) -> Json:

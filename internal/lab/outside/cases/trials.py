@@ -13,6 +13,7 @@ SERVERS = [
     servers.lagging_standby,
     servers.old_primary,
     servers.rival_primary,
+    servers.higher_rival,
 ]
 QUEUE = [submissions.fair_keys, submissions.sleepers, submissions.renames, submissions.signallers]
 CASES = {name: (cases, {}) for name, cases in stories.CASES.items()} | {

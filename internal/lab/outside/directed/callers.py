@@ -58,6 +58,22 @@ def a_killed_caller_with_queued_commits_costs_one_idle(d: Desk) -> None:
 
 
 @probe("D28")
+def a_killed_grpc_caller_costs_one_idle(d: Desk) -> None:
+    key, arguments = f"doomed{next(d.ids)}", []
+    d.open().call("swap", key)
+    for a in [d.open(gateway=f"g{1 + i % 2}") for i in range(QUEUED)]:
+        request = a.name | {"tool": "swap", "arguments_json": json.dumps(swap(key, key)["arguments"])}
+        arguments += [d.c.address(a.gateway), json.dumps(request)]
+    d.c.run("caller", d.c.tools.lab, "caller", *arguments)
+    eventually(lambda: len(d.c.insist("ListWorkflows", waiting=True)["workflows"]) >= QUEUED)
+    d.c.kill("caller")
+    began = time.time()
+    expect(d.open(gateway="g2").finish(lambda a: a.call("swap", key, "new", 99)), "COMMITTED")
+    assert (took := time.time() - began) <= 1.5 * IDLE, took
+    eventually(lambda: not d.standing(key) and d.counter(key) == 99)
+
+
+@probe("D28")
 def a_paused_caller_costs_one_idle_and_a_budget_for_each_attempt(d: Desk) -> None:
     outlive(d, in_commits=False, killed=False, limit=1.5 * IDLE + QUEUED * TURN)
 

@@ -22,6 +22,7 @@ UNDO = 'undo_leaves_trace = false, undo = { path = "/undo", body = { id = "{@res
 FLAG = 'service = "board", request = { path = "/flag" }'
 TOOLS = f"""[tools]
 flag = {{ {FLAG}, tier = "bufferable", may_refuse = true, resources = ["flag/{{key}}"] }}
+top_up = {{ records = "item", op = "add", key = "{{key}}", amount = "n" }}
 flag_all = {{ {FLAG}, tier = "bufferable", may_refuse = true, resources = ["flag"] }}
 flag_two = {{ {FLAG}, may_refuse = true, resources = ["flag/{{other}}", "flag/{{key}}"] }}
 flag_lane = {{ {FLAG}, may_refuse = true, resources = ["flag/{{key}}"], order = "lane/{{memo}}" }}

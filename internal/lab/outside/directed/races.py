@@ -6,7 +6,7 @@ from typing import Any
 
 from cluster import members, until
 
-from .desk import FIRST_BALANCE, Attempt, Desk, Suite, eventually, expect, meanwhile
+from .desk import FIRST_BALANCE, Attempt, Desk, Suite, eventually, expect, meanwhile, together
 
 probe = Suite({"MEMORY": "100ms", '"1500ms"': '"3s"', "item = { ": 'item = { gather = "300ms", '})
 
@@ -112,3 +112,16 @@ def calls_on_a_foreign_record_fail_until_it_is_settled(d: Desk) -> None:
     expect(told, {"EXTERNAL_WRITE"})
     d.resolve(parked, "GIVE_UP")
     expect(d.value("theirs"), "theirs")
+
+
+@probe("D33")
+def an_add_that_passes_64_bits_does_not_wrap(d: Desk) -> None:
+    key, first = "cbrink", 2**63 - 2
+    expect(d.once("put", key, value=first), "COMMITTED")
+    racers = [d.open(gateway=gateway) for gateway in ("g1", "g2")]
+    expect([a.call("top_up", key) for a in racers], ["OK", "OK"])
+    expect(together(*(a.commit for a in racers)).count("COMMITTED"), 1)
+    d.tidy()
+    assert d.once("top_up", key) != "COMMITTED"
+    d.drain()
+    expect(d.value(key), first + 1)

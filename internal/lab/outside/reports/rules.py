@@ -15,8 +15,8 @@ INPUT, UNWRITTEN = "a snapshot never makes its caller stale", "a snapshot is nei
 PASSED = "writers pass a snapshot and its caller"
 SHARE, ENDS = "wide claims have a tenth of the time", "a workflow with a wide claim ends"
 COVERS = {"D25a": [WHOLE, FRESH, REAL], "D25b": [INPUT, UNWRITTEN], "D29a": [PASSED], "D29b": [SHARE, ENDS]}
-# A rest of a second is waived. And the worker times a whole turn, though the first writer comes a little later.
-WAIVED, SLACK = 1, 1.5
+WAIVED = 1  # second of all the rests
+TURN = 1  # second, which is twice the worker's step. Time beyond a turn does not count
 
 
 def judge(events: list[Event]) -> Iterator[tuple[str, bool, Any]]:
@@ -36,14 +36,29 @@ def judge(events: list[Event]) -> Iterator[tuple[str, bool, Any]]:
     for e in by_kind["lingered"]:
         yield PASSED, e["passed"], e
     yield ENDS, len(by_kind["claimed"]) == len(by_kind["claiming"]) > 0, by_kind["failed"][:3]
-    turns, held, until = sorted((e["began"], e["t"]) for e in by_kind["turn"]), 0.0, 0.0
-    for began, ended in turns:
-        if began > until + WAIVED:  # or else it is a part of the last turn
-            yield SHARE, held <= SLACK * (began - turns[0][0] + WAIVED) / 10, [held, turns]
-        held, until = held + max(0, ended - max(began, until)), max(until, ended)
-    if turns:  # the last turn has had no rest yet
-        longest = max(ended - began for began, ended in turns)
-        yield SHARE, held <= SLACK * (until - turns[0][0] + WAIVED) / 10 + 2 * longest, [held, turns]
+    writes = [
+        wait
+        for kind, tick in list(times)
+        if kind == "moving" and "db" in tick.split("-")
+        for wait in zip(times["moving", tick], times["moved", tick], strict=False)
+    ]
+    yield from judge_turns(sorted(by_kind["turn"], key=lambda turn: turn["began"]), writes)
+
+
+def judge_turns(turns: list[Event], writes: list[tuple[float, float]]) -> Iterator[tuple[str, bool, Any]]:
+    """A turn holds writers up from when the first of them comes that outlasts it. The next may begin only after the
+    rest, unless it joins the first of its group, or repairs an attempt whose turn is running.
+    """
+    held, until, joinable, attempts = 0.0, 0.0, 0.0, set()
+    for turn in turns:
+        began, ended = turn["began"], min(turn["t"], turn["began"] + TURN)
+        if began >= joinable and turn["attempt"] not in attempts:
+            if attempts:
+                yield SHARE, held <= (began - turns[0]["began"] + WAIVED) / 10, [held, began, turns]
+            joinable, attempts = turn["t"], set()
+        attempts.add(turn["attempt"])
+        came = min((sent for sent, done in writes if done >= ended), default=ended)
+        held, until = held + max(0, ended - max(began, came, until)), max(until, ended)
 
 
 def is_whole(sides: list[dict[str, int]]) -> bool:
@@ -74,7 +89,9 @@ def forgeries(events: list[Event]) -> Iterator[tuple[str, list[Event]]]:
     yield UNWRITTEN, [{"k": "misuse", "t": 0, "committed": True}]
     yield PASSED, [{"k": "lingered", "t": 0, "passed": False}]
     yield ENDS, [{"k": "claiming", "t": 0}]
-    yield SHARE, [{"k": "turn", "began": 4 * i, "t": 4 * i + 1} for i in range(5)]
+    writer = [{"k": "moving", "tick": "forged-db", "t": 0}, {"k": "moved", "tick": "forged-db", "t": 100}]
+    for every in (1, 9):  # no rest at all, and a ninth of the time
+        yield SHARE, writer + [{"k": "turn", "began": every * i, "t": every * i + 1, "attempt": i} for i in range(5)]
 
 
 def apply(check: Any) -> None:

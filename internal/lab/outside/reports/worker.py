@@ -107,14 +107,14 @@ def think(rows: dict[str, int]) -> None:
 
 
 def claim(me: int) -> None:
-    runs = []
+    runs, first = [], time.time()
 
     def run(tx: sluice.Tx) -> None:
         runs.append(tx.attempt)
         began = time.time()
         think(tx, listed(tx, "db_list"))
         if runs.count(tx.attempt) > 1:
-            log("turn", began=began)
+            log("turn", began=began, attempt=f"{first}/{runs.index(tx.attempt)}")
 
     log("claiming")
     app.run(run)

@@ -74,9 +74,11 @@ class Shop:
         if not two:  # whose rows say when they were committed
             self.sql("parcels", "ALTER TABLE parcels ADD made timestamptz DEFAULT clock_timestamp()")
         passed_before, said = self.check()
-        errors = [self.sql(table, ddl) for table, ddl in re.findall(r"-- records\.(\w+), .*\n(.*)", said)]
+        databases = {"db" + database.number: database for database in c.databases}
+        ran = [databases[name].sql(ddl) for name, ddl in re.findall(r"\n-- .* of service (\w+)\n(.*)", said)]
+        errors = [done.stderr for done in ran if done.returncode]
         passed, then = self.check()
-        c.judge(DDL, not passed_before and not any(errors) and passed, [errors, then])
+        c.judge(DDL, not passed_before and not errors and passed, [errors, then])
 
     def check(self) -> tuple[bool, str]:
         return self.c.cli("tools", "check", self.c.folder / "sluice.toml", env=self.c.urls("operator"), patience=60)
