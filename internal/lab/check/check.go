@@ -51,6 +51,7 @@ type checker struct {
 	leftovers   map[string]int64 // by account, the entries whose reversal is parked
 	holders     map[claim][]holder
 	busy        map[string]map[history.Time]time.Duration // by service and second: see rate.go
+	queues      map[history.Kind]*queue                   // of the services with a rate
 	mailsDue    map[string]history.Time                   // by memo, as far as its own workflow goes
 
 	w history.Workflow // the one being looked at

@@ -20,11 +20,33 @@ func TestARateExcusesOnlyTheSecondsInWhichItWasUsed(t *testing.T) {
 	}
 	c := newChecker(h, file)
 	c.busy[workload.Carrier] = map[history.Time]time.Duration{start/second + 1: time.Second, start/second + 2: time.Second}
+	delete(c.queues, history.Booking) // so it may be the last of any backlog
 	late := func(kind history.Kind) time.Duration {
 		return c.overdue(start, &history.Effect{Kind: kind, Reached: start + 10*second})
 	}
 	if excused := late(history.Message) - late(history.Booking); excused != 2*time.Second {
 		t.Errorf("two busy seconds excuse %v", excused)
+	}
+}
+
+func TestARateExcusesNoEffectThatLaterOnesKeepPassing(t *testing.T) {
+	busy, q := map[history.Time]time.Duration{}, new(queue)
+	for i := range history.Time(100) { // each waits for five seconds
+		busy[start/second+i] = time.Second
+		q.arrived, q.reached = append(q.arrived, start+(i-4)*second), append(q.reached, start+(i+1)*second)
+	}
+	c := checker{busy: map[string]map[history.Time]time.Duration{workload.Carrier: busy}, queues: map[history.Kind]*queue{history.Booking: q}}
+	if excused := c.busyTime(&history.Effect{Kind: history.Booking}, start, start+100*second); excused != 11*time.Second {
+		t.Errorf("the fifth place, at one a second, excuses %v", excused)
+	}
+}
+
+func TestTheShareOf429sIsBounded(t *testing.T) {
+	for throttled, want := range map[float64]int{200: 0, 201: 1} {
+		c := newChecker(newStory(t).load())
+		if c.checkPaced(workload.Carrier, throttled, 1000); c.Counts[Unpaced] != want {
+			t.Errorf("%v answers of 429 for 1,000 requests: %v", throttled, c.Verdict)
+		}
 	}
 }
 

@@ -56,6 +56,8 @@ const (
 	// LateEffect: a write, booking, mail or compensation reached its stub later than the
 	// stubs' settings, the faults and what it had to follow can explain.
 	LateEffect Kind = "late effect"
+	// Unpaced: a service with a rate answered 429 to more than a tenth as many requests as it took.
+	Unpaced Kind = "unpaced"
 	// DeferredCall: a charge, credit or hold was answered before it had taken effect.
 	DeferredCall Kind = "deferred call"
 	// OutsideChange: an outsider's log and its service's log disagree. A change that a
