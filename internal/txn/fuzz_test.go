@@ -1,10 +1,13 @@
 package txn
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"sluice/internal/lab/seeds"
 
 	"sluice/internal/transport/wire"
 )
@@ -53,25 +56,41 @@ func FuzzCommands(f *testing.F) {
 		f.Add(data, seed%3 == 0)
 	}
 	f.Fuzz(func(t *testing.T, data []byte, withMishaps bool) {
-		s := &scribe{world: newWorld(t), data: data[:min(len(data), scriptBytes)], moves: moves}
-		if withMishaps {
-			s.moves, s.tainted = append(mishaps, moves...), true
-		}
-		defer func() {
-			if t.Failed() {
-				t.Logf("the script, with what it printed:\n%s", &s.out)
-			}
-		}()
-		s.step("given stock/1=9 bank/1=9 bank/2=0")
-		s.step("start-gateway 2")
-		for len(s.data) > 0 {
-			if line, ok := s.line(); ok {
-				s.printf("> %s", line)
-				s.step(line)
-			}
-		}
-		s.finish()
+		playCommands(t, data[:min(len(data), scriptBytes)], withMishaps)
 	})
+}
+
+// These are too long for the fuzzer's limit of time.
+func TestLongRandomScripts(t *testing.T) {
+	t.Parallel()
+	seeds.Run(t, 0, 3, func(t *testing.T, seed uint64) {
+		var key [32]byte
+		binary.LittleEndian.PutUint64(key[:], seed)
+		data := make([]byte, 3000)
+		_, _ = rand.NewChaCha8(key).Read(data)
+		playCommands(t, data, seed%3 == 0)
+	})
+}
+
+func playCommands(t *testing.T, data []byte, withMishaps bool) {
+	s := &scribe{world: newWorld(t), data: data, moves: moves}
+	if withMishaps {
+		s.moves, s.tainted = append(mishaps, moves...), true
+	}
+	defer func() {
+		if t.Failed() {
+			t.Logf("the script, with what it printed:\n%s", &s.out)
+		}
+	}()
+	s.step("given stock/1=9 bank/1=9 bank/2=0")
+	s.step("start-gateway 2")
+	for len(s.data) > 0 {
+		if line, ok := s.line(); ok {
+			s.printf("> %s", line)
+			s.step(line)
+		}
+	}
+	s.finish()
 }
 
 // scribe turns bytes into a script.

@@ -149,6 +149,9 @@ func (w *world) takeSubmissions(worker string, a arguments) {
 		if ended || a.named["is"] == "deaf" {
 			return
 		}
+		if len(r.Assignments) == 0 {
+			w.printf("%s is given nothing, and asks again", worker)
+		}
 		for _, given := range r.Assignments {
 			text := worker + " is given " + describeGiven(given)
 			if given.Attempt != 0 {

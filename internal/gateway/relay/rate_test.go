@@ -175,11 +175,17 @@ func TestALowLimitThatIsRealIsSoonBelieved(t *testing.T) {
 }
 
 func Test429sForSingleObjectsDoNotHoldTheOthersUp(t *testing.T) {
+	t.Run("the locked object is spared the random 429", func(t *testing.T) { lockOneObject(t, true, 70*time.Second) })
+	// Each random 429 costs the object another whole backoff. The bound on the others is the same.
+	t.Run("it is not", func(t *testing.T) { lockOneObject(t, false, 2*time.Minute) })
+}
+
+func lockOneObject(t *testing.T, spared bool, drainsBy time.Duration) {
 	inRatedWorld(t, "retry_for = '10s'", func(t *testing.T, w *ratedWorld) {
 		w.locked(func() {
 			w.limit = func(key string) (bool, time.Duration) {
 				if key == "locked" {
-					return w.now() > time.Minute, 0
+					return w.now() > time.Minute && (spared || w.random.IntN(100) > 0), 0
 				}
 				return w.random.IntN(100) > 0, 0
 			}
@@ -196,7 +202,7 @@ func Test429sForSingleObjectsDoNotHoldTheOthersUp(t *testing.T) {
 				}
 			})
 		}
-		w.drainsBy(70 * time.Second)
+		w.drainsBy(drainsBy)
 	})
 }
 

@@ -96,9 +96,26 @@ func caughtInDomain(l *lab) {
 
 func TestALockAbortsNobodyWithoutTheCanceller(t *testing.T) {
 	runBothWays(t, map[string]func(*lab){
-		"that may not cancel": withoutCanceller("EXECUTE ON FUNCTION", "pg_cancel_backend"),
-		"that may not look":   withoutCanceller("SELECT ON", "pg_stat_activity"),
+		"that may not cancel":                 withoutCanceller("EXECUTE ON FUNCTION", "pg_cancel_backend"),
+		"that may not look":                   withoutCanceller("SELECT ON", "pg_stat_activity"),
+		"that may not cancel, with rationing": rationedWithoutCanceller,
 	})
+}
+
+// A long attempt that waits for the lock puts the next off by 45 s.
+func rationedWithoutCanceller(l *lab) {
+	l.startAsUser(stockSchema+"ALTER TABLE stock ADD parent text REFERENCES stock; REVOKE EXECUTE ON FUNCTION pg_cancel_backend FROM PUBLIC",
+		stockConfig, statement("nap", "bufferable", "SELECT pg_sleep(0.3)", ""))
+	commit := func(intent steps) {
+		l.awaitWithin(3*time.Minute, func() bool { return kinds(l.finish(l.batch(intent))) == "accepted" })
+	}
+	other := l.outsider("UPDATE stock SET n = n WHERE k = 'a'")
+	l.one("busy", l.add("stock/a", 1))
+	commit(steps{l.add("stock/b", 1)})
+	l.must(other.Commit(l.Context()))
+	commit(steps{l.add("stock/a", 1)})
+	commit(steps{l.call("nap", "{}")})
+	l.want("SELECT n FROM stock", "101;101")
 }
 
 func withoutCanceller(privilege, object string) func(*lab) {

@@ -120,13 +120,23 @@ func noSecondSession(seconds string) func(*lab) {
 		began := time.Now()
 		l.wantIn(l.one("busy", intent...).Reason, "53300")
 		longest := time.Since(began)
+		slowSinceProbe := longest >= pgdriver.QuickLimit
 		l.db.Run(l, limit+"-1")
 		var verdicts []*wire.Verdict
 		l.await(func() bool {
 			began = time.Now()
 			verdicts = l.finish(l.batch(intent))
-			longest = max(longest, time.Since(began))
-			return longest < pgdriver.QuickLimit || kinds(verdicts) != "busy" || !isRationed(verdicts[0]) && !strings.Contains(verdicts[0].Reason, "a lock")
+			took := time.Since(began)
+			longest, slowSinceProbe = max(longest, took), slowSinceProbe || took >= pgdriver.QuickLimit
+			if longest < pgdriver.QuickLimit || kinds(verdicts) != "busy" {
+				return true
+			} else if !strings.Contains(verdicts[0].Reason, "a lock") {
+				return !isRationed(verdicts[0])
+			}
+			l.awaitUnlocked("stock/a", soon())
+			excused := slowSinceProbe
+			slowSinceProbe = false
+			return !excused
 		})
 		l.wantVerdicts(verdicts, "accepted")
 		l.want("SELECT n FROM stock WHERE k = 'a'", "102")
