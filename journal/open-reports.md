@@ -22,18 +22,20 @@ One thing was seen and not traced. A `get` was twice repaired to an outdated val
 | --- | --- |
 | row-and-balance-never-true-together | Another program moves money between a row and an account and back, and a workflow commits having seen both full |
 | real-day-collapses, peak-day-collapses | [A host that is short of CPU](bugs/overfull-database-collapses.md#what-is-not-shown) commits less when it is offered more. The peak day has not been run again |
-| crowded-drains-only-by-deadlines | Waits grow without bound |
 | job-queue-gets-a-tenth, wide-claims-exceed-their-tenth | Rests give a queue too little time, or writers |
 | starved-gateway-aborts-a-waiter-as-idle, result-collector-thrashes, sick-gateway-unexplained-stall | Starved nodes waste or abort work |
-| the checks | Twenty-four tests and rules were loosened, or excuse too much. The worst lets any workflow end at its deadline |
 
-## Checks that second readers found weaker
+## Checks that are still weak
+
+[The others](strict-checks.md) are strict again.
 
 | check | what it now misses |
 | --- | --- |
-| the outside check's rule for D14b | Any prepared transaction, or any workflow's wait for a late commit, excuses its probe. Only the probe's own wait should |
-| the outside check's replays | They pass `--inexact`, so the default has no outside trial |
 | `finished_upgrade_is_not_on_disk.py` | It accepts a refusal whose step works, since 0.2.0's binary cannot be mended |
-| `FuzzCommands` | No input has over 600 bytes |
-| the workers of the state machine's scripts | They ask again after an empty Take, so a needless one goes unseen |
-| the simulator | No stage leaves a refusal unread, and no operator retries a lost hold plainly |
+| the trial `survivor` | PostgreSQL, deciders, blind writes, hosted functions and ids that run twice |
+| the outside check's cases | Faults, and the Go and TypeScript SDKs |
+| the outside check's probes | A newcomer that dies in a move to a new address |
+| the simulator | Two promoted standbys, and a second database beside an old primary. No fresh seed gates a merge |
+| the tests of idle attempts and heartbeats | A real lack of CPU |
+| `TestASlowLaneNamesTheOldSnapshot` | A lane that folds |
+| B4, and admission's first wave | The first has no rule, and the second a bound of 150 ms where it had 100 |

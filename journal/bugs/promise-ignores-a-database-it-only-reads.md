@@ -9,3 +9,5 @@
 **What is left to try.** No fix has been tried. That database would need a guard, a role that may write, and prepared transactions, none of which a read needs today.
 
 **Test.** The script `admitted/promise-ignores-a-database-it-only-reads.py`, which CI expects to fail.
+
+The simulator shows it too, in `TestAPromiseThatOnlyReadsIsSerialBesideAnotherProgram`, and in one of 750 seeds with promises. Such a failure names this entry.

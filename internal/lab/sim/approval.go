@@ -10,7 +10,6 @@ import (
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/transport/wire"
-	"sluice/internal/txn/approvals"
 )
 
 // clockLag is how far the log's clock may have been behind when an approval request was put.
@@ -142,18 +141,13 @@ func (w *world) judge(a *api.Approval) *api.ApprovalDecision {
 
 // checkApprovalRequests sees that an attempt which waits for a person claims nothing, unless it has asked again after a yes, less than `idle` ago.
 func (a *audit) checkApprovalRequests() {
-	var attended, blocking, hidden bool
-	defer func() { a.turns.note(a.world.now, attended, blocking, hidden && a.world.plan.Rivals > 0) }()
-	all := a.open()
-	for _, open := range all {
+	for _, open := range a.open() {
 		if open.Approval == nil {
-			hidden = hidden || slices.ContainsFunc(open.Waits, func(w *api.Wait) bool { return w.Resource == approvals.Person })
 			continue
 		}
 		c := &a.world.attempts[open.Attempt-1].consent
 		hadYes := len(c.approved) > 0 || a.world.attempts[open.Attempt-1].flow.hasLateYes(nil) || a.world.hasUnusedYes(a.world.attempts[open.Attempt-1], nil)
 		repeated := hadYes && open.Approval.AgeMs < a.world.plan.Idle.Milliseconds()
-		attended, blocking = attended || repeated, blocking || repeated && isAwaited(open, all)
 		switch c.asked = true; {
 		case !open.Sealed || len(open.Claims) == 0:
 		case repeated:
@@ -163,32 +157,6 @@ func (a *audit) checkApprovalRequests() {
 		}
 	}
 }
-
-func isAwaited(holder *api.Workflow, all []*api.Workflow) bool {
-	return slices.ContainsFunc(all, func(other *api.Workflow) bool {
-		return slices.ContainsFunc(other.Waits, func(w *api.Wait) bool { return w.Holder == holder.Workflow })
-	})
-}
-
-// turnTimes is for how long some repeated request has been attended, has kept others waiting, and has waited for its turn.
-type turnTimes struct{ attended, blocking, hidden, notedAt time.Duration }
-
-func (t *turnTimes) note(now time.Duration, attended, blocking, hidden bool) {
-	if attended {
-		t.attended += now - t.notedAt
-	}
-	if blocking {
-		t.blocking += now - t.notedAt
-	}
-	if hidden {
-		t.hidden += now - t.notedAt
-	}
-	t.notedAt = now
-}
-
-// owed is the time by which P15 itself has put off the end of a run. A request must wait while another is attended,
-// and then for nine times as long as that has kept others waiting. Only rivals keep a record wanted, so no other run is excused.
-func (t *turnTimes) owed() time.Duration { return min(t.hidden, t.attended+9*t.blocking) }
 
 // checkLapse takes a request that expired, which only the person may be to blame for.
 // Otherwise the next attempt would hide one that expires early, or a yes that is lost.

@@ -19,6 +19,8 @@ import (
 // cluster has to.
 type attempt struct {
 	*worker
+	sessions []*sessions // of the gateways on which it has begun, if the store has old primaries
+
 	flow     *workflow
 	number   uint32
 	lease    uint64
@@ -62,6 +64,8 @@ type run struct {
 	repaired bool
 
 	committedUnder *catalog.Catalog // the configuration that was in force at its commit
+
+	unguarded bool // its promise reserves nothing, and another program has written a row that it had read
 }
 
 type made struct {
@@ -271,7 +275,7 @@ func (t *attempt) commit(decline string) response {
 			Workflow: t.flow.id, Attempt: t.number, Run: t.run.number, Calls: new(uint32(len(t.run.calls))), Made: unseen,
 			ResultJson: result, Decline: decline, SlowestStepMs: uint32(t.slowest.Milliseconds()), Submissions: t.flow.submissions(),
 		}
-		request.SawRefusal = true // checkWoke has read all that a stage is told
+		request.SawRefusal = t.flow.readsRefusals()
 		if t.flow.snapshot {
 			request.ResultJson = ""
 		}
@@ -326,6 +330,9 @@ func (t *attempt) begin(s *stream) *response {
 	}
 	if t.deadline != 0 {
 		request.TimeoutMs = uint32(max((t.deadline - w.now).Milliseconds(), 1))
+	}
+	if used := s.session.sessions; used != nil {
+		t.sessions = append(t.sessions, used)
 	}
 	if t.incarnations++; len(t.run.calls) > 0 {
 		w.count("worker: resumed an attempt on another stream")

@@ -16,7 +16,6 @@ const leaseSlack = 2 * time.Second
 
 // audit follows the orderer's log, and tells the promises of each decision.
 type audit struct {
-	turns turnTimes
 	*logAudit
 	placement *wire.Placement // as of the last reply that had one
 
@@ -64,6 +63,7 @@ func (a *audit) observe(reply *wire.Reply) {
 	a.notePlacement(reply.Placement)
 	if reply.Configuration != nil {
 		w.inForce = w.catalogs[reply.Configuration.Text]
+		w.versions[reply.Configuration.Version] = w.inForce
 	}
 	if reply.LookupExpired {
 		w.count("log: a command's lookup had expired")

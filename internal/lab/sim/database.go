@@ -80,7 +80,7 @@ type database struct {
 	history [][leaves]record
 	// unplaced is the lane's transactions that the serial order has yet to reach.
 	unplaced      []transaction
-	promisedReads []transaction // with the rows that each promise has only read
+	promisedReads []promisedRead
 }
 
 // lane is a database's side of its lane.
@@ -137,7 +137,7 @@ func (w *world) otherWrites() {
 		return
 	}
 	leaf, n, adds := w.rand.IntN(w.plan.Keys), w.rand.Int64N(6), w.chance(0.5)
-	if w.lockedByALane(leaf) || w.isReadByAPromise(leaf) {
+	if w.lockedByALane(leaf) {
 		return
 	}
 	if w.chance(0.2) {
@@ -153,7 +153,7 @@ func (w *world) otherWrites() {
 	}
 	after := w.actual
 	write(&after)
-	if w.db.load(&after, decidesInLane) <= w.db.most && after.keepsPins(leaf, 0) {
+	if w.db.load(&after, decidesInLane) <= w.db.most && after.keepsPins(leaf, 0) && w.passesGuard(leaf) {
 		w.count("database: another program wrote a row")
 		w.trace(w.services["store"].host, "another program leaves %v", after.stock)
 		w.actual.stock = after.stock
@@ -365,7 +365,9 @@ func (s *service) transact(intent driver.Intent) *wire.Verdict {
 
 // keep commits a state, and the held calls that have led to it.
 func (w *world) keep(after state, made []*call) {
-	w.actual, w.db.history = after, append(w.db.history, after.stock)
+	if w.actual = after; !w.primary.isDeposed(w.primary.promotions) {
+		w.db.history = append(w.db.history, after.stock)
+	}
 	for _, c := range made {
 		w.promises.early[*c]++
 	}

@@ -26,7 +26,6 @@ func (p *plan) drawFailovers(seed uint64) {
 	d := diceOf(seed ^ 0xfa11)
 	p.Deciding = decidingPlan{Store: decidesInLane, Headroom: p.Deciding.Headroom, NeverRefuses: p.Deciding.NeverRefuses}
 	p.Holds, p.SellOut, p.Approval = holdsPlan{}, false, approvalPlan{}
-	p.ReconfigureEvery = 0 // which could rightly keep a commit from being replayed
 	p.Tools = append(some(d, 0.5, []string{"get", "check", "restock", "delete", "total", "bump", "charge", "mail"}), "reserve", "put")
 	store := p.Services["store"]
 	store.Dedupe, store.RemembersRefusals, store.KeyLifetime = catalog.DedupeKey, true, time.Hour
@@ -52,8 +51,9 @@ type primary struct {
 	// lostKeys has whether the operator has been shown each lost statement. Only its key is taken away, which is all that an audit sees.
 	lostKeys map[string]bool
 
-	scans  map[string]bool // those of the accepted intents, with their answers
-	byHand map[uint64]bool // whether the operator has been shown each lost commit that a statement has kept from being replayed, by its effect
+	accepted map[int]driver.Intent // by the number of its commit request
+	scans    map[string]bool       // those of the accepted intents, with their answers
+	byHand   map[uint64]bool       // whether the operator has been shown each lost commit that a statement has kept from being replayed, by its effect
 }
 
 type numbered struct {
@@ -73,6 +73,7 @@ func (w *world) startFailovers() {
 	w.primary = primary{
 		server: server{lanes: map[string]laneRow{}, verdicts: map[numbered]wire.Verdict_Kind{}, keys: map[string]bool{}},
 		old:    map[int]*oldPrimary{}, lostKeys: map[string]bool{}, scans: map[string]bool{}, byHand: map[uint64]bool{},
+		accepted: map[int]driver.Intent{},
 	}
 	w.broken++
 	var calm time.Duration
@@ -126,6 +127,9 @@ func (w *world) replayThrough(f *front) {
 
 // investigateLost returns nil for what a replay must end.
 func (w *world) investigateLost(e *wire.Effect) *api.ResolveRequest {
+	if strings.Contains(e.Parked.Reason, "changed in the configuration") && !w.makeStranded(e) {
+		return nil
+	}
 	if strings.Contains(e.Parked.Reason, "not replayed") {
 		if _, overtaken := w.primary.byHand[e.Id]; !overtaken {
 			w.fail("%s is parked, though nothing has changed what it read: %s", e.Workflow, e.Parked.Reason)
@@ -144,6 +148,48 @@ func (w *world) investigateLost(e *wire.Effect) *api.ResolveRequest {
 	w.primary.lostKeys[key] = true
 	w.count("operator: was shown a lost statement")
 	return &api.ResolveRequest{Effect: e.Id, Action: api.ResolveRequest_DONE, Round: e.Round()}
+}
+
+// makeStranded has the operator make the writes of a lost commit whose tools have changed. It reports false while a row is locked.
+func (w *world) makeStranded(e *wire.Effect) bool {
+	p, r := &w.primary, w.workflowNamed(e.Workflow).committed
+	if _, made := p.byHand[e.Id]; made {
+		return true
+	}
+	if r == nil || !w.hasOtherTerms(r, e.Links.Lost.GetConfigurationVersion()) {
+		w.fail("%s is parked, though it has committed with no tool that has changed: %s", e.Workflow, e.Parked.Reason)
+		return false
+	}
+	var intent driver.Intent
+	for seal, request := range w.sealed {
+		if accepted, ok := p.accepted[seal]; ok && request.run == r {
+			intent = accepted
+		}
+	}
+	intent.Steps = slices.DeleteFunc(slices.Clone(intent.Steps), isScan)
+	switch v := w.services["store"].transact(intent); v.Kind {
+	case wire.Verdict_ACCEPTED:
+		w.count("operator: made the writes of a lost commit whose tools had changed")
+		p.byHand[e.Id], p.unshipped = false, nil
+		return true
+	case wire.Verdict_BUSY:
+	default:
+		w.fail("the replay has stopped at %s out of its turn: its writes are %v", e.Workflow, v.Kind)
+	}
+	return false
+}
+
+// hasOtherTerms reports whether the log has changed a tool that a run used in the store, since some version of the configuration.
+func (w *world) hasOtherTerms(r *run, since uint64) bool {
+	for version, later := range w.versions {
+		if version > since && slices.ContainsFunc(r.calls, func(m *made) bool {
+			was := w.versions[since].Tools[m.tool.name]
+			return was != nil && was.Service.Name == "store" && later.Tools[m.tool.name].Terms != was.Terms
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 func (w *world) checkLostStatements() {
@@ -418,6 +464,9 @@ func (c replicatedCaller) decideOrRecall(batch *driver.Batch, intent driver.Inte
 			v = c.finishByHand(intent, v)
 		} else if v.Kind == wire.Verdict_ACCEPTED {
 			p.noteScans(intent)
+			if intent.Pass.Kind.Writes() {
+				p.accepted[w.audit.intents[intent.ID]] = intent
+			}
 		}
 	}
 	if p.succeeded && v.Kind == wire.Verdict_ACCEPTED {

@@ -143,9 +143,14 @@ func (f *front) heartbeatBatch() {
 		for _, h := range gathered {
 			heartbeats = append(heartbeats, h.Heartbeat)
 		}
+		confirmed := f.world.primary.confirmed
 		f.gateway.HeartbeatBatch(ctx, heartbeats, nil, func(renewal gateway.Renewals) {
 			for i, h := range gathered {
-				h.answer(renewal(i))
+				lease, err := renewal(i)
+				if err == nil && f.sessions != nil {
+					f.sessions.due = max(f.sessions.due, confirmed)
+				}
+				h.answer(lease, err)
 			}
 		})()
 	})

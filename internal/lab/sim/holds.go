@@ -90,6 +90,7 @@ type seat struct {
 	options                []*option
 	committed              bool
 	waived                 bool          // an operator has let its purchase go without an option
+	firstRound             *uint32       // in which the operator saw its purchase parked
 	takenSince, takenUntil time.Duration // by another program
 }
 
@@ -213,14 +214,23 @@ func (o *options) alwaysTells() bool {
 	return s.Dedupe == catalog.DedupeKey && s.RemembersRefusals && s.KeyLifetime == time.Hour
 }
 
-// parkedWithout takes a purchase that is parked for want of an option, and has not been made. The operator will let it go.
-func (o *options) parkedWithout(e *wire.Effect) {
+// waives takes a purchase that is parked for want of an option, and has not been made. It reports whether the operator lets it go without one.
+// Half get a plain retry first, after which they must still not leave on an option that has expired.
+func (o *options) waives(e *wire.Effect) bool {
 	s := o.firstOf(e.Payload).seat
-	s.waived = true
-	o.world.count("operator: let a purchase go without an option")
 	if o.alwaysTells() && s.takenUntil-s.takenSince < o.world.plan.Holds.Lifetime {
 		o.world.fail("effect %d is parked, though nobody else has had its seat for a lifetime: %s", e.Id, e.Parked.Reason)
 	}
+	if s.firstRound == nil {
+		s.firstRound = new(e.Round())
+	}
+	if e.Id%2 == 0 && e.Round() == *s.firstRound {
+		o.world.count("operator: retried a purchase that had lost its option")
+		return false
+	}
+	o.world.count("operator: let a purchase go without an option")
+	s.waived = true
+	return true
 }
 
 // settled wants every option of a call that did not commit to be undone, and no other to stand.

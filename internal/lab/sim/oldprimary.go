@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"sluice/internal/gateway/driver"
@@ -65,7 +64,7 @@ func (w *world) changePlaces(old *oldPrimary) {
 }
 
 // presentStocks returns the place in the database's history from which an attempt that begins now may see its rows.
-// It may see those of an old primary only if a gateway still uses that, or the log has yet to confirm a successor.
+// It may see those of an old primary only if the log has yet to confirm a successor. For its own gateways, see deposedStocks.
 func (w *world) presentStocks() (from int) {
 	if !w.plan.OldPrimaries {
 		return len(w.db.history) - 1
@@ -73,12 +72,32 @@ func (w *world) presentStocks() (from int) {
 	from = len(w.db.history)
 	w.db.history = append(w.db.history, w.actual.stock)
 	for number := range w.primary.promotions {
-		uses := func(f *front) bool { return !f.dead && f.sessions != nil && f.sessions.server == number }
-		if old := w.primary.old[number]; old != nil && (number >= w.primary.confirmed || slices.ContainsFunc(w.fronts, uses)) {
+		if old := w.primary.old[number]; old != nil && !w.primary.isDeposed(number) {
 			w.db.history = append(w.db.history, old.stock)
 		}
 	}
 	return from
+}
+
+// isDeposed reports whether the log has confirmed a successor of a server.
+func (p *primary) isDeposed(number int) bool { return number < p.confirmed }
+
+// deposedRead is what a deposed server had when it answered a gateway.
+type deposedRead struct {
+	at    time.Duration
+	stock [leaves]record
+}
+
+// deposedStocks returns what deposed servers have shown to an attempt's own gateways since it began.
+func (t *attempt) deposedStocks() (stocks [][leaves]record) {
+	for _, s := range t.sessions {
+		for _, read := range s.deposedReads {
+			if read.at >= t.sentAt {
+				stocks = append(stocks, read.stock)
+			}
+		}
+	}
+	return stocks
 }
 
 // noServer is the number of the server that a gateway uses before it has reached any.
@@ -101,6 +120,9 @@ type sessions struct {
 	server    int
 	witnessed bool // the log has confirmed that server
 	newest    int  // of those that this gateway has reached or heard of
+
+	due          int // the newest server that the log had confirmed before a heartbeat that it has since answered
+	deposedReads []deposedRead
 }
 
 func (f *front) openSessions(witness *driver.Witness) *sessions {
@@ -164,7 +186,13 @@ func (c caller) requestInSession(ctx context.Context, deadline time.Time, repeat
 		return unwitnessed
 	}
 	number := c.sessions.server
-	answer := c.carry(ctx, deadline, repeatable, func() driver.Answer { return c.world.serveOn(number, serve) })
+	w, isLate := c.world, number < c.sessions.due
+	answer := c.carry(ctx, deadline, repeatable, func() driver.Answer {
+		if old := w.primary.old[number]; old != nil && w.primary.isDeposed(number) && !isLate {
+			c.sessions.deposedReads = append(c.sessions.deposedReads, deposedRead{w.now, old.stock})
+		}
+		return w.serveOn(number, serve)
+	})
 	if c.sessions.server != number {
 		return driver.Answer{Kind: driver.NoAnswer, Reason: "the session was cut"}
 	}

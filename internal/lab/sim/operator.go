@@ -49,7 +49,7 @@ func (w *world) investigate(e *wire.Effect) *api.ResolveRequest {
 		return w.investigateLost(e)
 	}
 	s, key := w.services[e.Service], relay.SentKey("sim", w.catalog, e)
-	r := &api.ResolveRequest{Effect: e.Id, Action: api.ResolveRequest_RETRY, Round: e.Round(), WithoutHold: e.Parked.GetHoldExpired()}
+	r := &api.ResolveRequest{Effect: e.Id, Action: api.ResolveRequest_RETRY, Round: e.Round()}
 	s.void[key] = true
 	first, known := s.answers[key]
 	switch {
@@ -59,7 +59,7 @@ func (w *world) investigate(e *wire.Effect) *api.ResolveRequest {
 			w.fail("effect %d is parked as refused, but it took effect", e.Id)
 		}
 	case e.Parked.HoldExpired:
-		w.options.parkedWithout(e)
+		r.WithoutHold = w.options.waives(e)
 	case e.Links.Attempt != 0 && !e.Undo && e.Id%2 == 0: // a reversible call, whose attempt has aborted
 		r.Action = api.ResolveRequest_GIVE_UP
 		w.givenUp = append(w.givenUp, e.Workflow)

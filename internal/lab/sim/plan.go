@@ -25,6 +25,8 @@ type plan struct {
 	Deciding                                             decidingPlan
 	Services                                             map[string]servicePlan
 
+	Timeout time.Duration // of an attempt. Only a scenario sets it
+
 	Workflows, Steps, Keys, Rivals int
 	Tools                          []string
 	Think                          time.Duration

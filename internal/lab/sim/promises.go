@@ -134,8 +134,8 @@ func (p *promises) replay(r *run, s state) state {
 		if c := p.immediate(m.call); c != nil {
 			value, ok := c.tool.do(&s, c)
 			if ok != m.stands() || m.answer.Kind == api.Answer_OK && value != m.answer.ValueJson {
-				p.world.fail("call %d of %v, %s %s, was told %v %s, but in epoch order gets %t %s",
-					i, r, m.tool.name, m.arguments, m.answer.Kind, m.answer.ValueJson, ok, value)
+				p.world.fail("call %d of %v, %s %s, was told %v %s, but in epoch order gets %t %s%s",
+					i, r, m.tool.name, m.arguments, m.answer.Kind, m.answer.ValueJson, ok, value, r.knownCause(c))
 			}
 			if c.tool.name == "notes.find" {
 				p.world.count("workflow: committed a search")
@@ -245,7 +245,7 @@ func (p *promises) refused(r *run, index int) {
 	states := p.serial[r.attempt.commitsBefore:]
 	if p.world.plan.Deciding.Store != "" && last.tool.root == "stock" { // the database commits first
 		states = nil
-		for _, stock := range p.world.db.history[r.attempt.stocksBefore:] {
+		for _, stock := range slices.Concat(p.world.db.history[r.attempt.stocksBefore:], r.attempt.deposedStocks()) {
 			states = append(states, state{stock: stock, rounds: p.world.actual.rounds})
 		}
 	}

@@ -151,20 +151,45 @@ func (s *service) breaksAPromise(intent driver.Intent) bool {
 func (w *world) notePromise(seal int, intent driver.Intent) {
 	read := intent
 	read.Steps = slices.DeleteFunc(slices.Clone(intent.Steps), func(step driver.Step) bool { return step.Reservation != wire.Reservation_UNRESERVED })
-	w.db.promisedReads = append(w.db.promisedReads, transaction{seal: seal, rows: stockOf(read)})
+	reserves := len(read.Steps) < len(intent.Steps)
+	w.db.promisedReads = append(w.db.promisedReads, promisedRead{w.sealed[seal].run, stockOf(read), reserves, reserves && intent.Pass.Guarded})
 	if leaf, _ := spanOf(intent.Steps[0]); w.plan.Deciding.Pinned && w.chance(0.1) {
 		w.after(nil, ms, func() { w.lockForAWhile(leaf) }) // so that second passes often meet a lock
 	}
-	if len(read.Steps) == len(intent.Steps) {
+	if !reserves {
 		w.db.unplaced = append(w.db.unplaced, transaction{seal: seal, onlyPromised: true})
 	}
 }
 
-// isReadByAPromise keeps the other program off a row. Its write would come after that promise in the serial order,
-// and before workflows with earlier epochs, so a replay in the order of the epochs could not place it.
-func (w *world) isReadByAPromise(leaf int) bool {
-	w.db.promisedReads = slices.DeleteFunc(w.db.promisedReads, func(t transaction) bool { return !w.audit.awaitsVerdict(w.sealed[t.seal].run.attempt) })
-	return slices.ContainsFunc(w.db.promisedReads, func(t transaction) bool { return t.rows[leaf] })
+// promisedRead has the rows that an open promise has only read.
+type promisedRead struct {
+	run      *run
+	rows     [leaves]bool
+	reserves bool
+	guarded  bool // as in package pgdriver, only if the promise reserves something
+}
+
+// unguardedRead marks the failures of a known issue.
+const unguardedRead = "another program wrote that during its promise, which reserves nothing: see promise-ignores-a-database-it-only-reads"
+
+func (r *run) knownCause(wrong *call) string {
+	if r.unguarded && wrong.tool.root == "stock" {
+		return "; " + unguardedRead
+	}
+	return ""
+}
+
+// passesGuard takes another program's write, which the database's guard may refuse.
+func (w *world) passesGuard(leaf int) bool {
+	w.db.promisedReads = slices.DeleteFunc(w.db.promisedReads, func(r promisedRead) bool { return !w.audit.awaitsVerdict(r.run.attempt) })
+	if slices.ContainsFunc(w.db.promisedReads, func(r promisedRead) bool { return r.rows[leaf] && r.guarded }) {
+		w.count("promise: the guard refused another program")
+		return false
+	}
+	for _, r := range w.db.promisedReads {
+		r.run.unguarded = r.run.unguarded || r.rows[leaf] && !r.reserves
+	}
+	return true
 }
 
 // ReleaseOrphans implements driver.Promiser.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sluice/internal/catalog"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/replica/core"
 )
 
@@ -57,4 +58,17 @@ func TestASubmittedWorkflowThatHangsOutlivesItsGateway(t *testing.T) {
 	p.Submitted = submittedPlan{Share: 1, Slots: 100}
 	p.Storm, p.FaultGap, p.Faults = 4000*ms, 1000*ms, []string{"gateway is killed"}
 	playScenario(t, p)
+}
+
+// Far more workflows use one record and one opaque resource than can take turns there. A full queue is to refuse them, and not keep them until their deadlines.
+func TestACrowdIsRefusedBeforeItsDeadlines(t *testing.T) {
+	if knownbug.Open(t, "crowded-drains-only-by-deadlines", "attempts have waited until their deadlines") {
+		return
+	}
+	p := calmPlan(2 * ms)
+	p.Workflows, p.Steps, p.Think, p.Tools = 500, 4, 300*ms, []string{"get", "put", "swap"}
+	p.Storm, p.Queue, p.Timeout = 4000*ms, 300*ms, 9000*ms // a tenth of the times in the outside check
+	if late := play(t, seedsFrom(0, 1), func(drawn *plan) { *drawn = p }).Paths["aborted: DEADLINE"].Times; late > 0 {
+		t.Errorf("with no fault, %d attempts have waited until their deadlines", late)
+	}
 }

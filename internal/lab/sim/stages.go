@@ -36,9 +36,6 @@ func (p *plan) drawStages(seed uint64) {
 	p.Submitted.Parents, p.Submitted.Raising = 0.6, pick(d, 0, 0.4)
 	p.Stages = stagesPlan{Timeout: pick(d, 200*ms, 2000*ms), Effects: d.chance(0.5) && p.Holds.Lifetime == 0, Handled: d.chance(0.4)}
 	if p.Stages.Effects {
-		if p.Services["carrier"].Concurrency == 3 || p.Services["email"].Concurrency == 3 {
-			p.Rivals = 0 // tools.toml then sets a drain_rate at which their backlog would outlast the run
-		}
 		p.Tools = append(slices.DeleteFunc(p.Tools, func(name string) bool { return !slices.Contains([]string{"get", "reserve", "charge"}, name) }), "book", "mail")
 	}
 }
@@ -54,6 +51,8 @@ type stage struct {
 	timeout time.Duration // or 0
 	drawn   time.Duration // before which no parent has submitted it
 	woke    *api.Woke     // as its first grant had it
+	// heedless says that its code does not look for refusals. The operator mends that once the stage is parked for it.
+	heedless, mended bool
 	// answers has what the senders were told, by value.
 	answers map[string]api.SignalResponse_Result
 }
@@ -85,6 +84,7 @@ func (w *world) makeStage(flow *workflow, after api.After) {
 	if w.chance(0.6) {
 		s.timeout = ms + w.upTo(w.plan.Stages.Timeout)
 	}
+	s.heedless = after == api.After_EFFECTS && len(w.workflows)%2 == 0
 	flow.submitted.stage, flow.submitted.delay = s, 0
 	if after == api.After_SIGNAL {
 		for _, value := range []string{`"a"`, `"b"`, `"a"`} {
@@ -196,6 +196,19 @@ func countEndings(woke *api.Woke, tool string, states ...api.Ending_State) (n in
 	return n
 }
 
+func (flow *workflow) readsRefusals() bool {
+	return flow.submitted != nil && flow.submitted.stage != nil && (!flow.submitted.stage.heedless || flow.submitted.stage.mended)
+}
+
+func (p *promises) parkedAsUnread(flow *workflow) {
+	p.world.count("stage: parked for a refusal that it had not read")
+	s := flow.submitted.stage
+	if !s.heedless {
+		p.world.fail("%s is parked for a refusal that it has read", flow.id)
+	}
+	s.mended = true
+}
+
 // handlerGranted takes the assignment of a failure's handler.
 func (p *promises) handlerGranted(a *api.Assignment) {
 	p.world.count("stage: a failure was handled")
@@ -264,6 +277,9 @@ func (p *promises) settleEffects(flow *workflow) {
 		}
 	}
 	heard := slices.ContainsFunc(woke.GetEffects(), func(e *api.Ending) bool { return e.State == api.Ending_FAILED })
+	if heard && !flow.readsRefusals() && (flow.committed != nil || flow.submitted.cancelAt == 0 && !flow.submitted.givenUp) {
+		p.world.fail("%s has ended without reading of a refusal, and nobody was told", flow.id)
+	}
 	if cancelled := woke == nil && flow.submitted.cancelAt != 0; heard || cancelled {
 		delete(p.owed, parent.committed)
 	}

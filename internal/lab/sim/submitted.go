@@ -181,6 +181,9 @@ func (k *worker) follow(flow *workflow) {
 			steer.Action, steer.Reason, s.mayFail, s.givenUp = api.SteerRequest_CANCEL, "cancelled", true, true
 		case state == api.Submission_PARKED && w.plan.Traces.Shown > 0 && strings.Contains(r.submission.Reason, "(undo_leaves_trace)"):
 			steer.Action, steer.Reason, s.mayFail, s.givenUp = api.SteerRequest_CANCEL, "cancelled", true, true
+		case state == api.Submission_PARKED && strings.Contains(r.submission.Reason, "without having read that"):
+			w.promises.parkedAsUnread(flow)
+			steer.Action = api.SteerRequest_RETRY
 		case state == api.Submission_PARKED:
 			w.count("submission: parked " + whyParked(r.submission))
 			steer.Action = api.SteerRequest_RETRY
@@ -336,6 +339,7 @@ func (k *worker) release(a *api.Assignment, r *api.Release) {
 		return
 	}
 	r.Workflow, r.Grant = a.Workflow, a.Grant
+	r.SawRefusal = len(a.Woke.GetEffects()) > 0 && k.world.workflowNamed(a.Workflow).readsRefusals()
 	if r.Kind == api.Release_FAIL && !isScheduled(a.Workflow) && a.Name != handlerName {
 		k.world.workflowNamed(a.Workflow).submitted.mayFail = true
 	}
@@ -353,6 +357,7 @@ func (t *attempt) adopt(earlier *attempt) {
 	t.world.count("submission: its attempt was adopted")
 	t.number, t.consent, t.sentAt, t.begunAt = earlier.number, earlier.consent, earlier.sentAt, earlier.begunAt
 	t.commitsBefore, t.stocksBefore, t.outsideBefore = earlier.commitsBefore, earlier.stocksBefore, earlier.outsideBefore
+	t.sessions = slices.Clone(earlier.sessions)
 	if t.assignment.Grant > earlier.assignment.Grant {
 		t.world.attempts[t.number-1] = t
 	}

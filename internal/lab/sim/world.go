@@ -45,6 +45,7 @@ type world struct {
 	plan      *plan
 	catalog   *catalog.Catalog            // the first
 	catalogs  map[string]*catalog.Catalog // all that an operator has written, by their text
+	versions  map[uint64]*catalog.Catalog // all that have been in force
 	inForce   *catalog.Catalog            // in the log
 	shortcuts map[string]*fastcheck.Shortcut
 
@@ -155,6 +156,7 @@ func (w *world) build() {
 	}
 	w.catalog, w.awaited = w.plan.catalog(), w.plan.Workflows
 	w.catalogs = map[string]*catalog.Catalog{w.catalog.Text: w.catalog}
+	w.versions = map[uint64]*catalog.Catalog{}
 	w.shortcuts = shortcutsOf(w.catalog)
 	w.buildServices()
 	w.hostServices()
@@ -207,7 +209,7 @@ func (w *world) progress() {
 	switch {
 	case !w.stormStarted && w.workers[0].confirmed && w.homesInUse() >= w.homesDue():
 		w.startStorm()
-	case w.now > max(w.stormEnd, w.settleFrom)+w.audit.turns.owed()+settleWithin:
+	case w.now > max(w.stormEnd, w.settleFrom)+settleWithin:
 		w.fail("%v after the storm, it has not settled:\n%s", settleWithin, w.describe())
 	case w.restoring == buying && w.awaited == 0 && w.audit.status().Open == 0:
 		w.backUp()
