@@ -60,7 +60,7 @@ The other program's new locks sent the forty crowded seeds another way, and none
 | trial | why | now |
 | --- | --- | --- |
 | every load trial | A gateway without tokens refused any function that has resources. That was the system's fault | It had been mended meanwhile |
-| `strangers` | A cluster that has run workflows needs an heir to their ids before it takes tokens | It has a third token, with `--owner ''` |
+| `strangers`, `cases_queue` | A cluster that has run workflows needs an heir to their ids before it takes tokens | Each has one more token, with `--owner ''` |
 | `promised` and the shipments | They ran only the collections' SQL from `tools check`, and not the guard's | They run all of it |
 | `rescues` | After a recovery, `resend` [leaves a purchase whose hold has expired](after-a-lost-history.md), so ten stayed parked | Its operator asks the venue, and retries. That is a step which 0.3.0 did not need |
 

@@ -114,6 +114,7 @@ def signallers(s: Scene) -> Json:
 
     hook = token("ann", "signaller", "--signals", "delivery/*")
     ann, bob = (token(name, "worker", "--tools", "*") for name in ("ann", "bob"))
+    token("heir", "worker", "--tools", "*", "--owner", "")  # of the ids from before the tokens
     for name in GATEWAYS:
         c.commands[name][0].extend(["--tokens", str(file)])
     s.restart_every_node()
