@@ -382,11 +382,13 @@ func TestAPutAfterAnAddKeepsTheSpellingToo(t *testing.T) {
 }
 
 func TestAReadStandsIfTheWritesBeforeItHaveOnlyMovedItsRows(t *testing.T) {
-	const sound = 3
+	const sound = 5
 	reads := []string{
 		"SELECT array_agg(id) FROM wallets",
 		"SELECT id FROM wallets LIMIT 1",
 		"SELECT id FROM (SELECT * FROM wallets) w ORDER BY currency",
+		"SELECT array_agg(id) FROM wallets, (VALUES (1), (2)) v",
+		"SELECT array_agg(id || n) FROM wallets, LATERAL generate_series(1, length(id)) n",
 		"SELECT sum(cents) FROM wallets",
 		"SELECT * FROM wallets",
 		"SELECT json_agg(w) FROM wallets w",
@@ -493,5 +495,34 @@ wipe = { service = "db", resources = ["wipe"], request.sql = "UPDATE records_not
 		w.call("wipe", "{}").has("answer.kind", "HELD")
 		w.commit().has(end...)
 		w.send("Abort", "")
+	}
+}
+
+func TestNoReadIsExcusedByAPlanOrAStatementThatHidesAColumn(t *testing.T) {
+	long := strings.Repeat("n", 70)
+	stories := []struct{ column, read string }{
+		{"cents", "SELECT sum(n) FROM wallets, LATERAL (VALUES (cents), (0)) v (n)"},
+		{"cents", "SELECT count(*) FROM wallets w, LATERAL (SELECT FROM wallets LIMIT w.cents % 2) few"},
+		{"cents", "SELECT sum((SELECT max(n) FROM (VALUES (cents), (0)) v (n))) FROM wallets"},
+		{"cents", "SELECT sum(n) FROM wallets w, LATERAL (SELECT count(*) OVER (ROWS w.cents % 2 PRECEDING) n FROM wallets) frames"},
+		{"Überschuss", "SELECT sum(Überschuss) FROM wallets"},
+		{"in€", "SELECT sum(in€) FROM wallets"},
+		{long, "SELECT sum(" + long + ") FROM wallets"},
+		{`U&"\0063ents"`, "SELECT sum(cents) FROM wallets"},
+	}
+	var tools string
+	for i, story := range stories {
+		tools += fmt.Sprintf("\nread%d = { service = 'db', tier = 'read', resources = ['read/{id}'], request.sql = %q }", i, story.read)
+		tools += fmt.Sprintf("\nbump%d = { service = 'db', resources = ['bump'], request.sql = %q }", i,
+			fmt.Sprintf("UPDATE wallets SET %s = %[1]s + 1 WHERE id = 'bob'", story.column))
+	}
+	db, c := startWithWallets(t, tools)
+	db.Run(t, "ALTER TABLE wallets ADD Überschuss int DEFAULT 0, ADD in€ int DEFAULT 0, ADD "+long+" int DEFAULT 0")
+	for i, story := range stories {
+		t.Log(story)
+		w := c.begin(fmt.Sprint("w", i))
+		w.call(fmt.Sprint("bump", i), "{}")
+		w.call(fmt.Sprint("read", i), "{'id':'all'}").has("answer.kind", "OK")
+		w.commit().has("outcome.error.code", "REFUSED_AT_COMMIT")
 	}
 }

@@ -8,10 +8,15 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 )
 
 // lexeme is a line's comment, a string, a quoted name, the start of a comment or of a dollar quote, a parameter, a number, a word, or any other character.
-var lexeme = regexp.MustCompile(`(?s)--[^\n\r]*|[eE]'(?:[^'\\]|\\.|'(?:\s*\n\s*)?')*'|'(?:[^']|'')*'|"(?:[^"]|"")*"|/\*|\$(?:[\pL_][\pL\d_]*)?\$|\$\d+|\d+|[\pL_][\pL\d_$]*|\S`)
+var lexeme = regexp.MustCompile(`(?s)--[^\n\r]*|[eE]'(?:[^'\\]|\\.|'(?:\s*\n\s*)?')*'|'(?:[^']|'')*'|"(?:[^"]|"")*"|/\*|` +
+	`\$(?:[` + letters + `][\d` + letters + `]*)?\$|\$\d+|\d+|[` + letters + `][\d$` + letters + `]*|\S`)
+
+// letters can start a name. PostgreSQL counts all that is not ASCII among them.
+const letters = `A-Za-z_\x{80}-\x{10FFFF}`
 
 var commentMark = regexp.MustCompile(`/\*|\*/`)
 
@@ -90,7 +95,12 @@ func (t token) name() string {
 	if len(t.text) > 1 && t.text[0] == '"' {
 		return strings.ReplaceAll(t.text[1:len(t.text)-1], `""`, `"`)
 	}
-	return strings.ToLower(t.text)
+	return strings.Map(func(r rune) rune {
+		if r > unicode.MaxASCII { // which PostgreSQL leaves as it is
+			return r
+		}
+		return unicode.ToLower(r)
+	}, t.text)
 }
 
 // cut splits the text at the first keyword that is outside all brackets. IS DISTINCT FROM has none.
@@ -127,15 +137,17 @@ func (t Text) ColumnsOf(alias string) (names []string) {
 	return names
 }
 
-// Assigned returns the columns that an UPDATE sets, among other words. It returns nil for any other statement.
+// Assigned returns the columns that an UPDATE sets. It returns nil for any other statement.
 func (t Text) Assigned() (names []string) {
 	if !t.startsWith("update") || t.Change() == nil {
 		return nil
 	}
 	for _, rest := t.cut("set"); len(rest) > 0; _, rest = rest.cut(",") {
 		columns, _ := rest.cut("=")
-		for _, token := range columns {
-			names = append(names, token.name())
+		for i, token := range columns { // such as a, a[1], a.b or (a, b)
+			if i == 0 && !token.is("(") || token.depth == 1 && columns.startsWith("(") && columns[i-1].is("(", ",") {
+				names = append(names, token.name())
+			}
 		}
 	}
 	return names

@@ -16,10 +16,12 @@ import (
 // right than the first. The first stands if the read's plan uses no column that the intent's earlier writes can have changed.
 
 // assignedSQL returns the columns that an update of the columns $2 of the table $1 can change, or no row if it can change more than those.
+// That includes a name which is no column's, since the server may read it as another.
 const assignedSQL = `WITH changed AS (SELECT attname, attnum FROM pg_attribute WHERE attrelid = to_regclass($1)
 		AND (attgenerated <> '' OR attname IN (SELECT json_array_elements_text($2::json))))
 	SELECT to_json(ARRAY(SELECT attname FROM changed)) FROM pg_class c
 	WHERE c.oid = to_regclass($1) AND relkind = 'r' AND NOT (relhassubclass OR relhasrules OR ` + triggersSQL + `)
+		AND NOT EXISTS (SELECT json_array_elements_text($2::json) EXCEPT SELECT attname::text FROM changed)
 		AND NOT EXISTS (SELECT FROM pg_constraint, changed WHERE confrelid = c.oid AND attnum = ANY (confkey))
 		AND NOT EXISTS (SELECT FROM pg_proc WHERE provolatile = 'v' AND proname IN (SELECT json_array_elements_text($3::json)))`
 
@@ -52,7 +54,7 @@ func (s *stepper) onlyMovedRows(ctx context.Context, read *driver.Call) (bool, e
 	if err != nil && causeOf(err) == causeIntent { // it has no plan
 		return false, nil
 	}
-	if err != nil || planUses(gjson.Get(plan, "0.Plan"), "", changed) {
+	if err != nil || planUses(gjson.Get(plan, "0.Plan"), changed) {
 		return false, err
 	}
 	return s.keepsNames(ctx, gjson.Get(plan, "0.Plan"))
@@ -110,22 +112,51 @@ func (s *stepper) changedBy(ctx context.Context, step *driver.Step, u *usage) (c
 	return columns, err
 }
 
-// projecting lists the nodes of a plan that name each column which they take from a scan. The scan's own output may be its whole row.
-var projecting = []string{"Aggregate", "Group", "Hash Join", "Merge Join", "Nested Loop"}
+// The kinds of a plan's nodes that are understood. Any other may use any column.
+var (
+	// projecting ones name each column which they take from a scan. The scan's own output may be its whole row.
+	projecting = []string{"Aggregate", "Group", "Hash Join", "Merge Join", "Nested Loop"}
+	// explicit ones print all their expressions.
+	explicit = append([]string{"Append", "CTE Scan", "Function Scan", "Gather", "Gather Merge", "Hash", "Incremental Sort", "Materialize", "Memoize",
+		"Merge Append", "ProjectSet", "Recursive Union", "Result", "Seq Scan", "SetOp", "Sort", "Subquery Scan", "Unique", "WorkTable Scan"}, projecting...)
+	// implicit ones do not. They can hide a column only if they run for each row of an outer scan, whose output then has that column.
+	implicit = []string{"Limit", "Values Scan", "WindowAgg"}
+)
 
-// planUses reports whether a node of a plan, or one below it, names a whole row or one of the columns.
-func planUses(node gjson.Result, parent string, columns []string) (uses bool) {
-	kind, side := node.Get("Node Type").Str, node.Get("Parent Relationship").Str
-	projected := kind == "Seq Scan" && (side == "Outer" || side == "Inner") && slices.Contains(projecting, parent)
-	for name, property := range node.Map() {
-		for _, part := range property.Array() {
-			switch text := sqltext.Scan(part.String()); {
-			case name == "Plans":
-				uses = uses || planUses(part, kind, columns)
-			case name != "Output" || !projected:
-				uses = uses || text.NamesAWholeRow() || slices.ContainsFunc(columns, text.Names)
+// planUses reports whether a plan may use a whole row or one of the columns.
+func planUses(plan gjson.Result, columns []string) bool {
+	var uses, scans, mayHide bool
+	var visit func(node gjson.Result, parent string, forEachRow bool)
+	visit = func(node gjson.Result, parent string, forEachRow bool) {
+		kind, side := node.Get("Node Type").Str, node.Get("Parent Relationship").Str
+		// A nested loop materializes its inner side only if that does not depend on the outer row.
+		forEachRow = forEachRow || side == "SubPlan" || parent == "Nested Loop" && side == "Inner" && kind != "Materialize"
+		if slices.Contains(implicit, kind) {
+			mayHide = mayHide || forEachRow
+		} else if !slices.Contains(explicit, kind) {
+			uses = true
+		}
+		projected := kind == "Seq Scan" && (side == "Outer" || side == "Inner") && slices.Contains(projecting, parent)
+		for name, property := range node.Map() {
+			if name == "Output" && projected {
+				scans = scans || namesAny(property, columns)
+			} else if name != "Plans" {
+				uses = uses || namesAny(property, columns)
 			}
 		}
+		for _, below := range node.Get("Plans").Array() {
+			visit(below, kind, forEachRow)
+		}
 	}
-	return uses
+	visit(plan, "", false)
+	return uses || scans && mayHide
+}
+
+// namesAny reports whether a property of a plan's node names a whole row or one of the columns.
+func namesAny(property gjson.Result, columns []string) bool {
+	if property.Type == gjson.JSON {
+		return slices.ContainsFunc(property.Get("@values").Array(), func(part gjson.Result) bool { return namesAny(part, columns) })
+	}
+	text := sqltext.Scan(property.Str)
+	return text.NamesAWholeRow() || slices.ContainsFunc(columns, text.Names)
 }
