@@ -150,7 +150,7 @@ class ParkedError(SluiceError):
 
 
 class UnknownOutcomeError(SluiceError):
-    """The caller gave up, or closed the client, while a commit was unanswered. Or another run of the id waits to commit.
+    """The caller gave up, or closed the client, while a commit was unanswered. Or another run of its id is sealed.
 
     The workflow may have committed, or may yet. Run the same id again to settle it.
     """
