@@ -10,7 +10,7 @@ Every run below had the seed 636453 and 18 to 60 s of faults, on five cores that
 
 | check | what it now demands | how we saw it fail | what it found |
 | --- | --- | --- | --- |
-| deadline-excuses-starvation | Faults and full rates took half of the attempt's time, and at most 5% of a trial ends so | two forgeries, `test_rules.py`, and real runs | [crowded-drains-only-by-deadlines](bugs/crowded-drains-only-by-deadlines.md), which is open. Nothing accounted for 575 of 576 deadlines in `crowded` |
+| deadline-excuses-starvation | Faults and full rates took half of the attempt's time, and at most 5% of a trial ends so | two forgeries, `test_rules.py`, and real runs | [crowded-drains-only-by-deadlines](bugs/crowded-drains-only-by-deadlines.md), which is open. Nothing accounted for 575 of 576 deadlines in `crowded`. A convoy in `two_databases`, below |
 | unchecked-still-passes | A promise with an untried rule has held "in part", and a whole run then fails | `test_rules.py` | No whole run was made |
 | undo-rule-widened-and-rejudged | Undos that share a first segment keep their order. No two services' tools shared one, so a swap does in `outages` | `test_rules.py` | Nothing in a new run of `outages` |
 | parkings-excused-by-their-words | A recorded fault, restore, `give-up` or count of answers. A doubt was seen parked, or follows a fault and a call that the service had | five forgeries | Nothing. At first every doubt had to be seen parked, and one in five of `single`'s never was. We think that its worker's late answer settled it, and did not trace that |
@@ -64,5 +64,11 @@ The other program's new locks sent the forty crowded seeds another way, and none
 | `promised` and the shipments | They ran only the collections' SQL from `tools check`, and not the guard's | They run all of it |
 | `rescues` | After a recovery, `resend` [leaves a purchase whose hold has expired](after-a-lost-history.md), so ten stayed parked | Its operator asks the venue, and retries. That is a step which 0.3.0 did not need |
 
+The case `fair_keys` failed six runs of nine, each time with two of the flood before the lone workflow. It submits just after a worker has left, whose last Take can probably start the first of the flood before the lone one exists.
+It now waits until that worker's lease has gone, with the same rule, and passed five of five.
+
 **A wrong guess.** To have D14b tried under load, we first froze a database up to four times in `two_databases`. That kept the load on for over twice as long: a tenth of its workflows met their deadlines, and it drained in 173 s of its 150.
-The trial has its one freeze again. Only `folded` was run after that, and passed.
+The trial has its one freeze again. `folded` then passed.
+
+**`two_databases` still failed, in its one run.** Nothing accounted for 179 deadlines among its nearly 10,000 workflows. When the faults ended, 449 of the 1,000 oldest attempts were waiting for `(unnamed rows of db)`, some for 38 s.
+409 waited for one workflow in its tenth repair, which held that claim and waited for the other database's. That claim is new since 0.3.0 (40b531a5). We did not compare with a run that lacks it, and the convoy has no test yet.

@@ -51,6 +51,7 @@ def second_signals(s: Scene) -> Json:
 def fair_keys(s: Scene) -> Json:
     with worker(s, "single"):
         pass  # which has offered the name
+    eventually(lambda: not s.c.insist("ListLeases").get("leases"))  # or its last Take may start the first of the flood
     for id in [*(f"{key}-{i}" for key in ("flood", "stream") for i in range(20)), "lone-0"]:
         expect(enqueue(s, id, key=id.split("-")[0]), "ANSWERED")
     s.restart_every_node()
