@@ -38,6 +38,7 @@ var slow = []string{
 	"epochs-are-not-the-serial-order",
 	"finished-upgrade-is-not-on-disk",
 	"fresh-holds-undo-is-parked-as-late",
+	"full-standby-stops-every-commit",
 	"hex-id-runs-twice-with-a-home",
 	"holds-trigger-starves-behind-readers",
 	"home-outage-makes-a-timely-signal-late",
