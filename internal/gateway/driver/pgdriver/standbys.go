@@ -306,24 +306,6 @@ func (p *primary) tendHost(ctx context.Context, h *host) {
 	h.turn <- s
 }
 
-// redial replaces a host's connection, which may have outlived the time when its address led to that server. Commits use the old one meanwhile.
-func (h *host) redial(ctx context.Context) {
-	s := <-h.turn
-	connected := s.conn != nil
-	h.turn <- s
-	if !connected {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, 2*lookTimeout)
-	defer cancel()
-	conn, _ := pgconn.ConnectConfig(ctx, h.config) // with none, the host is unknown until it answers
-	s = <-h.turn
-	old := *s
-	*s = hostState{conn: conn}
-	h.turn <- s
-	old.drop()
-}
-
 func (p *primary) rowsOfStandbys(present server) (rows []string) {
 	for _, h := range p.hosts {
 		if h.isStandbyOf(present) {

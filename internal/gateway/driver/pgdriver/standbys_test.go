@@ -3,8 +3,11 @@
 package pgdriver_test
 
 import (
+	"bytes"
 	"crypto/rand"
+	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -60,4 +63,28 @@ func TestANewGatewayAwaitsAnOldPrimaryThatHasRejoined(t *testing.T) {
 		}
 		return strings.Contains(answer.Reason, "commits wait for host 2")
 	})
+}
+
+func TestAStandbyThatAdmitsNobodyNewStillConfirmsCommits(t *testing.T) {
+	for _, change := range []string{"CONNECTION LIMIT 0", "NOLOGIN"} {
+		t.Run(change, func(t *testing.T) {
+			p := startPair(t)
+			p.db.Run(t, "CREATE ROLE app LOGIN; GRANT ALL ON ALL TABLES IN SCHEMA public TO app")
+			var refusals atomic.Int64
+			tapped, err := url.Parse(p.standby.Tap(t, func(data []byte, toServer bool) bool {
+				if !toServer && bytes.Contains(data, []byte("FATAL")) {
+					refusals.Add(1)
+				}
+				return true
+			}))
+			p.must(err)
+			p.db.URL = strings.Replace(p.db.URL, tapped.User.String()+"@", "app@", 1)
+			p.awaitHosts(p.db.Address, tapped.Host)
+			p.wantConfirmed()
+			refusals.Store(0)
+			p.db.Run(t, "ALTER ROLE app "+change)
+			p.await(func() bool { return refusals.Load() >= 3 })
+			p.wantConfirmed()
+		})
+	}
 }
