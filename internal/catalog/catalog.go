@@ -266,6 +266,8 @@ type Tool struct {
 
 	sparesRecords  bool   // its statement neither reads nor changes a collection of documents
 	readsDocuments string // see noteDocumentsRead
+
+	termsIfUnordered uint64 // what Terms would be if it had no rival
 }
 
 // Held reports whether a call is kept until the commit and answered with a placeholder.

@@ -81,9 +81,11 @@ func (c *Catalog) digestTermsOf(file *table, withStatements bool) {
 			}
 		}
 		own[tool] = digest(name, terms, tool.Dedupe, tool.Ordered, tool.Service.terms)
+		tool.termsIfUnordered = digest(name, terms, tool.Dedupe, false, tool.Service.terms)
 	})
 	for tool, terms := range own {
 		tool.Terms = digest(terms, own[tool.Hold])
+		tool.termsIfUnordered = digest(tool.termsIfUnordered, own[tool.Hold])
 		if tool.Records != nil {
 			tool.Terms = digest(terms, tool.Records.Terms)
 		}

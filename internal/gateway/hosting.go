@@ -74,13 +74,18 @@ func (g *Gateway) Declare(ctx context.Context, r *api.Register, owner, by string
 			return api.Errorf(api.Error_INVALID, "with those that the cluster has, %s. "+
 				"An operator can remove those that are not used with `sluice config forget`", err.Message)
 		}
+		var merged *catalog.Catalog
 		declare, err := newDeclare(tools, merge, func(next *catalog.Catalog) error {
+			merged = next
 			return cmp.Or(merge.CheckStatedFunctions(), next.CheckKnownAt(level), check(next))
 		})
 		if err != nil {
 			return api.Errorf(api.Error_INVALID, "%s", strings.ToValidUTF8(err.Error(), "?"))
 		}
 		declare.By, declare.Owners = by, owners
+		if logAwaitsUnorderedEffects(level) {
+			merged.MarkNewlyOrdered(declare, tools)
+		}
 		reply, err := g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Declare{Declare: declare}})
 		switch {
 		case err != nil:

@@ -30,6 +30,9 @@ func (m *Machine) declare(d *wire.Declare) *wire.Reply {
 	if err := cmp.Or(m.checkUnused(changed, false), m.checkNothingOvertaken(d.DroppedTools)); err != nil {
 		return &wire.Reply{Error: err}
 	}
+	if err := m.noteNewlyOrdered(row, d.NewlyOrdered); err != nil {
+		return &wire.Reply{Error: err}
+	}
 	m.noteDroppedTools(row, d.DroppedTools)
 	row.Declarations, row.Owners = d.Declarations, d.Owners
 	m.replace(row, changed, row.Text, d.Settings, d.By)

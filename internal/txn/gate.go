@@ -171,7 +171,7 @@ func (m *Machine) obstructed(t *attempts.Attempt, held *wire.Held) *claims.Block
 		o := cmp.Or(m.holder(t, resource, nil), waitFor(m.resources.Undoing(resource)), waitFor(m.purchaseOn(resource)))
 		if o == nil && held.Ordered {
 			m.resources.Watch(resource)
-			o = waitFor(m.resources.UndeliveredAround(resource))
+			o = cmp.Or(waitFor(m.resources.UndeliveredAround(resource)), m.awaitUnordered(resource))
 		}
 		if o != nil {
 			m.claims.ClaimQuiet(t, held.Resources) // or reversible effects that overlap in time could keep it out for ever

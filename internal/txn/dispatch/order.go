@@ -47,6 +47,14 @@ func (d *Dispatcher) Add(e *wire.Effect, ancestor uint64, after ...Ref) {
 	d.send(home, item)
 }
 
+// LastUnder returns the last unfinished effect with an ordering key, or 0.
+func (d *Dispatcher) LastUnder(key string) uint64 {
+	if row := d.keys.find(table.HashName(key), key); row != nil {
+		return row.Effect
+	}
+	return d.keys.old.Get(key).GetEffect()
+}
+
 // HasKey reports whether an effect with an ordering key has yet to finish.
 func (d *Dispatcher) HasKey(key string) bool {
 	return d.keys.find(table.HashName(key), key) != nil || d.keys.old.Get(key) != nil
