@@ -21,6 +21,9 @@ func (m *Machine) noteNewlyOrdered(row *wire.Configuration, tools []*wire.Droppe
 	if owed, unknown := m.owedThroughTools(tools); len(owed) == 0 && unknown == nil {
 		return nil
 	}
+	if err := m.checkNothingOvertaken(m.withParkedEffects(tools)); err != nil {
+		return err
+	}
 	roots := slices.Clone(row.NewlyOrderedRoots)
 	for _, tool := range tools {
 		for _, root := range tool.Roots {
@@ -38,6 +41,22 @@ func (m *Machine) noteNewlyOrdered(row *wire.Configuration, tools []*wire.Droppe
 	slices.Sort(roots)
 	row.NewlyOrderedRoots, row.NewlyOrderedAt = slices.Compact(roots), m.log.Position+1
 	return nil
+}
+
+// withParkedEffects returns, marked as overtaken, the tools whose effects may keep a seal waiting until an operator comes.
+func (m *Machine) withParkedEffects(tools []*wire.DroppedTool) (overtaken []*wire.DroppedTool) {
+	parked := map[string]bool{}
+	for _, e := range m.outbox.ListParked(0, maxScanned) {
+		for _, route := range e.Routes() {
+			parked[route] = true
+		}
+	}
+	for _, tool := range tools {
+		if parked[wire.ToolRoute(tool.Name)] || m.outbox.CountParked() > maxScanned {
+			overtaken = append(overtaken, &wire.DroppedTool{Name: tool.Name, Service: tool.Service, Overtaken: true})
+		}
+	}
+	return overtaken
 }
 
 // awaitUnordered takes a resource of an ordered call. A later effect that has the resource's key has waited for all that lack one.
