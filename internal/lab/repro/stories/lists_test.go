@@ -84,6 +84,7 @@ var slow = []string{
 	"restored-dump-loses-statements-silently",
 	"restored-participant-goes-unnoticed",
 	"retry-does-not-end-a-long-pause",
+	"reused-name-takes-a-databases-history",
 	"rival-insert-fails-a-sound-workflow",
 	"rival-standby-taken-for-successor",
 	"rolling-kill-fails-a-workflow-that-never-ran",

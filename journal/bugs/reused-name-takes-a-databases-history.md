@@ -1,0 +1,12 @@
+# reused-name-takes-a-databases-history: a new database under a former name is barred, and takes the renamed one's history
+
+**Open.** Found by a model that tried to break the fixes of lost commits from outside.
+
+The service `a` is renamed `ledger`. A later file adds another database, with another `url` and other tools, as `a`. `config apply` accepts it. The new database is barred at once, and the ledger's earlier commits are parked as lost although it has them.
+The operator gives those up. When a dump of the ledger is restored, only the commit from after the rename is named. The replay reports success, and Bob's deposit is gone.
+
+**Promise.** D14e. The guide to operations says that after a rename Sluice "still notices if it loses commits from before".
+
+**Cause.** `Tail.FollowRenames` in `txn/losses/renamed.go` clears `RenamedTo` whenever the old name is in the configuration, whatever its `url`. This is what remains of [renamed-database-hides-a-loss](renamed-database-hides-a-loss.md). One file that makes both changes shows it too.
+
+**Proposed rule.** Refuse a file that gives a name with a history to another `url` while some service has the `url` of that history.
