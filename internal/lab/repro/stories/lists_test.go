@@ -42,6 +42,7 @@ var slow = []string{
 	"hex-id-runs-twice-with-a-home",
 	"holds-trigger-starves-behind-readers",
 	"home-outage-makes-a-timely-signal-late",
+	"level-3-backup-hides-a-databases-loss",
 	"loads-make-a-deciders-outage-park",
 	"mcp-429-slows-nothing",
 	"mcp-handshake-starves-its-call",
