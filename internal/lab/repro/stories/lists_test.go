@@ -5,6 +5,7 @@ package stories
 // racy has the bugs that depend on timing, so that their scripts may pass while they are open.
 var racy = []string{
 	"bought-seat-is-parked-as-refused",
+	"new-url-forgets-what-a-standby-lacks",
 	"one-401-spends-the-token-quota",
 	"purchase-waits-behind-its-own-writes",
 	"refusal-after-a-credit-collapses",
@@ -47,6 +48,7 @@ var slow = []string{
 	"mcp-429-slows-nothing",
 	"mcp-handshake-starves-its-call",
 	"mcp-server-rolled-back",
+	"new-url-forgets-what-a-standby-lacks",
 	"old-backup-hides-a-databases-loss",
 	"old-backup-releases-booked-stock",
 	"old-sdk-loses-its-child",
