@@ -85,6 +85,8 @@ func TestARenameThatAHistoryCannotFollowIsRefused(t *testing.T) {
 	db.detach()
 	c.commitAll("lost", "db_add", "{'key':'a','n':10}")
 	wantRefused(c.apply(false, append(renaming("db", "ledger"), db.url, db.primary.URL)...), "in two steps")
+	another := "[services.db]\ndriver = 'postgres'\nurl = '" + db.primary.URL + "'\n[services.ledger]"
+	wantRefused(c.apply(true, append([]string{"[services.db]", another}, renaming("db", "ledger")...)...), "another name")
 	db.promote()
 	c.awaitLost("['lost']")
 	wantRefused(c.apply(true, renaming("db", "ledger")...), "first replay")
@@ -97,7 +99,7 @@ func TestAReplayStopsAtAWordThatReadsTheClock(t *testing.T) {
 		stops bool
 	}{
 		"timestamptz": {"'now'", true}, "date[]": {"['Today']", true}, "tsrange": {"'[yesterday,)'", true},
-		"text": {"'now'", false}, "text[]": {"['now']", false}, "jsonb": {"{'at':'now'}", false}, "date": {"'2027-01-01'", false},
+		"name[]": {"['unknown']", false}, "text": {"'now'", false}, "text[]": {"['now']", false}, "jsonb": {"{'at':'now'}", false}, "date": {"'2027-01-01'", false},
 	} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()

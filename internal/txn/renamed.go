@@ -9,10 +9,15 @@ import (
 func (m *Machine) checkHistoriesStay(c *wire.Configure) *api.Error {
 	next, routes := c.Settings, m.routes()
 	for _, database := range m.tail.Databases() {
-		if next.Service(database) != nil {
+		url := m.tail.URLOf(database, m.log.Settings, m.timelines)
+		heir := next.DatabaseAt(url)
+		if service := next.Service(database); service != nil {
+			renamed := heir != "" && (m.tail.PresentName(database) == heir || m.log.Settings.Service(heir) == nil)
+			if renamed && service.Url != url {
+				return api.Errorf(api.Error_INVALID, "service %s was named %s, and its earlier commits still go by that: give the new service another name", heir, database)
+			}
 			continue
 		}
-		heir := next.DatabaseAt(m.tail.URLOf(database, m.log.Settings, m.timelines))
 		if heir != "" && m.losses.Get(database) != nil {
 			return api.Errorf(api.Error_INVALID, "this configuration renames service %s to %s, and it has lost committed writes: "+
 				"first replay or resolve those under the old name", database, heir)

@@ -10,3 +10,5 @@ That entry admits that nothing can be named from such a backup. But the loss is 
 **Cause.** `Tail.LeaveLevel4` in `txn/losses/level4_floors.go` builds floors from the tail and from `LaneState.Written`, and level 3 has kept neither. The restore then starts a new lane, so no count is compared.
 
 **Proposed rule.** A lane with no `Written` gives its own database a floor from its count. The loss then bars that database, as one beyond the tail does.
+
+That was not built. The count includes verdicts that stored nothing, which a sound database may lack, so it could bar one at an ordinary upgrade. It would have to apply only at a restore.

@@ -39,6 +39,9 @@ func (c *Relay) lookAtStandbys(ctx context.Context, name string) *wire.Replicate
 	lag, sees := c.heardFloor(name).GetLag(), replicator.SeesStandbys()
 	switch followed := lag != wire.Floor_NO_STANDBYS; {
 	case followed && !sees:
+		if audited, _ := c.cleared.Load(name); audited != db.Server() { // it may be the standby, promoted
+			return nil
+		}
 		return &wire.Replicated{Database: name}
 	case !followed && sees:
 		return &wire.Replicated{Database: name, Last: new(uint64(0))}

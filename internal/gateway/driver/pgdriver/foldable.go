@@ -165,7 +165,7 @@ func (t *table) hasHiddenDefault(among func(*column) bool) bool {
 }
 
 // relativeTime finds the words that a date or a time takes from the start of its transaction.
-var relativeTime = regexp.MustCompile(`(?i)now|today|tomorrow|yesterday|\\`)
+var relativeTime = regexp.MustCompile(`(?i)(^|[^a-z])(now|today|tomorrow|yesterday)([^a-z]|$)|\\`)
 
 // foldsMember reports whether a probe would make of a member just what an assignment does.
 func (c *column) foldsMember(member string) bool {
