@@ -22,7 +22,6 @@ One thing was seen and not traced. A `get` was twice repaired to an outdated val
 | --- | --- |
 | row-and-balance-never-true-together | Another program moves money between a row and an account and back, and a workflow commits having seen both full |
 | real-day-collapses, peak-day-collapses | [A host that is short of CPU](bugs/overfull-database-collapses.md#what-is-not-shown) commits less when it is offered more. The peak day has not been run again |
-| [unnamed-rows-convoy](strict-checks.md#trials-that-the-fixes-had-broken) | A repair's claim on a database's unnamed rows holds up hundreds of workflows, and some meet their deadlines. It fails the trial `two_databases` |
 | job-queue-gets-a-tenth, wide-claims-exceed-their-tenth | Rests give a queue too little time, or writers |
 | starved-gateway-aborts-a-waiter-as-idle, result-collector-thrashes, sick-gateway-unexplained-stall | Starved nodes waste or abort work |
 

@@ -71,4 +71,4 @@ It now waits until that worker's lease has gone, with the same rule, and passed 
 The trial has its one freeze again. `folded` then passed.
 
 **`two_databases` still failed, in its one run.** Nothing accounted for 179 deadlines among its nearly 10,000 workflows. When the faults ended, 449 of the 1,000 oldest attempts were waiting for `(unnamed rows of db)`, some for 38 s.
-409 waited for one workflow in its tenth repair, which held that claim and waited for the other database's. That claim is new since 0.3.0 (40b531a5). We did not compare with a run that lacks it, and the convoy has no test yet.
+409 waited for one workflow in its tenth repair, which held that claim and waited for the other database's. That claim is new since 0.3.0 (40b531a5). We did not compare with a run that lacks it. The convoy has [its own entry](bugs/unnamed-rows-convoy.md).

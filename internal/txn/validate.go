@@ -116,9 +116,7 @@ func (m *Machine) claimReads(t *attempts.Attempt, seal *wire.Seal) {
 	for _, s := range seal.Searches {
 		m.claims.Claim(t, search.Resource(s), frontier.Read)
 	}
-	for _, resource := range m.claims.UnnamedReads(t, seal) {
-		m.claims.Claim(t, resource, frontier.Read)
-	}
+	m.claims.ClaimUnnamed(t, seal)
 }
 
 // ranges are the resources of a seal's searches without a term. A claim of one makes those of the records below it needless.

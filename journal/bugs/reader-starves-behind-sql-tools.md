@@ -13,4 +13,4 @@ To claim only the row's table needs each statement's reach, through its triggers
 
 **Tests.** `reader_claims_unnamed_rows`, and the script `databases/reader_starves_behind_sql_tools.py`, also with `--trigger`.
 
-**Cost.** All statements of that database wait for such a repair, whatever they change, and even if another program was the cause. Gateways now ask for each written table's reach once a second, also where no tool makes a deciding call.
+**Cost.** All statements of that database wait for such a repair, whatever they change, and even if another program was the cause. That made [a convoy](unnamed-rows-convoy.md), until the claim's share of the time was bounded. Gateways now ask for each written table's reach once a second, also where no tool makes a deciding call.

@@ -2496,6 +2496,8 @@ type ClaimsRow struct {
 	TurnUntilUs         int64                  `protobuf:"varint,1521,opt,name=turn_until_us,json=turnUntilUs,proto3" json:"turn_until_us,omitempty"`     // until when its claims earn a rest
 	StaleVerdicts       uint32                 `protobuf:"varint,8500,opt,name=stale_verdicts,json=staleVerdicts,proto3" json:"stale_verdicts,omitempty"` // see txn/claims/unnamed.go
 	StaleUnderAllClaims uint32                 `protobuf:"varint,8501,opt,name=stale_under_all_claims,json=staleUnderAllClaims,proto3" json:"stale_under_all_claims,omitempty"`
+	UnnamedUntilUs      int64                  `protobuf:"varint,9600,opt,name=unnamed_until_us,json=unnamedUntilUs,proto3" json:"unnamed_until_us,omitempty"` // see txn/claims/unnamed_share.go
+	UnnamedLapses       uint32                 `protobuf:"varint,9601,opt,name=unnamed_lapses,json=unnamedLapses,proto3" json:"unnamed_lapses,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -2631,6 +2633,20 @@ func (x *ClaimsRow) GetStaleVerdicts() uint32 {
 func (x *ClaimsRow) GetStaleUnderAllClaims() uint32 {
 	if x != nil {
 		return x.StaleUnderAllClaims
+	}
+	return 0
+}
+
+func (x *ClaimsRow) GetUnnamedUntilUs() int64 {
+	if x != nil {
+		return x.UnnamedUntilUs
+	}
+	return 0
+}
+
+func (x *ClaimsRow) GetUnnamedLapses() uint32 {
+	if x != nil {
+		return x.UnnamedLapses
 	}
 	return 0
 }
@@ -6864,7 +6880,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06ending\x18\xda\n" +
 	" \x01(\v2\x11.sluice.v1.EndingR\x06ending\x122\n" +
 	"\blistener\x18\xdb\n" +
-	" \x01(\v2\x15.sluice.wire.ListenerR\blistener\"\xa5\x04\n" +
+	" \x01(\v2\x15.sluice.wire.ListenerR\blistener\"\xf8\x04\n" +
 	"\tClaimsRow\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12(\n" +
 	"\x05scope\x18\x02 \x03(\v2\x12.sluice.wire.ClaimR\x05scope\x12*\n" +
@@ -6884,7 +6900,9 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aneed_us\x18\xf0\v \x01(\x03R\x06needUs\x12#\n" +
 	"\rturn_until_us\x18\xf1\v \x01(\x03R\vturnUntilUs\x12&\n" +
 	"\x0estale_verdicts\x18\xb4B \x01(\rR\rstaleVerdicts\x124\n" +
-	"\x16stale_under_all_claims\x18\xb5B \x01(\rR\x13staleUnderAllClaims\"~\n" +
+	"\x16stale_under_all_claims\x18\xb5B \x01(\rR\x13staleUnderAllClaims\x12)\n" +
+	"\x10unnamed_until_us\x18\x80K \x01(\x03R\x0eunnamedUntilUs\x12&\n" +
+	"\x0eunnamed_lapses\x18\x81K \x01(\rR\runnamedLapses\"~\n" +
 	"\vWideRestRow\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x19\n" +
 	"\bsince_us\x18\x02 \x01(\x03R\asinceUs\x12\x19\n" +

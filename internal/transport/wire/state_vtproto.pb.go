@@ -2360,6 +2360,24 @@ func (m *ClaimsRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnnamedLapses != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnnamedLapses))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd8
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.UnnamedUntilUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnnamedUntilUs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd8
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.StaleUnderAllClaims != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StaleUnderAllClaims))
 		i--
@@ -7156,6 +7174,12 @@ func (m *ClaimsRow) SizeVT() (n int) {
 	}
 	if m.StaleUnderAllClaims != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.StaleUnderAllClaims))
+	}
+	if m.UnnamedUntilUs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.UnnamedUntilUs))
+	}
+	if m.UnnamedLapses != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.UnnamedLapses))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14836,6 +14860,44 @@ func (m *ClaimsRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StaleUnderAllClaims |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnnamedUntilUs", wireType)
+			}
+			m.UnnamedUntilUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnnamedUntilUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9601:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnnamedLapses", wireType)
+			}
+			m.UnnamedLapses = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnnamedLapses |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -63,13 +63,17 @@ func (c *Table) raiseNeed(h *claimant) {
 
 // Rests reports whether a run with an estimate may not claim a resource now.
 func (c *Table) Rests(t *attempts.Attempt, resource string, estimateMs uint32) bool {
-	return c.cameInRest(t, resource) && c.needUs(t, estimateMs) > briefUs && !c.holdsOthersUp(t, resource) && !c.hasTurnOn(t, resource)
+	awaitsRests := c.needUs(t, estimateMs) > briefUs || c.starvesFor(t, resource)
+	return c.cameInRest(t, resource) && awaitsRests && !c.holdsOthersUp(t, resource) && !c.hasTurnOn(t, resource)
 }
 
 // IsOwedATurn reports whether a stale seal is one that rests hold up. Once it is past them it must claim, whatever else it has to load. Otherwise:
 //
 //	A waits out a long rest, and is repaired with no claim     B has its turn meanwhile, so A is stale and meets the next rest
 func (c *Table) IsOwedATurn(t *attempts.Attempt, seal *wire.Seal) bool {
+	if slices.ContainsFunc(c.UnnamedReads(t, seal), func(resource string) bool { return c.starvesFor(t, resource) }) {
+		return true
+	}
 	return !c.loadCostsATurn() && c.needUs(t, seal.BudgetMs) > briefUs && len(WideReads(seal))+len(c.UnnamedReads(t, seal)) > 0
 }
 
@@ -141,7 +145,9 @@ func (c *Table) RestedUs(t *attempts.Attempt) int64 { return c.of(t).GetRestedUs
 
 // TendRests is part of each sweep, and comes before its time is noted.
 func (c *Table) TendRests() {
-	c.charge(slices.Collect(maps.Keys(c.byHolder))...)
+	holders := slices.Sorted(maps.Keys(c.byHolder))
+	c.charge(holders...)
+	c.lapseUnnamed(holders)
 	if c.rests.Len() == 0 {
 		return
 	}
@@ -179,15 +185,15 @@ func (c *Table) charge(holders ...uint64) {
 	var spans map[string]span
 	for _, born := range holders {
 		h := c.rows.Get(born)
-		if h == nil || h.TurnUntilUs <= c.log.SweptUs {
+		if h == nil || max(h.TurnUntilUs, h.UnnamedUntilUs) <= c.log.SweptUs {
 			continue
 		}
 		for w := range c.byHolder[born] {
 			resource := h.wideClaimOver(w)
-			if resource == "" {
+			if resource == "" || h.earnsRestUntilUs(resource) <= c.log.SweptUs {
 				continue
 			}
-			held := span{max(w.SinceUs, h.ClaimedUs, c.log.SweptUs), min(h.TurnUntilUs, h.ClaimsUntilUs, c.log.ClockUs)}
+			held := span{max(w.SinceUs, h.ClaimedUs, c.log.SweptUs), min(h.earnsRestUntilUs(resource), h.ClaimsUntilUs, c.log.ClockUs)}
 			if other, found := spans[resource]; found {
 				held = span{min(held.fromUs, other.fromUs), max(held.toUs, other.toUs)}
 			} else if spans == nil {

@@ -25,7 +25,9 @@ const (
 	staleBeforeYield = 3
 )
 
-func unnamedRows(service string) string { return "(unnamed rows of " + service + ")" }
+const unnamedPrefix = "(unnamed rows of "
+
+func unnamedRows(service string) string { return unnamedPrefix + service + ")" }
 
 func databasesOf(seal *wire.Seal) []string {
 	switch decider := seal.GetDecider(); {
