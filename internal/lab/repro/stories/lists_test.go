@@ -89,6 +89,7 @@ var slow = []string{
 	"sdk-refusal-disowns-a-booking",
 	"searches-escape-a-tokens-memory-bound",
 	"second-snapshot-keeps-a-caught-obstacle",
+	"several-backlogs-stall-a-store",
 	"slow-read-hides-the-obstacle",
 	"slow-start-parks-an-mcp-call",
 	"smtp-throttled-greeting-slows-nothing",
