@@ -99,6 +99,7 @@ var slow = []string{
 	"status-hides-the-wait-for-a-standby",
 	"stopped-lane-keeps-its-turn",
 	"store-backlog-draws-429s-for-ever",
+	"store-backlog-draws-503s-for-ever",
 	"ticks-lost-after-downtime",
 	"token-with-no-seconds-left",
 	"two-services-one-database",
