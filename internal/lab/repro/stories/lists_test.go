@@ -47,6 +47,7 @@ var slow = []string{
 	"old-backup-releases-booked-stock",
 	"old-sdk-loses-its-child",
 	"old-worker-refunds-twice",
+	"one-401-leaves-no-next-token",
 	"one-401-spends-the-token-quota",
 	"one-401-stops-the-service",
 	"pins-on-18",
