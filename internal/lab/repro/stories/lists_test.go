@@ -85,6 +85,7 @@ var slow = []string{
 	"rival-insert-fails-a-sound-workflow",
 	"rival-standby-taken-for-successor",
 	"rolling-kill-fails-a-workflow-that-never-ran",
+	"rush-ages-a-hold-at-another-service",
 	"rush-under-a-rate-churns-holds",
 	"scopes-escape-max-kept-mib",
 	"sdk-refusal-disowns-a-booking",
