@@ -42,6 +42,7 @@ var slow = []string{
 	"loads-make-a-deciders-outage-park",
 	"mcp-429-slows-nothing",
 	"mcp-handshake-starves-its-call",
+	"mcp-ping-starves-its-call",
 	"mcp-server-rolled-back",
 	"old-backup-hides-a-databases-loss",
 	"old-backup-releases-booked-stock",
