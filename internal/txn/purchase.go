@@ -37,12 +37,22 @@ func purchasesOf(seal *wire.Seal) iter.Seq[*wire.Held] {
 }
 
 // tooManyPurchases says why a seal could outlast a hold by its own requests alone.
-func tooManyPurchases(t *attempts.Attempt, seal *wire.Seal) *api.Error {
+func (m *Machine) tooManyPurchases(t *attempts.Attempt, seal *wire.Seal) *api.Error {
 	for held := range purchasesOf(seal) {
 		if hold, ms := t.PendingCall(held.Hold), held.LeadMs+held.RequestMs; hold != nil && ms >= hold.FreshForMs {
-			return api.Errorf(api.Error_INVALID, "workflow %q has too many purchases: call %d and those before it may take %d ms, and must be answered within "+
-				"%d ms, which is half of the lifetime of its hold, %s. Make fewer in one workflow, or lower their services' timeout",
-				t.Id.Workflow, held.Index, ms, hold.FreshForMs, hold.Tool)
+			if !m.blamesLeadingWrites() {
+				return level4TooManyPurchases(t.Id.Workflow, held, ms, hold.FreshForMs, hold.Tool)
+			}
+			excess := "too many writes before its purchase"
+			for other := range purchasesOf(seal) {
+				if other != held {
+					excess = "too many purchases, or writes before them"
+				}
+			}
+			return api.Errorf(api.Error_INVALID, "workflow %q has %s: call %d and the requests that it follows, such as writes under may_refuse, "+
+				"may take %d ms if each takes its service's whole timeout. They must be answered within %d ms, which is half of the lifetime of its hold, %s. "+
+				"Lower those services' timeout, or make fewer in one workflow",
+				t.Id.Workflow, excess, held.Index, ms, hold.FreshForMs, hold.Tool)
 		}
 	}
 	return nil

@@ -14,3 +14,6 @@ The workflow aborts with `INVALID` before any write is made.
 **Test.** `TestAWorkflowWhoseOwnWritesCouldOutlastItsHoldIsRefusedBeforeItCommits`, and the script `connectors/purchase_waits_behind_its_own_writes.py`.
 
 **Cost.** The estimate goes by time-outs, so a workflow whose writes are quick may be refused until its service's `timeout` is lowered.
+With default time-outs and a hold of five minutes, 14 instant notes on one customer are refused, where 0.3.0 commits 50.
+The refusal has not been narrowed: before the commit, only the time-out tells those notes from slow ones, and after it the purchase cannot be taken back.
+The error at first said "too many purchases" of one purchase. From level 5 it names the writes and their time-outs, as the txn script `purchases_that_cannot_fit` shows.

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 
 UNKEYED = {"fax", "h_poke", "h_once"}
 # A wild job's own mistakes, which park it. A retry may only repeat them, so the operator cancels it.
-MISTAKES = re.compile(r"held until the commit: call it first|has too many purchases|db2? answered 23514")
+MISTAKES = re.compile(r"held until the commit: call it first|has too many (?:purchases|writes)|db2? answered 23514")
 
 
 class People:
