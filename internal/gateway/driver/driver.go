@@ -133,6 +133,8 @@ type Answer struct {
 	NotSent bool
 	// Throttled says that the service gets too many requests, or that a quota is used up.
 	Throttled bool
+	// Unauthorized says of a Retry that its credentials were rejected, which any copy of the request had too.
+	Unauthorized bool
 	// Saved says of NoAnswer that the service would give the same answer to every resend under this key.
 	Saved bool
 

@@ -30,6 +30,12 @@ func (e *retryLoop) mayHaveBeenCopied() bool {
 	return e.failing.Sent && (e.repeatable || e.kind.decision) && overHTTP
 }
 
+// mayHaveBeenAdmitted reports whether some request has left with credentials that were not rejected. Only such a request casts doubt
+// on a resend. A proxy's copy draws a 429 because the first was admitted, but it draws a 401 for a token that the first had too.
+func (e *retryLoop) mayHaveBeenAdmitted() bool {
+	return e.failing.Sent && !e.failing.OnlyUnauthorized
+}
+
 // mayBeAProxys reports whether a refusal may come from something in front of its service, and so say nothing of an earlier copy.
 // The service itself would have repeated its answer to that copy. Only it can show a sign in the body, or judge
 // a request's payment or meaning. Otherwise:

@@ -79,6 +79,8 @@ func TestABacklogOfWritesReachesAStoreThatLimitsItsRequests(t *testing.T) {
 	for _, store := range []smallStore{
 		{most: batchWrites, tooMany: driver.Answer{Kind: driver.Refused, Status: http.StatusBadRequest}},
 		{most: batchWrites, tooMany: driver.Answer{Particular: true}},
+		{most: 100, tooMany: driver.Answer{Reason: "503"}},
+		{most: 10, tooMany: driver.Answer{Kind: driver.Retry}},
 		{most: 200, tooMany: driver.Answer{Kind: driver.Retry, Throttled: true}},
 		{most: 10, tooMany: driver.Answer{Kind: driver.Retry, Throttled: true}},
 		{most: 10, tooMany: driver.Answer{Kind: driver.Refused, Status: http.StatusRequestEntityTooLarge}},
@@ -249,5 +251,45 @@ func TestAnEffectThatIsTurnedAwayForItsKeysLifetimeIsStillMade(t *testing.T) {
 	w.fates, w.retryAfter = []fate{unavailable}, w.service.KeyLifetime
 	if result, err := w.deliver(); err != nil || w.applied != 1 {
 		t.Errorf("it ended with %s, %v", result.GetReason(), err)
+	}
+}
+
+// answering gives its answers in turn.
+type answering struct {
+	*world
+	answers []driver.Answer
+}
+
+func (a *answering) Send(context.Context, time.Time, *driver.Call) driver.Answer {
+	next := a.answers[0]
+	a.answers = a.answers[1:]
+	return next
+}
+
+func (a *answering) Store(ctx context.Context, deadline time.Time, _ *catalog.Records, _ []driver.Write) driver.Answer {
+	return a.Send(ctx, deadline, nil)
+}
+
+func TestARejectedTokenNeitherAddsDoubtNorClearsIt(t *testing.T) {
+	rejected, busy := driver.Answer{Kind: driver.Retry, Unauthorized: true}, driver.Answer{Kind: driver.Retry}
+	refusal := driver.Answer{Kind: driver.Refused, Status: http.StatusBadRequest, StatusOnly: true}
+	for name, c := range map[string]struct {
+		earlier *wire.Failing
+		answers []driver.Answer
+		want    wire.Result_Kind
+	}{
+		"401s":                      {nil, []driver.Answer{rejected, driver.Unsent("no token"), rejected, refusal}, wire.Result_REFUSED},
+		"401, 429":                  {nil, []driver.Answer{rejected, busy, refusal}, wire.Result_IN_DOUBT},
+		"429, 401":                  {nil, []driver.Answer{busy, rejected, refusal}, wire.Result_IN_DOUBT},
+		"401 in another relay":      {&wire.Failing{Sent: true, OnlyUnauthorized: true}, []driver.Answer{refusal}, wire.Result_REFUSED},
+		"429 in another relay, 401": {&wire.Failing{Sent: true}, []driver.Answer{rejected, refusal}, wire.Result_IN_DOUBT},
+	} {
+		for _, writes := range [][]*wire.Write{nil, {{Resource: "rows/a"}}} {
+			w := newWorld(t, "key", false)
+			w.job.Effects[0].Failing, w.job.Effects[0].Writes = c.earlier, writes
+			if result, _, err := w.relayTo(&answering{w, c.answers}).Deliver(t.Context(), w.job); err != nil || result.Kind != c.want {
+				t.Errorf("%s, with %d writes: got %v, %v", name, len(writes), result, err)
+			}
+		}
 	}
 }

@@ -179,6 +179,9 @@ func (e *retryLoop) ask(ctx context.Context, deadline time.Time, request func(de
 		e.noteUnanswered(answer, start, deadline)
 	}
 	e.uncertain = e.uncertain || answer.Kind != driver.Retry
+	if !answer.NotSent {
+		e.failing.OnlyUnauthorized = answer.Unauthorized && !e.mayHaveBeenAdmitted()
+	}
 	if !e.failing.Sent && !answer.NotSent {
 		e.failing.Sent, e.unsentFor = true, start.Sub(e.given)
 	}

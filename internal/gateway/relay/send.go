@@ -185,7 +185,7 @@ func (d *delivery) underKey(ctx context.Context, copyInFlight bool) (*wire.Resul
 			d.breaker().forgo()
 			return ended(wire.Result_IN_DOUBT, "there was no answer within the key's lifetime of %s%s", d.keyLifetime(), d.tries()), nil
 		}
-		copied := d.mayHaveBeenCopied()
+		copied := d.mayHaveBeenCopied() && d.mayHaveBeenAdmitted()
 		if now := d.now(); d.isTooLateToSend(now) || !copyInFlight && d.needsNewHold(now) {
 			d.breaker().forgo()
 			return parkWithoutHold(copyInFlight || copied), nil

@@ -79,14 +79,14 @@ func (e *retryLoop) storeBatch(ctx context.Context, b writeSet, begun bool) (*wi
 		if e.failing.Count > e.failing.Throttled {
 			part = firstBatch(part)
 		}
-		part = withinRate(part, e.failing.Throttled, taken)
-		copied := e.failing.Sent
+		part = withinRate(part, e.failing.Count, taken)
+		copied := e.mayHaveBeenAdmitted()
 		answer := e.ask(ctx, e.deadline(), func(deadline time.Time) driver.Answer {
 			return e.driver.Store(ctx, deadline, records, part)
 		})
 		if answered(answer) {
 			taken++
-		} else if answer.Throttled {
+		} else {
 			taken = 0
 		}
 		switch answer.Kind {
@@ -133,14 +133,15 @@ func firstBatch(writes []driver.Write) []driver.Write {
 	return writes
 }
 
-// withinRate returns the writes to send after a job has drawn so many 429s, and has had so many requests taken since the last.
-// A store may count writes, and never allow that many at once. So from the third 429 a request is a batch, which each further one halves.
+// withinRate returns the writes to send after a job has failed so many times, and has had so many requests taken since the last.
+// A store may count writes, and never allow that many at once, whatever status it answers with.
+// So from the third failure a request is a batch, which each further one halves.
 // But it may as well count requests, so each request that it takes doubles the next, up to a batch.
-func withinRate(writes []driver.Write, throttled uint32, taken int) []driver.Write {
-	if throttled < strikesToSlow {
+func withinRate(writes []driver.Write, failures uint32, taken int) []driver.Write {
+	if failures < strikesToSlow {
 		return writes
 	}
-	most := max(batchWrites>>(throttled-strikesToSlow), 1) << min(taken, bits.Len(batchWrites))
+	most := max(batchWrites>>(failures-strikesToSlow), 1) << min(taken, bits.Len(batchWrites))
 	return firstBatch(writes[:min(most, len(writes))])
 }
 

@@ -11454,9 +11454,10 @@ type Failing struct {
 	// From level 3: see relay/running.go.
 	RunningUntilWallMs int64   `protobuf:"varint,870,opt,name=running_until_wall_ms,json=runningUntilWallMs,proto3" json:"running_until_wall_ms,omitempty"` // as in Result, for the requests of the effect's first
 	Grants             uint32  `protobuf:"varint,871,opt,name=grants,proto3" json:"grants,omitempty"`
-	Doubt              *Result `protobuf:"bytes,872,opt,name=doubt,proto3" json:"doubt,omitempty"`           // its delivery has ended so, which the next relay only reports
-	Throttled          uint32  `protobuf:"varint,1190,opt,name=throttled,proto3" json:"throttled,omitempty"` // how many of its requests were turned away for a rate or a quota
-	Reason             string  `protobuf:"bytes,1191,opt,name=reason,proto3" json:"reason,omitempty"`        // of the last failure
+	Doubt              *Result `protobuf:"bytes,872,opt,name=doubt,proto3" json:"doubt,omitempty"`                                                 // its delivery has ended so, which the next relay only reports
+	Throttled          uint32  `protobuf:"varint,1190,opt,name=throttled,proto3" json:"throttled,omitempty"`                                       // how many of its requests were turned away for a rate or a quota
+	Reason             string  `protobuf:"bytes,1191,opt,name=reason,proto3" json:"reason,omitempty"`                                              // of the last failure
+	OnlyUnauthorized   bool    `protobuf:"varint,9200,opt,name=only_unauthorized,json=onlyUnauthorized,proto3" json:"only_unauthorized,omitempty"` // from level 5: every request that has left has drawn a 401
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -11559,6 +11560,13 @@ func (x *Failing) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *Failing) GetOnlyUnauthorized() bool {
+	if x != nil {
+		return x.OnlyUnauthorized
+	}
+	return false
 }
 
 type Result struct {
@@ -13268,7 +13276,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"never_sent\x18\xd7\x01 \x01(\bR\tneverSent\x12 \n" +
 	"\vhold_unused\x18\xa4\a \x01(\bR\n" +
-	"holdUnused\"\xc8\x02\n" +
+	"holdUnused\"\xf6\x02\n" +
 	"\aFailing\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\"\n" +
 	"\rfirst_wall_ms\x18\x02 \x01(\x03R\vfirstWallMs\x12 \n" +
@@ -13280,7 +13288,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06grants\x18\xe7\x06 \x01(\rR\x06grants\x12*\n" +
 	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\x12\x1d\n" +
 	"\tthrottled\x18\xa6\t \x01(\rR\tthrottled\x12\x17\n" +
-	"\x06reason\x18\xa7\t \x01(\tR\x06reason\"\xb7\x05\n" +
+	"\x06reason\x18\xa7\t \x01(\tR\x06reason\x12,\n" +
+	"\x11only_unauthorized\x18\xf0G \x01(\bR\x10onlyUnauthorized\"\xb7\x05\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +

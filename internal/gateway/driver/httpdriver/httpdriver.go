@@ -256,7 +256,8 @@ func (d *Driver) exchangeAs(ctx context.Context, deadline time.Time, pattern *ca
 	case err != nil:
 		return driver.Answer{Kind: driver.NoAnswer, Reason: "no answer: " + driver.Describe(err)}, response{}
 	case token != nil && d.bearer.Answered(token, got.status): // whatever signs it shows
-		return driver.Answer{Kind: driver.Retry, Reason: fmt.Sprintf("service %s answered 401: %.200s", d.service.Name, d.shown(got))}, response{}
+		reason := fmt.Sprintf("service %s answered 401: %.200s", d.service.Name, d.shown(got))
+		return driver.Answer{Kind: driver.Retry, Unauthorized: true, Reason: reason}, response{}
 	case isCached(got) && needsFreshAnswer(pattern):
 		reason := fmt.Sprintf("a cache answered for service %s, in spite of Cache-Control: no-cache", d.service.Name)
 		return driver.Answer{Reason: reason}, response{}
