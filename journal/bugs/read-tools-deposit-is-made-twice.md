@@ -1,0 +1,21 @@
+# read-tools-deposit-is-made-twice: a repeated deposit is made twice if it reads its balance with a tool
+
+**Open.** Found by a model that tested the fixes of a model's repeats from outside.
+
+## How it showed
+
+A function read a balance with a configured read tool, and set the record to that plus an amount. A model called it with 500, 20 and 500. All four adapters committed 1020. With the collection's own `get` the workflow aborts.
+
+## Promise
+
+D32b, and [the SDKs' rules](../../docs/protocol/sdks.md#repeats): only a function that read none of the records that it wrote runs again. The Python SDK of 0.3.0 has it too.
+
+## Cause
+
+`Effects.is_idempotent` (`_agents/effects.py`) and `isIdempotent` (`agents/repeats.ts`) count only reads through a collection's methods, and only calls that change something. So the deposit passes for a blind write. A call that is made again is not in `skipped`, so the gateway does not judge it.
+
+## Proposed rule
+
+A function that has called any tool, a read included, is not idempotent.
+
+The script is internal/lab/repro/scripts/clients/read_tools_deposit_is_made_twice.py.
