@@ -1,0 +1,21 @@
+# own-change-aborts-a-repeat: a true repeat aborts because of the first call's own change
+
+**Open.** Found by a model that tested the fixes of a model's repeats from outside.
+
+## How it showed
+
+A function read the stock, and took one with a configured `add` tool. A model called it, wrote a note in another collection, and repeated the call. All four adapters aborted, saying that the stock's record had changed. The Python SDKs of 0.3.0 and of 341ee262 commit it once, so this is new since then.
+
+## Promise
+
+[The contract](../../docs/contract.md#a-repeated-call): a model's repeat is given the first result, unless the workflow has *since* changed what that call acted on.
+
+## Cause
+
+`Effects.test_of_records` (`_agents/effects.py`) and `whatHasChanged` (`agents/repeats.ts`) take what the first call last read or set for how it left a record. Its own tool has changed the record after that. Any later write has the record read again, and it differs. In Python a `set` before the tool does the same. It came with [the fix of a dropped checkout](checkout-after-a-tools-change-is-dropped.md).
+
+## Proposed rule
+
+If a call's own tool may have changed a record after its last reading, read it again when the call ends, and compare with that.
+
+The script is internal/lab/repro/scripts/clients/own_change_aborts_a_repeat.py.
