@@ -161,10 +161,11 @@ func anAgentOutlivesItsWorker(a *agency) {
 	// Each start after the first retracts. A starved worker may lose its lease before its first call, and so need another.
 	status, err := a.client.Status(a.t.Context(), a.order, 0)
 	must(a.t, err)
+	equal(a.t, "the starts, of which each but the first follows a lost lease", status.Starts, 1+status.Lost)
 	resumed.says("Done.", "stop")
 	a.returns("Done.", "charge()", "refund()", "charge()")
 	a.awaitEvents("note", "notify", "saved: Done.")
-	a.hasStreamed(strings.Repeat("<retracted>", max(1, int(status.Starts)-1)) + "Done.")
+	a.hasStreamed(strings.Repeat("<retracted>", max(1, int(status.Lost))) + "Done.")
 }
 
 func anAgentPausesWithNoWorker(a *agency) {
