@@ -4367,6 +4367,7 @@ type SkippedRepeat struct {
 	Written       []string               `protobuf:"bytes,3,rep,name=written,proto3" json:"written,omitempty"`                             // the records written between the two, whose calls the client may have delayed
 	Read          []string               `protobuf:"bytes,8700,rep,name=read,proto3" json:"read,omitempty"`                                // the records that the first request read. The client has compared its own writes with these
 	FirstEnded    uint32                 `protobuf:"varint,8701,opt,name=first_ended,json=firstEnded,proto3" json:"first_ended,omitempty"` // how many calls the run had made when the first request ended
+	OwnWrites     []string               `protobuf:"bytes,9300,rep,name=own_writes,json=ownWrites,proto3" json:"own_writes,omitempty"`     // the records that the first request wrote, whose calls the client may have delayed too. It has compared these
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4434,6 +4435,13 @@ func (x *SkippedRepeat) GetFirstEnded() uint32 {
 		return x.FirstEnded
 	}
 	return 0
+}
+
+func (x *SkippedRepeat) GetOwnWrites() []string {
+	if x != nil {
+		return x.OwnWrites
+	}
+	return nil
 }
 
 type GetOutcomeRequest struct {
@@ -11203,7 +11211,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x15\n" +
 	"\x05grant\x18\x90\x03 \x01(\x04R\x05grant\x12\x1b\n" +
-	"\bstepless\x18\xbc\x05 \x01(\bR\bstepless\"\x97\x01\n" +
+	"\bstepless\x18\xbc\x05 \x01(\bR\bstepless\"\xb7\x01\n" +
 	"\rSkippedRepeat\x12\x14\n" +
 	"\x05calls\x18\x01 \x03(\rR\x05calls\x12\x1f\n" +
 	"\vafter_calls\x18\x02 \x01(\rR\n" +
@@ -11211,7 +11219,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\awritten\x18\x03 \x03(\tR\awritten\x12\x13\n" +
 	"\x04read\x18\xfcC \x03(\tR\x04read\x12 \n" +
 	"\vfirst_ended\x18\xfdC \x01(\rR\n" +
-	"firstEnded\"/\n" +
+	"firstEnded\x12\x1e\n" +
+	"\n" +
+	"own_writes\x18\xd4H \x03(\tR\townWrites\"/\n" +
 	"\x11GetOutcomeRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\xe8\x03\n" +
 	"\aOutcome\x12.\n" +

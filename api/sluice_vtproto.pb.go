@@ -3195,6 +3195,19 @@ func (m *SkippedRepeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OwnWrites) > 0 {
+		for iNdEx := len(m.OwnWrites) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OwnWrites[iNdEx])
+			copy(dAtA[i:], m.OwnWrites[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OwnWrites[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xc5
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.FirstEnded != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstEnded))
 		i--
@@ -10626,6 +10639,12 @@ func (m *SkippedRepeat) SizeVT() (n int) {
 	}
 	if m.FirstEnded != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.FirstEnded))
+	}
+	if len(m.OwnWrites) > 0 {
+		for _, s := range m.OwnWrites {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20756,6 +20775,38 @@ func (m *SkippedRepeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9300:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnWrites", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OwnWrites = append(m.OwnWrites, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,7 +23,9 @@ Now there is one test, whether a record is as the first call left it. It is put 
 Values alone would pass a cart that was emptied and filled alike. Writes alone would pass a statement or a trigger.
 
 If a trigger has changed the first call's own write, and the run has changed anything since, the record does not read as it was written, so a true repeat aborts.
-Two calls that each spell out a null which the other lacks still count as different: to a PATCH they are.
+
+That version still had three guesses, and a tester broke each: that [swapped nulls](bugs/swapped-nulls-charge-twice.md) mean a new call, that [fewer fields](bugs/wider-filter-is-taken-for-a-repeat.md) do less,
+and that [a read tool](bugs/read-tools-deposit-is-made-twice.md) reads no record. All three are now in doubt. It also took [a call's own tool's change](bugs/own-change-aborts-a-repeat.md) for a later one, so such records are read again when the call ends.
 
 ## Options
 

@@ -1,6 +1,6 @@
 # loop-of-tasks-charges-twice: a forgetful loop charges twice if it asks its model in a `@task`
 
-**Open.** Found by a model that tested the fixes of a model's repeats from outside.
+**Fixed.** Found by a model that tested the fixes of a model's repeats from outside.
 
 ## How it showed
 
@@ -14,8 +14,16 @@ Under `separate_tasks`, a loop in an `@entrypoint` of LangGraph asked its model 
 
 `Turn.in_loop_with` in `_agents/calls.py`, from [the earlier fix](dropped-prompt-charges-twice.md), takes two tasks of one step for those of a `Send`. All the tasks of an entrypoint are in one step, even if each begins after the last has ended.
 
-## Proposed rule
+## Fix
 
-Exempt only the tasks of a `Send`, or say in the guide that each `@task` is a separate agent.
+A `@task` that has ended before any model within it read its calls' results is one turn of its caller's loop. A task that is still running, or that has a whole conversation, is an agent of its own.
+Exempting only a `Send`, as the tester proposed, would have refused a task for each customer. The first attempt compared only tasks of one namespace, and missed a task that asks its model in another task.
 
+## Cost
+
+Tasks that each ask once and end before a model reads the result abort if they make the same call one after another, as they do without `@task`.
+
+## Tests
+
+`test_a_loop_of_tasks_is_one_agent_and_each_task_with_a_loop_is_another` and `test_tasks_side_by_side_each_charge_before_either_has_read_its_result` in sdk/python/tests/test_agent_repeats.py.
 The script is internal/lab/repro/scripts/clients/loop_of_tasks_charges_twice.py.

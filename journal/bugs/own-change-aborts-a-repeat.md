@@ -1,6 +1,6 @@
 # own-change-aborts-a-repeat: a true repeat aborts because of the first call's own change
 
-**Open.** Found by a model that tested the fixes of a model's repeats from outside.
+**Fixed.** Found by a model that tested the fixes of a model's repeats from outside.
 
 ## How it showed
 
@@ -14,8 +14,18 @@ A function read the stock, and took one with a configured `add` tool. A model ca
 
 `Effects.test_of_records` (`_agents/effects.py`) and `whatHasChanged` (`agents/repeats.ts`) take what the first call last read or set for how it left a record. Its own tool has changed the record after that. Any later write has the record read again, and it differs. In Python a `set` before the tool does the same. It came with [the fix of a dropped checkout](checkout-after-a-tools-change-is-dropped.md).
 
-## Proposed rule
+## Fix
 
-If a call's own tool may have changed a record after its last reading, read it again when the call ends, and compare with that.
+When a call ends, the adapter reads its records and searches again in each collection that its own tools may have changed. A repeat is compared with that.
+Leaving those records to the gateway's check of resources would cost no read, but would miss a later write's trigger.
 
+The gateway had the same mistake. If a call read a record with a tool and then wrote it, a later tool sent that delayed write ahead, and the gateway took it for a change. The commit now lists the first call's `own_writes`.
+
+## Cost
+
+Up to 16 reads after such a call, even if it is never repeated. Their time was not measured. A call that would need more makes none, and its true repeat can still abort.
+
+## Tests
+
+The rows with `grow`, `refill` and `wrap`, and "a tool sends its write ahead", in sdk/scenarios/testdata/repeats.json.
 The script is internal/lab/repro/scripts/clients/own_change_aborts_a_repeat.py.

@@ -26,3 +26,5 @@ A repeat that adds such a null aborts, and one that swaps it for another is made
 The script is internal/lab/repro/scripts/clients/second_erasure_is_taken_for_a_repeat.py.
 
 **The attempt to break it,** by a model that had not written it. Two patches that each spell out a default of True are still taken for a repeat: see patch-to-a-default-is-taken-for-a-repeat.
+
+Making both calls [charged twice](swapped-nulls-charge-twice.md), and taking fewer nulls for a repeat [dropped a call](wider-filter-is-taken-for-a-repeat.md). Both cases now abort, unless the function only writes blindly or declares `repeat`.

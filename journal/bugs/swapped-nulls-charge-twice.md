@@ -1,6 +1,6 @@
 # swapped-nulls-charge-twice: a repeated charge that spells another null is made twice
 
-**Open.** Found by a model that tested the fixes of a model's repeats from outside.
+**Fixed.** Found by a model that tested the fixes of a model's repeats from outside.
 
 ## How it showed
 
@@ -14,8 +14,17 @@ D32b, and [the contract](../../docs/contract.md#a-repeated-call): arguments are 
 
 `Arguments.same` in `_agents/changes.py` is false if each call has a null that the other lacks. So the call never reaches [the one rule](../repeats-in-doubt.md).
 
-## Proposed rule
+## Fix
 
-Treat a null as any other default that is spelled out: a blind write is made again, and anything else aborts. Two erasures by a service's PATCH then abort unless their tool declares `repeat`.
+The exception is deleted. A null is as any other default that is spelled out: a blind write is made again, and anything else aborts.
+Two other tests took equal arguments as proof: that a call which raised has since succeeded, and that a hook has run the same call again. Both now need the same spelling too, or an erased phone would excuse a failed erasure of the email.
 
+## Cost
+
+Two erasures by a service's PATCH abort unless their tool declares `repeat`. Nothing tells them from this charge. So the earlier bug's script now also passes on an abort that says why and has erased nothing.
+A tool with no declared defaults, such as one taken from the cluster's list, still has its arguments compared as JSON, in which a null differs from an omitted member.
+
+## Tests
+
+`test_calls_that_erase_other_members_are_no_repeats` in sdk/python/tests/test_agent_values.py, which asserted the exception and now asserts the abort, and `test_a_tool_that_declares_repeat_erases_each_member`.
 The script is internal/lab/repro/scripts/clients/swapped_nulls_charge_twice.py.

@@ -1,6 +1,6 @@
 # wider-filter-is-taken-for-a-repeat: a call that leaves out a field which the first spelled out is dropped
 
-**Open.** Found by a model that tested the fixes of a model's repeats from outside.
+**Fixed.** Found by a model that tested the fixes of a model's repeats from outside.
 
 ## How it showed
 
@@ -14,8 +14,15 @@ A function ends the sessions that match `where.model_dump(exclude_unset=True)`. 
 
 `what_has_changed` in `_agents/repeats.py` tests `arguments.spelled <= first.arguments.spelled`. That assumes that fewer fields do less, which is true of a patch and false of a filter.
 
-## Proposed rule
+## Fix
 
-Any difference in `spelled` is a change. A true repeat that leaves out a default then aborts, as one that adds a default does.
+Any difference in `spelled` is a change.
 
+## Cost
+
+A true repeat that leaves out a default aborts, as one that adds a default does.
+
+## Tests
+
+`test_calls_that_erase_other_members_are_no_repeats` in sdk/python/tests/test_agent_values.py. Its case with fewer nulls asserted a repeat, and now asserts the abort.
 The script is internal/lab/repro/scripts/clients/wider_filter_is_taken_for_a_repeat.py.

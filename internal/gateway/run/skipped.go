@@ -45,6 +45,9 @@ func (t *Attempt) checkRepeat(r *api.SkippedRepeat) *api.Error {
 			continue
 		}
 		// A collection's own put may be a delayed write of the first request itself.
+		if c.Tool.Unlisted && overlap.Any(c.touches(), r.OwnWrites) {
+			continue
+		}
 		if !c.Tool.Unlisted && overlap.Any(c.touches(), r.Read) {
 			return repeatInDoubt("the model made a call again, but " + c.Tool.Name + " had since changed a record that it read")
 		}

@@ -15,6 +15,7 @@ from langchain.agents import AgentState, create_agent
 from langchain.agents.middleware import ModelCallLimitMiddleware, wrap_model_call
 from langchain_core.messages import AIMessage, ToolMessage
 from langchain_core.tools import InjectedToolArg, InjectedToolCallId
+from langgraph.func import entrypoint, task
 from langgraph.graph import START, MessagesState, StateGraph
 from langgraph.prebuilt import InjectedState, ToolNode, ToolRuntime
 from langgraph.types import Command, Send, interrupt
@@ -194,13 +195,83 @@ def test_a_graph_that_is_run_for_each_task_charges_for_each(app, order, how):
     def work(tx):
         with sluice.separate_tasks():
             if how == "invoked twice":
-                for task in tasks:
-                    middleware.invoke(tx, loop, task)
+                for each in tasks:
+                    middleware.invoke(tx, loop, each)
             else:
                 middleware.invoke(tx, outer.add_edge("clerk", "done").compile(), {"messages": "Go."})
 
     app.run(work)
     assert order.settled() == (10, ["charge(tea)", "charge(tea)"])
+
+
+@pytest.mark.parametrize("forgets", [False, True])
+@pytest.mark.parametrize("tasks", ["ask", "turn", "turn ask", "clerk", "clerk ask", "clerk turn ask"])
+def test_a_loop_of_tasks_is_one_agent_and_each_task_with_a_loop_is_another(app, order, tasks, forgets):
+    def buy(tx) -> None:
+        tx.call("charge", order.text("tea"), repeat=True)
+
+    def maybe_task(function):
+        return (lambda given: task(function)(given).result()) if function.__name__ in tasks else function
+
+    clerks = 2 if "clerk" in tasks and not forgets else 1
+    model, node = chat_model([[("buy", {})], [("buy", {})], "Done."] * clerks), ToolNode(tools(buy))
+
+    @maybe_task
+    def ask(messages):
+        return model.invoke(messages)
+
+    @maybe_task
+    def turn(messages):
+        reply = ask(messages)
+        return [reply, *node.invoke([reply])] if reply.tool_calls else []
+
+    @maybe_task
+    def clerk(messages):
+        while more := turn(messages):
+            messages = messages if forgets else messages + more
+
+    @entrypoint()
+    def shop(state):
+        for number in range(clerks):
+            clerk([f"Tea for table {number}."])
+        middleware.finish()
+        return {"messages": []}
+
+    def work(tx):
+        with sluice.separate_tasks():
+            running(shop)(tx)
+
+    with pytest.raises(sluice.AbortedError, match="without knowing") if forgets else nullcontext():
+        app.run(work)
+    assert order.settled() == (10, ["charge(tea)", "refund(tea)"] if forgets else ["charge(tea)"] * clerks)
+
+
+def test_tasks_side_by_side_each_charge_before_either_has_read_its_result(app, order):
+    abreast = threading.Barrier(2, timeout=MAX_WAIT_SECONDS)
+
+    def buy(tx) -> None:
+        tx.call("charge", order.text("tea"), repeat=True)
+
+    @task
+    def clerk(text):
+        model = chat_model([calling("buy", {}, id=text), "Done."])
+        reply = model.invoke(text)
+        results = ToolNode(tools(buy)).invoke([reply])
+        abreast.wait()
+        return model.invoke([text, reply, *results])
+
+    @entrypoint()
+    def shop(state):
+        answers = [future.result() for future in [clerk("ada"), clerk("bob")]]
+        middleware.finish()
+        return {"messages": answers}
+
+    def work(tx):
+        with sluice.separate_tasks():
+            running(shop)(tx)
+
+    app.run(work)
+    assert order.settled() == (10, ["charge(tea)"] * 2)
 
 
 def test_a_functions_own_write_does_not_make_its_search_stale(adapter, play, app, order):
@@ -417,10 +488,28 @@ def test_the_table_of_repeats(adapter, play, app, order, monkeypatch, row):
     def deposit(tx, key: str, qty: int, value: int) -> None:
         carts.set(tx, key, carts.get(tx, key) + qty)
 
+    def top_up(tx, key: str, qty: int, value: int) -> None:
+        carts.set(tx, key, tx.call("count_items", {"key": key}) + qty)
+
+    def copy(tx, key: str, qty: int, value: int) -> None:
+        carts.set(tx, key, tx.call("get", {"key": key}))
+
+    def grow(tx, key: str, qty: int, value: int) -> None:
+        if carts.get(tx, key):
+            tx.call("add_items", {"key": key, "qty": qty})
+
+    def refill(tx, key: str, qty: int, value: int) -> None:
+        carts.set(tx, key, 5)
+        tx.call("add_items", {"key": key, "qty": qty})
+
+    def wrap(tx, key: str, qty: int, value: int) -> None:
+        tx.call("set_gifts", {"key": key, "value": len(carts.find(tx, prefix=key))})
+
+    functions = checkout, checkout_all, fill, buy, deposit, top_up, copy, grow, refill, wrap
     app.run(lambda tx: carts.set(tx, order.id, 1))
     turns = [[(tool, order.key(qty=int(n), value=int(n)))] for tool, n in map(str.split, row["calls"])]
     with in_doubt(row.get("aborts")):
-        play(adapter.workflow(checkout, checkout_all, fill, buy, deposit), *turns, "Done.")
+        play(adapter.workflow(*functions), *turns, "Done.")
     assert order.settled() == (row.get("stock", 10), row.get("effects", []))
     assert app.run(lambda tx: carts.get(tx, order.id)).value == row.get("cart", 1)
 

@@ -10,11 +10,16 @@ from typing import Any
 import pydantic
 import pytest
 from conftest import MAX_WAIT_SECONDS
-from test_agent_contract import OpenAIAgents, adapter, play, provider  # noqa: F401
+from langchain.agents import create_agent
+from langchain.agents.middleware import after_model
+from langchain_openai import ChatOpenAI
+from langgraph.types import interrupt
+from test_agent_contract import LangChain, OpenAIAgents, adapter, play, provider  # noqa: F401
 from test_agent_functions import app, paused, submit  # noqa: F401
 
 import sluice
 from sluice._tx.held import as_history, explain, with_explanations
+from sluice.langchain import SluiceMiddleware, tools
 
 # ruff: noqa: F811
 
@@ -106,7 +111,7 @@ def test_an_amount_keeps_its_scale(adapter, play):
     assert paid == ["10.50", "3.00", "7"]
 
 
-@pytest.mark.parametrize(("second", "calls"), [(["fax"], 2), ([], 1), (["phone", "fax"], None)])
+@pytest.mark.parametrize(("second", "calls"), [(["phone"], 1), (["fax"], None), ([], None), (["phone", "fax"], None)])
 def test_calls_that_erase_other_members_are_no_repeats(adapter, play, app, order, sent, second, calls):
     @app.configured
     def email(order: str, phone: str | None = None, fax: str | None = None) -> None: ...
@@ -116,6 +121,14 @@ def test_calls_that_erase_other_members_are_no_repeats(adapter, play, app, order
     with contextlib.nullcontext() if calls else pytest.raises(sluice.AbortedError, match="a repeat or a new call"):
         play(adapter.workflow(email), *turns, "Done.")
     assert len(sent) == (calls or 1)
+
+
+def test_a_tool_that_declares_repeat_erases_each_member(adapter, play, app, order, sent):
+    @app.configured(repeat=True)
+    def email(order: str, phone: str | None = None, fax: str | None = None) -> None: ...
+
+    play(adapter.workflow(email), *([("email", {"order": order.id, name: None})] for name in ("phone", "fax")), "Done.")
+    assert len(sent) == 2
 
 
 def test_a_function_that_is_run_again_makes_no_second_record(adapter, play, app, order):
@@ -194,3 +207,51 @@ def test_a_person_approves_the_amounts_that_the_tool_gets(adapter, provider, app
     handle.result(MAX_WAIT_SECONDS)
     shown = re.findall(r"1\.\d+", str([status.question for status in asked]))
     assert list(dict.fromkeys(shown)) == paid == AMOUNTS
+
+
+def test_an_approval_never_shows_the_digits_of_another_tools_call(adapter, provider, app, submit):
+    paid = []
+
+    def quote(tx, amount: Decimal) -> None: ...
+
+    def pay(tx, amount: Decimal) -> None:
+        paid.append(str(amount))
+
+    calls = [(tool, f'{{"amount": {amount}}}') for tool, amount in zip(("quote", "pay"), AMOUNTS, strict=True)]
+    provider.script += [calls, "Done."]
+    handle = submit(adapter.workflow(quote, approved=[pay]))
+    app.answer(asked := paused(handle), True)
+    handle.result(MAX_WAIT_SECONDS)
+    assert list(set(re.findall(r"1\.\d+", str(asked.question)))) == paid == AMOUNTS[1:]
+
+
+@pytest.mark.parametrize(
+    ("question", "shown"),
+    [
+        (lambda calls: calls[1], AMOUNTS[1:]),
+        (lambda calls: {"calls": calls[::-1]}, AMOUNTS[::-1]),
+        (lambda calls: (calls[1]["id"], calls[1]["args"]), AMOUNTS[1:]),
+        (lambda calls: [call["args"] for call in calls], AMOUNTS),
+        (lambda calls: {"pay": calls[1]["args"]}, None),
+        (lambda calls: {"now": calls[1]["args"], "again": calls[1]["args"]}, None),
+    ],
+    ids=["one call", "reversed", "a tuple", "all", "either", "either twice"],
+)
+@pytest.mark.parametrize("adapter", [(LangChain, False)], indirect=True)
+def test_a_question_says_which_of_two_calls_that_round_alike_it_means(adapter, provider, app, submit, question, shown):
+    def pay(tx, amount: Decimal) -> None: ...
+
+    @after_model
+    def review(state, runtime):
+        if calls := state["messages"][-1].tool_calls:
+            interrupt(question(calls))
+
+    provider.script += [[("pay", f'{{"amount": {amount}}}') for amount in AMOUNTS]]
+    model = ChatOpenAI(model="clerk", **adapter.address)
+    agent = create_agent(model, tools(pay), middleware=[SluiceMiddleware(), review])
+    handle = submit(lambda tx: adapter.run(tx, agent) and None)
+    if shown:
+        assert re.findall(r"1\.\d+", str(paused(handle).question)) == shown
+    else:
+        with pytest.raises(sluice.SluiceError, match="differ only in digits"):
+            handle.result(MAX_WAIT_SECONDS)

@@ -187,6 +187,11 @@ const cartFunctions = tools(
   app.transactional("fill", Line, (tx, { key, qty }) => carts.set(tx, key, qty)),
   app.transactional("buy", Line, async (tx, { key, qty }) => (await carts.set(tx, key, qty), pay(tx, key, qty))),
   app.transactional("deposit", Line, async (tx, { key, qty }) => carts.set(tx, key, (await carts.get(tx, key))! + qty)),
+  app.transactional("top_up", Line, async (tx, { key, qty }) => carts.set(tx, key, (await tx.call<number>("count_items", { key })) + qty)),
+  app.transactional("copy", Line, async (tx, { key }) => carts.set(tx, key, await tx.call<number>("get", { key }))),
+  app.transactional("grow", Line, async (tx, { key, qty }) => void ((await carts.get(tx, key)) && (await tx.call("add_items", { key, qty })))),
+  app.transactional("refill", Line, async (tx, { key, qty }) => void (await carts.set(tx, key, 5), await tx.call("add_items", { key, qty }))),
+  app.transactional("wrap", Line, async (tx, { key }) => void (await tx.call("set_gifts", { key, value: (await carts.find(tx, {}, { prefix: key })).size }))),
 );
 for (const row of JSON.parse(readFileSync(new URL("../../../scenarios/testdata/repeats.json", import.meta.url), "utf8"))) {
   test(`the table of repeats: ${row.name}`, async () => {

@@ -605,18 +605,20 @@ class AbortRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., reason: _Optional[str] = ..., grant: _Optional[int] = ..., stepless: bool = ...) -> None: ...
 
 class SkippedRepeat(_message.Message):
-    __slots__ = ("calls", "after_calls", "written", "read", "first_ended")
+    __slots__ = ("calls", "after_calls", "written", "read", "first_ended", "own_writes")
     CALLS_FIELD_NUMBER: _ClassVar[int]
     AFTER_CALLS_FIELD_NUMBER: _ClassVar[int]
     WRITTEN_FIELD_NUMBER: _ClassVar[int]
     READ_FIELD_NUMBER: _ClassVar[int]
     FIRST_ENDED_FIELD_NUMBER: _ClassVar[int]
+    OWN_WRITES_FIELD_NUMBER: _ClassVar[int]
     calls: _containers.RepeatedScalarFieldContainer[int]
     after_calls: int
     written: _containers.RepeatedScalarFieldContainer[str]
     read: _containers.RepeatedScalarFieldContainer[str]
     first_ended: int
-    def __init__(self, calls: _Optional[_Iterable[int]] = ..., after_calls: _Optional[int] = ..., written: _Optional[_Iterable[str]] = ..., read: _Optional[_Iterable[str]] = ..., first_ended: _Optional[int] = ...) -> None: ...
+    own_writes: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, calls: _Optional[_Iterable[int]] = ..., after_calls: _Optional[int] = ..., written: _Optional[_Iterable[str]] = ..., read: _Optional[_Iterable[str]] = ..., first_ended: _Optional[int] = ..., own_writes: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class GetOutcomeRequest(_message.Message):
     __slots__ = ("workflow",)

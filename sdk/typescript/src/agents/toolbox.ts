@@ -12,6 +12,7 @@ import { decode, encode, snapshot } from "../values/json.js";
 import { Agent } from "./agent.js";
 import { Conversations, hasChanged, type ToolUse } from "./conversation.js";
 import { type Goal, notFinal, nothingChanged } from "./model.js";
+import { noteWorkOfTools } from "./repeats.js";
 
 const notMadeAgain = "Not made again. You made this very call earlier, and this is what it returned then.";
 
@@ -128,6 +129,7 @@ export class Toolbox {
         const advice = "To retry an agent, give it the messages of its first run. If both are meant, run the agents under separateTasks";
         state.refuse(`an agent called ${name} without knowing that this workflow had already, and both calls would take effect. ${advice}`);
       }
+      if (!repeat) await noteWorkOfTools(done.layer, tx.layer);
       return done.value;
     });
     const result = await running.finally(() => (agent.missing = missing));

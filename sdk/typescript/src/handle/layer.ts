@@ -58,6 +58,12 @@ export class Layer {
     return this.#effects.flatMap(({ call }) => (call && !call.forRecords ? [call.index] : []));
   }
 
+  /** Lists its calls of the tools that may read or change a collection. */
+  toolCallsOn(collection: string): Call[] {
+    const calls = this.toolCalls().map((index) => this.run.calls[index]);
+    return calls.filter((call) => [collection, "*"].includes(call.answer?.collection || this.run.collectionOf(call.tool)));
+  }
+
   /** Reports whether an error of its function ends the workflow. */
   isIrrevocable(): boolean {
     return this.chain.length === 1 || this.effects().length > 0;

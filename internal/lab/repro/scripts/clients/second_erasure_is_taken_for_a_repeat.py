@@ -1,6 +1,7 @@
 """A model erases a customer's email, and then the phone. The second PATCH is answered as a repeat, and the workflow commits without it.
 
 Calls are compared with their defaults filled in, where both are (id, None, None), but are now sent without those.
+The second call could also be a repeat, so an abort that says so passes, if it has erased nothing.
 --control has code make the same two calls.
 """
 
@@ -52,16 +53,23 @@ def trial():
         erase = [[("change_customer", json.dumps({"id": messages[0]["content"], f: None}))] for f in ("email", "phone")]
         return [*erase, "Done."][len(messages) // 2]
 
-    url = _models.serve(script)
+    url, in_doubt = _models.serve(script), set()
     for name in _models.FRAMEWORKS:
         if CONTROL:
             app.run(lambda tx: bool([change_customer(tx, name, email=None), change_customer(tx, name, phone=None)]))
-        else:
+            continue
+        try:
             app.run(lambda tx: bool(_models.run_agent(tx, name, url, [change_customer], name)))
+        except sluice.AbortedError as error:
+            if "a repeat or a new call" not in str(error):
+                raise
+            in_doubt.add(name)
     time.sleep(3)
     print(customers)  # the Agents SDK's strict mode sends no null at all, which is a recorded cost
     left = {name: [f for f in ("email", "phone") if customers[name][f]] for name in ("pydantic_ai", "langchain")}
-    return "both erased", left if any(left.values()) else "both erased"
+    wrong = {name: fields for name, fields in left.items() if len(fields) != 2 * (name in in_doubt)}
+    right = "both erased, or neither after an abort"
+    return right, wrong or right
 
 
 _rig.main(trial)

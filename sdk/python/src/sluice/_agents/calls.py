@@ -33,6 +33,15 @@ class State(enum.Enum):
 
 
 @dataclass(eq=False, repr=False)
+class Execution:
+    """One execution of a graph's node, or of a `@task`."""
+
+    by_code: bool  # it is a `@task`. Those of one node are all in its step, even if each begins after the last
+    ended: bool = False
+    known: set["Turn"] = field(default_factory=set)  # the turns that a model within it has gone on from
+
+
+@dataclass(eq=False, repr=False)
 class Turn:
     """One response of a model, or one call that a graph's code has made."""
 
@@ -42,6 +51,7 @@ class Turn:
     discardable: bool = True  # by a hook, which then asks again
     node: str | None = None  # of the graph that asked its model, and
     step: int | None = None  # that graph's step
+    within: Sequence[Execution] = ()  # those that asked its model, the outermost first
 
     @property
     def begun(self) -> bool:
@@ -52,10 +62,17 @@ class Turn:
         return other is self or other in self.earlier
 
     def in_loop_with(self, other: "Turn") -> bool:
-        """Reports whether one node of one graph has asked for both in turn. Its tasks of one step run side by side."""
-        if self.node is None or (self.node, self.where[:-1]) != (other.node, other.where[:-1]):
+        """Reports whether one node of one graph has asked for both in turn. The tasks of a `Send` run side by side."""
+        if self.node is None or (self.node, self.where[0]) != (other.node, other.where[0]):
             return False
-        return self.step != other.step or self.where == other.where
+        in_turn = self.where[:-1] == other.where[:-1] and (self.step != other.step or self.where == other.where)
+        return in_turn or self._follows_task_of(other)
+
+    def _follows_task_of(self, other: "Turn") -> bool:
+        """A `@task` that ended before its model read the results was one turn of its caller's loop, and no agent."""
+        theirs = [execution for execution in other.within if execution not in self.within]
+        are_tasks = bool(theirs) and all(execution.by_code for execution in theirs)
+        return are_tasks and theirs[0].ended and other not in theirs[0].known
 
     def has(self, id: str) -> bool:
         return any(call.id == id != BY_CODE for call in self.calls)

@@ -48,14 +48,17 @@ class Arguments:
     code: object = None  # of the function, since the agents of one conversation may each have a tool of one name
     context: object = None  # the contents of what the framework supplied
     spelled: frozenset[object] = frozenset()  # the places of the values that its tool can tell from omitted ones
-    nulls: frozenset[object] = frozenset()  # those of them that are null
 
     def same(self, other: "Arguments") -> bool:
         if self.code is not other.code:
             return False
         if self.validated and other.validated and same_value(self.validated, other.validated):
-            return self.nulls <= other.nulls or other.nulls <= self.nulls  # or each erases something else
+            return True
         return same_value(self.given, other.given)
+
+    def surely_same(self, other: "Arguments") -> bool:
+        """To a patch or a filter, a default that is spelled out is another request than one that is left out."""
+        return self.same(other) and self.spelled == other.spelled
 
 
 @dataclass(eq=False)

@@ -14,6 +14,7 @@ from .._values.json import encode, same_value
 class Effects:
     def __init__(self, frames: Iterable[Frame] = ()):
         self.frames = list(frames)  # of the functions that did the work
+        self.left_by_tools: dict[RecordId, Any] = {}  # the JSON of each record that it used, and its tools then changed
 
     def _standing(self) -> list[Frame]:
         return [frame for frame in self.frames if frame.stands()]
@@ -34,6 +35,14 @@ class Effects:
         """Lists the indexes of its calls of tools, whatever came of them."""
         return sorted({entry.made.index for frame in self._standing() for entry, _ in frame.layer.calls})
 
+    def tools_may_have_changed(self, collection: str) -> bool:
+        calls = (call for frame in self._standing() for call in frame.layer.calls)
+        return any(entry.touches(collection, listed) and entry.may_change(listed) for entry, listed in calls)
+
+    def _tools_may_have_read(self, collection: str) -> bool:
+        calls = (call for frame in self._standing() for call in frame.layer.calls)
+        return any(entry.touches(collection, listed) for entry, listed in calls)
+
     def _finds(self, record: RecordId, document: Any) -> bool:
         return any(name == record[0] and search.matches(record[1], document) for name, search in self.searches())
 
@@ -50,7 +59,9 @@ class Effects:
         read, written, writes = self.read(), self.written(), self._writes()
 
         def is_as_left(record: RecordId, document: Any) -> bool:
-            if record in read:
+            if record in self.left_by_tools:
+                left = self.left_by_tools[record]
+            elif record in read:
                 left = written.get(record, read[record])
             elif record in writes:
                 left = reduce(lambda before, write: write.applied_to(before), writes[record], document)
@@ -64,8 +75,10 @@ class Effects:
         """Reports whether it has only written records that it did not read. A deposit would be made twice."""
         if any(frame.layer.has_called() for frame in self._standing()):
             return False
-        read = self.read()
-        return not any(record in read or self._finds(record, document) for record, document in self.written().items())
+        read, written = self.read(), self.written()
+        if any(map(self._tools_may_have_read, {collection for collection, _ in written})):
+            return False
+        return not any(record in read or self._finds(record, document) for record, document in written.items())
 
     def adds_to(self, first: "Effects") -> bool:
         """Reports whether a second run has written a record that the first did not, such as one with a new id."""

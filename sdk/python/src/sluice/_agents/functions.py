@@ -11,7 +11,7 @@ import pydantic
 from .._app.declared import declared, name_of, require_tx_parameter
 from .._errors import Code, MissingTx, SluiceError
 from .._types import Tool
-from .._values.parts import members, parts
+from .._values.parts import parts
 from .._values.signature import signature_of
 from .._worker.client import BaseClient
 from .changes import tasks_are_separate
@@ -46,7 +46,6 @@ class Work:
     code: object = None
     context: Any = None  # the user's own part of what the framework supplies
     spelled: frozenset[object] = frozenset()  # as in `Arguments`
-    nulls: frozenset[object] = frozenset()  # likewise
     may_be_final: bool = False  # its result may be the agent's output
 
 
@@ -81,23 +80,19 @@ class Function:
             return self._function(tx, *args, **kwargs)
 
         known, code = self._declared, getattr(inspect.unwrap(self._function), "__code__", None)
-        spelled = self._spelled(given)
-        nulls = frozenset(place for place, value in spelled.items() if value is None)
-        work = Work(self.name, do, arguments, code=code, spelled=frozenset(spelled), nulls=nulls)
+        work = Work(self.name, do, arguments, code=code, spelled=self._spelled(given))
         if known:
             configured, may_change = known.kind == "configured", known.kind not in ("read", "recorded")
             return dataclasses.replace(work, repeat=known.repeat, configured=configured, may_change=may_change)
         return dataclasses.replace(work, do=as_transactional(self.name, self._function, do))
 
-    def _spelled(self, given: dict[str, Any]) -> dict[object, Any]:
+    def _spelled(self, given: dict[str, Any]) -> frozenset[object]:
         """A service is sent only the nulls that were given, and a Pydantic model knows which of its fields were."""
         models = [(path, part) for path, part in parts(given) if isinstance(part, pydantic.BaseModel)]
-        fields = [
-            ((*path, name), value) for path, m in models for name, value in members(m) if name in m.model_fields_set
-        ]
+        fields = [(*path, name) for path, model in models for name in model.model_fields_set]
         is_sent = self._declared and self._declared.kind == "configured"
-        nulls = [((name,), None) for name, value in given.items() if is_sent and value is None]
-        return dict([*nulls, *fields])
+        nulls = [(name,) for name, value in given.items() if is_sent and value is None]
+        return frozenset([*nulls, *fields])
 
     def context_parameter(self, kind: type) -> str | None:
         """Returns the name of its first parameter, if that is for the framework's context."""

@@ -7,22 +7,41 @@
 Only the gateway knows the resources of tools, so it completes the proof of a repeat at the commit.
 """
 
+from collections.abc import Iterable
+from contextlib import suppress
 from typing import Any
 
 from .. import sluice_pb2 as pb
 from .._errors import CallError, RefusedError
 from .._runs.run import RecordId, Run
-from .._tx.documents import as_code_would_find, as_code_would_read
+from .._tx.documents import Search, as_code_would_find, as_code_would_read
 from .._tx.frame import Frame, Write
 from .._wire.style import Style
 from .changes import Arguments, Change
+from .effects import Effects
+
+# A call pays for these although it may never be repeated. If it needs more, its own change puts a repeat in doubt.
+MAX_READS_AFTER_A_CALL = 16
+
+
+async def note_work_of_tools(effects: Effects, frame: Frame, style: Style) -> None:
+    """Follows a call. If that has read a stock of 10 and then had a tool take one, it has left 9."""
+    searches, records = effects.searches(), list(effects.read() | effects.written())
+    changed = set(filter(effects.tools_may_have_changed, {collection for collection, _ in (*searches, *records)}))
+    searches = [search for search in searches if search[0] in changed]
+    records = [record for record in records if record[0] in changed]
+    if not changed or len(searches) + len(records) > MAX_READS_AFTER_A_CALL:
+        return
+    with suppress(CallError, RefusedError):  # the call has succeeded all the same
+        now, is_as_left = await _records_now(searches, records, frame, style), effects.test_of_records()
+        effects.left_by_tools = {record: left for record, left in now.items() if not is_as_left(record, left)}
 
 
 async def what_has_changed(first: Change, arguments: Arguments, frame: Frame, style: Style) -> str | None:
     """Returns None only for a repeat."""
     if arguments.context != first.arguments.context:
         return "the context or state that it is given"
-    if not arguments.spelled <= first.arguments.spelled:
+    if arguments.spelled != first.arguments.spelled:
         return "which of the defaults it spells out"
     states = [(write.record, write.document) for write in _writes_since(first, frame.run)]
     if not states and not frame.run.may_have_changed_records(first.calls_by_then):
@@ -30,7 +49,8 @@ async def what_has_changed(first: Change, arguments: Arguments, frame: Frame, st
     is_as_left = first.effects.test_of_records()
     try:
         if all(is_as_left(*state) for state in states):
-            states = list((await _records_now(first, frame, style)).items())
+            used = first.effects.read() | first.effects.written()
+            states = list((await _records_now(first.effects.searches(), used, frame, style)).items())
     except (CallError, RefusedError) as error:
         if isinstance(error, CallError) and error.retryable:
             raise
@@ -45,7 +65,12 @@ def left_to_prove(first: Change, run: Run) -> pb.SkippedRepeat | None:
     if not (calls or read) or (first.calls_by_then == len(run.calls) and not written):
         return None
     return pb.SkippedRepeat(
-        calls=calls, read=read, first_ended=first.calls_by_then, after_calls=len(run.calls), written=written
+        calls=calls,
+        read=read,
+        own_writes=["/".join(record) for record in first.effects.written()],
+        first_ended=first.calls_by_then,
+        after_calls=len(run.calls),
+        written=written,
     )
 
 
@@ -53,12 +78,14 @@ def _writes_since(first: Change, run: Run) -> list[Write]:
     return [write for write in run.writes[first.writes_by_then :] if write.frame.stands()]
 
 
-async def _records_now(first: Change, frame: Frame, style: Style) -> dict[RecordId, Any]:
-    """Reads again all that a call has used, since a tool, a statement or a trigger may have changed it."""
+async def _records_now(
+    searches: Iterable[tuple[str, Search]], used: Iterable[RecordId], frame: Frame, style: Style
+) -> dict[RecordId, Any]:
+    """Reads again what a call has used, since a tool, a statement or a trigger may have changed it."""
     records: dict[RecordId, Any] = {}
-    for collection, search in first.effects.searches():
+    for collection, search in searches:
         found = await as_code_would_find(frame, style, collection, search)
         records |= {(collection, key): document for key, document in found.items()}
-    for record in first.effects.read() | first.effects.written():
+    for record in used:
         records[record] = await as_code_would_read(frame, style, record)
     return records

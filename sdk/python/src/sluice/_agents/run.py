@@ -29,7 +29,7 @@ from .effects import Effects
 from .functions import ABORT_TOOL, Work
 from .loan import Loan, kind_of
 from .outages import wait_asked_by
-from .repeats import left_to_prove, what_has_changed
+from .repeats import left_to_prove, note_work_of_tools, what_has_changed
 from .responses import Responses
 
 RETRY_SECONDS = 60  # for which a model request is made again while its provider is failing
@@ -338,7 +338,7 @@ class AgentRun:
     async def make(self, style: Style, use: Use, work: Work) -> Any:
         """Does a tool's work with a `tx` of its own, unless that would make a change twice."""
         given, validated = describe(use.given), _exact_json(work.arguments)
-        arguments = Arguments(given, validated, work.code, _contents(work.context), work.spelled, work.nulls)
+        arguments = Arguments(given, validated, work.code, _contents(work.context), work.spelled)
         listed = self.loan.frame.listed(work.name) if work.configured else None
         repeat = work.repeat or bool(listed and listed.repeat)
         async with self._alone(style):
@@ -356,6 +356,8 @@ class AgentRun:
                 result = encode(value) if work.as_json else value
             use.call.tools_used.add(work.name)
             self.note_change(use, arguments, effects, value, result)
+            if not repeat:
+                await note_work_of_tools(effects, self.loan.frame, style)
             return result
 
     @contextmanager
@@ -368,7 +370,9 @@ class AgentRun:
             if work.may_change and (error.raised if isinstance(error, CallError) else not is_answer):
                 self.raised.append(Raised(work.name, arguments, error))
             raise
-        self.raised[:] = [call for call in self.raised if call.tool != work.name or not call.arguments.same(arguments)]
+        self.raised[:] = [
+            call for call in self.raised if call.tool != work.name or not call.arguments.surely_same(arguments)
+        ]
 
     @asynccontextmanager
     async def _alone(self, style: Style) -> AsyncIterator[None]:
@@ -400,7 +404,7 @@ class AgentRun:
         """Returns what to answer in place of making a call, if anything."""
         call, changes = use.call, self.all.changes
         if own := changes.made_by(call, use.part):  # a hook runs the tool again, or a graph its node
-            if own.arguments.same(arguments):
+            if own.arguments.surely_same(arguments):
                 return (own.result,)
             self._refuse_second_run(call)
         first = None if repeat else changes.repeated_by(call, arguments)

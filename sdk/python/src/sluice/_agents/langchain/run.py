@@ -20,12 +20,13 @@ from langgraph.errors import GraphBubbleUp, ParentCommand
 from ..._errors import MissingTx
 from ..._values.json import encode
 from ..arguments import as_written, unrounded
-from ..calls import BY_CODE, Call, Prompt, State, Turn, Where, nearest
+from ..calls import BY_CODE, Call, Execution, Prompt, State, Turn, Where, nearest
 from ..endings import EMPTY_ANSWER
 from ..loan import Loan
 from ..run import AgentRun, Use, lacks_tx, place
 from . import messages as m
 from .arguments import kept_texts, repeats_a_name
+from .quotes import AmbiguousQuote, with_digits
 
 NEW_LINE = "middleware.invoke(tx, agent, input)"
 
@@ -87,6 +88,8 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self._awaited: dict[str, str] = {}  # by id, the type of each request that is no tool call and has no answer
         self._parents: dict[UUID, UUID | None] = {}
         self._nodes: set[UUID] = set()
+        self._namespaces: dict[UUID | None, str | None] = {}  # of each chain's task
+        self._executions: dict[UUID, Execution] = {}  # by the outermost task of each
         self._tools: dict[UUID, tuple[str, str]] = {}  # the id and tool of each tool's task
         self._taken: dict[UUID | None, Call] = {}  # by the tasks of Sluice's tools
         self._deciders: dict[Call, UUID | None] = {}  # the task of the model that asked for each call, or else its own
@@ -108,6 +111,14 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         self._parents[run_id] = details.get("parent_run_id")
         if any(tag.startswith("graph:step:") for tag in details.get("tags") or []):
             self._nodes.add(run_id)
+        metadata = details.get("metadata") or {}
+        namespace = self._namespaces[run_id] = metadata.get("langgraph_checkpoint_ns")
+        if (path := metadata.get("langgraph_path")) and namespace != self._namespaces.get(self._parents[run_id]):
+            self._executions[run_id] = Execution(by_code=path[-1] is True)
+
+    def on_chain_end(self, outputs: Any, *, run_id: UUID, **details: Any) -> None:
+        if run_id in self._executions:
+            self._executions[run_id].ended = True
 
     def on_chain_error(self, error: BaseException, *, run_id: UUID, **details: Any) -> None:
         """Notes a task that fails after a change was decided within it.
@@ -115,6 +126,7 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         A node runs an agent, which charges, and then raises. A retry policy would charge again, and an error handler
         would keep half of the node's work. So the run cannot finish, but the error goes on its way.
         """
+        self.on_chain_end(None, run_id=run_id)
         if isinstance(error, MissingTx):
             self.abort(str(error))
         deciders = [task for call, task in list(self._deciders.items()) if call.changed]
@@ -211,6 +223,9 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         m.name_malformed_calls(message, prompt)
         turn = self.hear(m.calls_in(message), prompt)
         turn.node, turn.step = self._askers.pop(run_id)
+        turn.within = [self._executions[task] for task in self._ancestors(run_id) if task in self._executions][::-1]
+        for execution in turn.within:
+            execution.known |= turn.earlier
         self._heard[message.id] = Heard(copy.deepcopy(message), turn)
         self.written.update(zip(turn.calls, kept_texts(message), strict=False))
         self._deciders |= dict.fromkeys(turn.calls, run_id)
@@ -296,15 +311,13 @@ class GraphRun(AgentRun, BaseCallbackHandler):
 
     def unrounded_question(self, question: Any) -> Any:
         """Puts back the digits wherever a question quotes a waiting call's arguments, since its tool will get them."""
-        waiting = [call for call in self.written if call.state is not State.SUCCEEDED and call.refusal is None]
-        waiting = [call for call in waiting if not any(call.turn in turn.earlier for turn in self.turns if turn.calls)]
-
-        def mend(part: Any) -> Any:
-            if call := next((call for call in waiting if call.arguments == part), None):
-                waiting.append(waiting.pop(waiting.index(call)))  # two calls may round alike
-                return unrounded(part, as_written(self.written[call]))
-            if isinstance(part, dict):
-                return {name: mend(member) for name, member in part.items()}
-            return list(map(mend, part)) if isinstance(part, list) else part
-
-        return mend(question) if waiting else question
+        past = set().union(*(turn.earlier for turn in self.turns if turn.calls))
+        calls = [call for turn in self.turns if turn not in past for call in turn.calls]
+        waiting = [call for call in calls if call.state is not State.SUCCEEDED and call.refusal is None]
+        if self.written.keys().isdisjoint(waiting):
+            return question
+        exact = {call: unrounded(call.arguments, as_written(self.written.get(call))) for call in waiting}
+        try:
+            return with_digits(question, exact)
+        except AmbiguousQuote as error:
+            self.abort(str(error))

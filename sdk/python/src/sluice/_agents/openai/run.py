@@ -13,6 +13,7 @@ from ..calls import Call, Prompt, State, Turn
 from ..changes import Arguments
 from ..endings import CUT_CALLS, member_of
 from ..loan import Loan
+from ..repeats import note_work_of_tools
 from ..run import AgentRun, NothingChanged, Use, describe, place, placed, tell_refusal
 from .items import CALL_TYPES, calls_in, is_cut_or_empty, prompt_of
 from .native import Words, watch_native_tools
@@ -105,7 +106,9 @@ class RunnerRun(AgentRun):
         if not nested.why_unfinished():
             del self._nested[use.call]
             use.call.tools_used |= nested.tools_used()
-            self.note_change(use, arguments, self.all.changes.within(nested), value, value)
+            effects = self.all.changes.within(nested)
+            self.note_change(use, arguments, effects, value, value)
+            await note_work_of_tools(effects, self.loan.frame, AWAITING)
         return value
 
     def _require_finished_tools(self) -> None:
