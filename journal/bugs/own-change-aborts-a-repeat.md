@@ -19,11 +19,14 @@ A function read the stock, and took one with a configured `add` tool. A model ca
 When a call ends, the adapter reads its records and searches again in each collection that its own tools may have changed. A repeat is compared with that.
 Leaving those records to the gateway's check of resources would cost no read, but would miss a later write's trigger.
 
+No such read follows a SQL statement, since each would rehearse all the run's statements. (A guess that it also trips deferred constraints proved wrong.)
+Those records count as unchanged while no write names them and no change has been sent to the gateway. After a tool that can change their collection they are in doubt.
+
 The gateway had the same mistake. If a call read a record with a tool and then wrote it, a later tool sent that delayed write ahead, and the gateway took it for a change. The commit now lists the first call's `own_writes`.
 
 ## Cost
 
-Up to 16 reads after such a call, even if it is never repeated. Their time was not measured. A call that would need more makes none, and its true repeat can still abort.
+Up to 16 reads after such a call, even if it is never repeated. Their time was not measured. A call that would need more, or that follows a statement, makes none. Its true repeat can still abort if another tool has changed something in between.
 
 ## Tests
 

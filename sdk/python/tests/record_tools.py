@@ -8,9 +8,12 @@ import uuid
 
 import pytest
 from conftest import MAX_WAIT_SECONDS
+from pydantic_ai import Agent
 from support import Table
+from test_agents import pydantic_model
 
 import sluice
+from sluice import pydantic_ai
 
 
 @dataclasses.dataclass(frozen=True)
@@ -273,3 +276,22 @@ def test_a_read_in_sql_does_not_miss_its_functions_write():
         app.run(lambda tx: add(tx, count_first=False))
     app.run(lambda tx: add(tx, count_first=True))
     assert stored(key) == Product(2)
+
+
+@pytest.mark.parametrize(("between", "stock"), [("note", 9), ("put_back", None)])
+def test_a_models_repeat_is_compared_with_what_its_own_tool_has_left(sku, between, stock):
+    def sell(tx) -> None:
+        products.get(tx, sku)
+        reserve(tx, sku, 1)
+
+    def note(tx) -> None:
+        products.update(tx, f"other-{sku}", buyer="ada")
+
+    def put_back(tx) -> None:
+        products.update(tx, sku, stock=products.get(tx, sku).stock + 1)
+
+    model = pydantic_model([[("sell", {})], [(between, {})], [("sell", {})], "Done."])
+    agent = Agent(model, tools=pydantic_ai.tools(sell, note, put_back))
+    with contextlib.nullcontext() if stock else pytest.raises(sluice.AbortedError, match="a repeat or a new call"):
+        app.run(lambda tx: pydantic_ai.run_sync(tx, agent, "Go.").output)
+    assert stored(sku).stock == (stock or 10)

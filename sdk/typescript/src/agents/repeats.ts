@@ -13,7 +13,7 @@ import { sameJson } from "../values/json.js";
 
 const resourceOf = ({ collection, key }: Write): string => `${collection}/${key}`;
 
-// A call pays for these although it may never be repeated. If it needs more, its own change puts a repeat in doubt.
+// A call pays for these although it may never be repeated. One that would need more makes none.
 const maxReadsAfterACall = 16;
 
 /** For each call, the records that it used and that its tools may then have changed, as they were when it ended. */
@@ -23,10 +23,11 @@ const leftByTools = new WeakMap<Layer, Write[]>();
 export async function noteWorkOfTools(made: Layer, now: Layer): Promise<void> {
   const used = [...recordsLeftBy(made).values()];
   const collections = new Set([...made.seen.searches, ...used].map(({ collection }) => collection));
-  const changed = [...collections].filter((collection) => made.toolCallsOn(collection).some((call) => made.run.mayHaveChanged(call)));
+  const changed = [...collections].filter((collection) => toolsMayHaveChanged(made, collection));
   const searches = made.seen.searches.filter(({ collection }) => changed.includes(collection));
   const records = used.filter(({ collection }) => changed.includes(collection));
   if (searches.length + records.length > maxReadsAfterACall) return;
+  if (now.toolMayHaveChanged("*", 0)) return; // each read would have the database rehearse all the run's statements
   try {
     leftByTools.set(made, await recordsNow(searches, records, now));
   } catch (error) {
@@ -39,9 +40,14 @@ export async function whatHasChanged(first: Layer, now: Layer): Promise<string |
   const writes = writesSince(first);
   if (writes.length === 0 && !now.toolMayHaveChangedRecords(first.ended.calls)) return undefined;
   const left = recordsLeftBy(first);
+  const written = new Set(writes.map(resourceOf));
+  const unknown = leftByTools.has(first) ? [] : [...left.values()].filter(({ collection }) => toolsMayHaveChanged(first, collection));
+  const touched = unknown.find((record) => written.has(resourceOf(record)) || now.toolMayHaveChanged(record.collection, first.ended.calls));
+  if (touched) return `what is known of the record ${resourceOf(touched)}`;
+  const hasSent = now.run.calls.slice(first.ended.calls).some((call) => now.run.mayHaveChanged(call));
   const differs = (record: Write) => (left.has(resourceOf(record)) ? !sameJson(left.get(resourceOf(record))!.document, record.document) : finds(first, record));
   try {
-    const changed = writes.find(differs) ?? (await recordsNow(first.seen.searches, [...left.values()], now)).find(differs);
+    const changed = writes.find(differs) ?? (hasSent ? await recordsNow(first.seen.searches, [...left.values()], now) : []).find(differs);
     return changed && `the record ${resourceOf(changed)}`;
   } catch (error) {
     if (error instanceof RefusedError || (error instanceof CallError && !causeOf(error)?.retryable)) return "what can be read of its records";
@@ -61,6 +67,10 @@ export function leftToProve(first: Layer): Run["skipped"][number] | undefined {
   const [firstEnded, afterCalls] = [first.ended.calls, first.run.calls.length];
   if (calls.length + read.length === 0 || (firstEnded === afterCalls && written.length === 0)) return undefined;
   return { calls, read, ownWrites: [...first.written.keys()], firstEnded, afterCalls, written };
+}
+
+function toolsMayHaveChanged(made: Layer, collection: string): boolean {
+  return made.toolCallsOn(collection).some((call) => made.run.mayHaveChanged(call));
 }
 
 function recordsLeftBy(made: Layer): Map<string, Write> {

@@ -61,7 +61,14 @@ export class Layer {
   /** Lists its calls of the tools that may read or change a collection. */
   toolCallsOn(collection: string): Call[] {
     const calls = this.toolCalls().map((index) => this.run.calls[index]);
-    return calls.filter((call) => [collection, "*"].includes(call.answer?.collection || this.run.collectionOf(call.tool)));
+    return calls.filter((call) => this.#uses(call, collection));
+  }
+
+  #uses(call: Call, collection: string): boolean {
+    // Only its answer says which collection an unlisted tool uses.
+    const listed = this.run.collectionOf(call.tool);
+    const guess = listed === "*" && call.answer && !this.run.listed(call.tool) ? "" : listed;
+    return [collection, "*"].includes(call.answer?.collection || guess);
   }
 
   /** Reports whether an error of its function ends the workflow. */
@@ -152,6 +159,11 @@ export class Layer {
   /** Reports whether a tool may have changed any record, from the call with some index on. */
   toolMayHaveChangedRecords(start: number): boolean {
     return this.run.calls.slice(start).some((call) => !call.forRecords && this.run.mayHaveChanged(call));
+  }
+
+  /** Is the same for one collection, or with "*" for a statement. */
+  toolMayHaveChanged(collection: string, start: number): boolean {
+    return this.run.calls.slice(start).some((call) => !call.forRecords && this.run.mayHaveChanged(call) && this.#uses(call, collection));
   }
 
   /** Returns what a record was before a tool that may have changed it, or undefined if that is not how it stands. */

@@ -14,7 +14,8 @@ from .._values.json import encode, same_value
 class Effects:
     def __init__(self, frames: Iterable[Frame] = ()):
         self.frames = list(frames)  # of the functions that did the work
-        self.left_by_tools: dict[RecordId, Any] = {}  # the JSON of each record that it used, and its tools then changed
+        # The JSON of each record that it used and its tools then changed, if those were read when it ended.
+        self.left_by_tools: dict[RecordId, Any] | None = None
 
     def _standing(self) -> list[Frame]:
         return [frame for frame in self.frames if frame.stands()]
@@ -39,6 +40,12 @@ class Effects:
         calls = (call for frame in self._standing() for call in frame.layer.calls)
         return any(entry.touches(collection, listed) and entry.may_change(listed) for entry, listed in calls)
 
+    def left_unknown(self) -> list[RecordId]:
+        """Lists the records that it used, of which nobody has seen what its tools made."""
+        used = self.read() | self.written() if self.left_by_tools is None else {}
+        changed = set(filter(self.tools_may_have_changed, {collection for collection, _ in used}))
+        return [record for record in used if record[0] in changed]
+
     def _tools_may_have_read(self, collection: str) -> bool:
         calls = (call for frame in self._standing() for call in frame.layer.calls)
         return any(entry.touches(collection, listed) for entry, listed in calls)
@@ -59,7 +66,7 @@ class Effects:
         read, written, writes = self.read(), self.written(), self._writes()
 
         def is_as_left(record: RecordId, document: Any) -> bool:
-            if record in self.left_by_tools:
+            if self.left_by_tools and record in self.left_by_tools:
                 left = self.left_by_tools[record]
             elif record in read:
                 left = written.get(record, read[record])

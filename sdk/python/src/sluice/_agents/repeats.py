@@ -20,7 +20,7 @@ from .._wire.style import Style
 from .changes import Arguments, Change
 from .effects import Effects
 
-# A call pays for these although it may never be repeated. If it needs more, its own change puts a repeat in doubt.
+# A call pays for these although it may never be repeated. One that would need more makes none.
 MAX_READS_AFTER_A_CALL = 16
 
 
@@ -32,6 +32,8 @@ async def note_work_of_tools(effects: Effects, frame: Frame, style: Style) -> No
     records = [record for record in records if record[0] in changed]
     if not changed or len(searches) + len(records) > MAX_READS_AFTER_A_CALL:
         return
+    if frame.run.may_have_changed("*", -1):
+        return  # each read would have the database rehearse all the run's statements
     with suppress(CallError, RefusedError):  # the call has succeeded all the same
         now, is_as_left = await _records_now(searches, records, frame, style), effects.test_of_records()
         effects.left_by_tools = {record: left for record, left in now.items() if not is_as_left(record, left)}
@@ -46,9 +48,14 @@ async def what_has_changed(first: Change, arguments: Arguments, frame: Frame, st
     states = [(write.record, write.document) for write in _writes_since(first, frame.run)]
     if not states and not frame.run.may_have_changed_records(first.calls_by_then):
         return None
+    run, written = frame.run, {record for record, _ in states}
+    for record in first.effects.left_unknown():
+        if record in written or run.may_have_changed(record[0], first.calls_by_then - 1):
+            return f"what is known of the record {'/'.join(record)}"
+    has_sent = any(entry.may_change(frame.listed(entry.made.tool)) for entry in run.calls[first.calls_by_then :])
     is_as_left = first.effects.test_of_records()
     try:
-        if all(is_as_left(*state) for state in states):
+        if has_sent and all(is_as_left(*state) for state in states):
             used = first.effects.read() | first.effects.written()
             states = list((await _records_now(first.effects.searches(), used, frame, style)).items())
     except (CallError, RefusedError) as error:
