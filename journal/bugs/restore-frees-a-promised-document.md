@@ -1,6 +1,6 @@
 # restore-frees-a-promised-document: after a restore, a dock that is a document is booked twice
 
-**Open.** Found by a model that tested the fixes of bookings from outside.
+**Fixed.** Found by a model that tested the fixes of bookings from outside.
 
 The story of [restore-frees-a-promised-row](restore-frees-a-promised-row.md), with a `sole_writer` collection of `runtime.records`, still ends with two bookings. That entry foresees it, but the manual makes no exception.
 
@@ -8,6 +8,8 @@ The story of [restore-frees-a-promised-row](restore-frees-a-promised-row.md), wi
 
 **Cause,** by reading. `reservations.make` in pgdriver's `pins.go` relies on the triggers for rows, which `createDocuments` does not make. 0.3.0 has it too.
 
-**Proposed rule.** Give a table of documents those triggers too.
+**Fix.** A promise enters its documents in the guard like its rows, and [a lane asks about those](restore-shows-a-promised-rows-old-value.md) after a restore. That needs no trigger, so it also covers tables that exist already.
 
-**Test.** The script `admitted/restore-frees-a-promised-document.py`.
+**Test.** `admitted/restore-frees-a-promised-document.py`.
+
+**Cost.** One entry in the guard for each promised document.

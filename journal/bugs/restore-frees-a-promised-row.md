@@ -13,4 +13,4 @@ This is what remains of [restore-releases-booked-stock](restore-releases-booked-
 
 **Test.** `TestAPromiseThatTheLogHasLost`, and `admitted/restore-frees-a-promised-row.py`.
 
-**Cost.** One more entry for each such row, and a second look into the guard for every write. A collection of documents has no triggers for rows, so by reading its rows are still freed.
+**Cost.** One more entry for each such row, and a second look into the guard for every write. A collection of documents has no triggers for rows, so [its rows were still freed](restore-frees-a-promised-document.md).

@@ -1,6 +1,6 @@
 # restore-shows-a-promised-rows-old-value: after a restore, a workflow books on a value that a parked promise has replaced
 
-**Open.** Found by a model that tested the fixes of bookings from outside.
+**Fixed.** Found by a model that tested the fixes of bookings from outside.
 
 A workflow closes a dock with a `put`, and books its repair. A backup is taken during the call, and the restored cluster parks it. A second workflow then reads that the dock is open, puts an order and books a shipment.
 
@@ -8,6 +8,9 @@ A workflow closes a dock with a `put`, and books its repair. A backup is taken d
 
 **Cause,** by reading. The fix of [restore-frees-a-promised-row](restore-frees-a-promised-row.md), `keeps_row` in pgdriver's `guard.sql`, is asked only by triggers, so it stops no reader. 0.3.0 has it too.
 
-**Proposed rule.** While a database has promises that the log has lost, a lane also asks the guard about each row that an intent has read.
+**Fix.** The relay tells the driver which promises a restore has cut off. Until those are settled, the lane asks the guard and the pins about each row that an intent uses (`promiselost.go`). The intent is busy if such a promise has the row to itself, or shares a row whose whole value the intent needs.
+To keep the log's locks would not do, since the log knows nothing of promises that began after the backup.
 
-**Test.** The script `admitted/restore-shows-a-promised-rows-old-value.py`.
+**Test.** `TestALostPromisesRowsCannotBeRead`, and `admitted/restore-shows-a-promised-rows-old-value.py`.
+
+**Cost.** Until then, intents on collections that make promises are applied a statement at a time. A SQL read, a search and a read that passes no lane name no row to ask about, and still see the old value.

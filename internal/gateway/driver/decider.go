@@ -127,6 +127,7 @@ type Intent struct {
 	Revoked bool
 	Steps   []Step // in all its databases
 	Pass    Pass
+	Lost    LostPromises
 	// Participants names the other databases that it uses.
 	Participants []string
 	// Rehearsed is set by a driver on one database's share of an intent whose writes are taken back in any case.

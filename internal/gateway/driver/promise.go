@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"sluice/internal/catalog"
@@ -22,6 +23,28 @@ type Pass struct {
 	Cluster string
 	Promise uint64
 	Guarded bool // a database that reserves rows for it also keeps those that it only reads, and its own schema
+}
+
+// LostPromises is those of a cluster's promises that restores have cut off. Their rows stay reserved until an operator has settled them (I47).
+type LostPromises struct {
+	Cluster  string
+	Restores []*wire.LostPromises
+}
+
+// MayBeIn reports whether a database may have one that is not settled.
+func (l LostPromises) MayBeIn(database string) bool {
+	return slices.ContainsFunc(l.Restores, func(lost *wire.LostPromises) bool {
+		return len(lost.Parked) > 0 || !slices.Contains(lost.Settled, database)
+	})
+}
+
+// Has reports whether a promise that a database has is lost, and not settled.
+func (l LostPromises) Has(database, cluster string, promise uint64) bool {
+	isParked := func(p *wire.LostPromises_Parked) bool { return p.Promise == promise }
+	return cluster == l.Cluster && slices.ContainsFunc(l.Restores, func(lost *wire.LostPromises) bool {
+		isForgotten := lost.First <= promise && promise < lost.Before
+		return isForgotten && !slices.Contains(lost.Settled, database) || slices.ContainsFunc(lost.Parked, isParked)
+	})
 }
 
 // Promiser is a Decider whose lanes take passes.

@@ -33,6 +33,7 @@ type lane struct {
 	unreported  []*wire.Verdicts // report.go
 	probing     bool
 	successors  successors
+	lost        []*wire.LostPromises
 	servers     map[string]string                // the last that it has been permitted to use, by their databases
 	floors      map[string]*wire.Floor           // by database
 	swept       map[string]sweep                 // by database (promise.go)
@@ -62,6 +63,7 @@ func (p *Pool) takeIntents(grant uint64, news *wire.Intents) {
 	l.advance(news.Decided, news.DecidedId, news.Server)
 	now := p.relay.config.Clock.Now()
 	for _, intent := range news.Intents {
+		l.lost = news.LostPromises
 		l.floors[l.service] = wire.FloorOf(news.Floors, l.service)
 		for _, database := range intent.Databases {
 			l.floors[database] = wire.FloorOf(news.Floors, database)
@@ -96,6 +98,7 @@ type laneBatch struct {
 	driver.Batch
 	taken  []*wire.Intent
 	floors []*wire.Floor
+	lost   []*wire.LostPromises
 	more   func(fits func(*wire.Intent) bool) (open bool) // nil unless the batch is open (successor.go)
 }
 
@@ -108,7 +111,7 @@ func (p *Pool) next(l *lane) *laneBatch {
 	defer p.mu.Unlock()
 	l.taken = l.last
 	p.awaitWork(l)
-	b := &laneBatch{}
+	b := &laneBatch{lost: l.lost}
 	for l.taken = l.last; l.intents[l.taken+1] != nil && l.life.Err() == nil; l.taken++ {
 		b.taken = append(b.taken, l.intents[l.taken+1])
 	}
@@ -194,7 +197,7 @@ func (e *retryLoop) askLane(ctx context.Context, name string, b *laneBatch) ([]*
 		return nil, noSuchDatabase(name)
 	}
 	e.aim(service)
-	if missing := e.addIntents(writeSet, intents); missing != "" {
+	if missing := e.addIntents(writeSet, intents, b.lost); missing != "" {
 		return nil, noSuchParticipant(missing)
 	}
 	writeSet.Floors = map[string]driver.Floor{}
@@ -219,7 +222,7 @@ func (e *retryLoop) askLane(ctx context.Context, name string, b *laneBatch) ([]*
 }
 
 // addIntents returns the name of a database that they use and the configuration lacks, if there is one.
-func (e *retryLoop) addIntents(writeSet *driver.Batch, intents []*wire.Intent) string {
+func (e *retryLoop) addIntents(writeSet *driver.Batch, intents []*wire.Intent, lost []*wire.LostPromises) string {
 	for _, intent := range intents {
 		steps, err := e.stepsOf(intent.Steps, intent.Pass, intent.Databases...)
 		participants, missing := e.addParticipants(writeSet, intent)
@@ -229,7 +232,7 @@ func (e *retryLoop) addIntents(writeSet *driver.Batch, intents []*wire.Intent) s
 		outdated := err != nil || e.isOutdated(intent, steps)
 		writeSet.Intents = append(writeSet.Intents, driver.Intent{
 			Number: intent.Number, ID: intent.Id, Revoked: intent.Revoked || outdated, Steps: steps, Participants: participants,
-			Pass: e.passOf(intent.Pass),
+			Pass: e.passOf(intent.Pass), Lost: driver.LostPromises{Cluster: e.config.Cluster, Restores: lost},
 		})
 	}
 	return ""
@@ -244,7 +247,7 @@ func (e *retryLoop) grow(b *laneBatch) {
 	if !b.more(fits) {
 		b.Grow = nil
 	}
-	e.addIntents(&b.Batch, b.taken[len(b.Intents):])
+	e.addIntents(&b.Batch, b.taken[len(b.Intents):], b.lost)
 }
 
 // noSuchDatabase stops a lane, which parks its intents, since nobody can fetch their verdicts any more.

@@ -154,11 +154,13 @@ func (k KeptTable) Statements() string {
 func (p *promising) judgeGuard(t *table) {
 	k := KeptTable{Schema: p.Schema, Table: t.Qualified, Held: p.HeldColumn}
 	inputs := []string{"cluster text", "promise int8", "mask int8"}
-	var values []string
+	var values, params []string
 	for i, c := range t.key {
+		params = append(params, fmt.Sprintf("$%d::text::%s", i+1, c.Base))
 		k.Key, inputs, values = append(k.Key, c.quoted), append(inputs, fmt.Sprintf("k%d text", i)), append(values, fmt.Sprintf("u.k%d::%s", i, c.Base))
 	}
 	p.sql.keep = "INSERT INTO sluice_guard.kept SELECT u.cluster, u.promise, u.mask # sluice_guard.admit_entry(" + k.hash(values) + ") FROM " + unnest(inputs)
+	p.sql.owners = "SELECT cluster, promise FROM sluice_guard.kept WHERE int8range(what, what, '[]') @> (~(" + k.hash(params) + "))"
 	isOutdated := func(arguments string) bool { return !strings.HasPrefix(arguments, fmt.Sprintf("%x", k.version())) }
 	p.unkeptRemedy = "nothing keeps the rows that a promise has read; run: " + k.Statements()
 	if len(p.Keepers) < len(keptEvents) || slices.ContainsFunc(p.Keepers, isOutdated) {

@@ -17,7 +17,7 @@ import (
 const noUnitsSQL = `SELECT (held || ' units are held, and their collection no longer declares held')::int FROM pins WHERE held > 0`
 
 // pinStatements are one table's.
-type pinStatements struct{ make, makeForParents, keep, end, endOrphans string }
+type pinStatements struct{ make, makeForParents, keep, owners, end, endOrphans string }
 
 func (p *promising) statements(t *table) (s pinStatements) {
 	var ownPins, isOwn, names, values []string
@@ -114,7 +114,7 @@ func (r *reservations) make(intent *driver.Intent, rows []promisedRow, pins []pi
 			c := r.in(row.promising)
 			c.inserts = max(c.inserts, inserts[row.promising])
 		}
-		if (isOwn && row.unkept == "" || keepsRow(intent, i)) && i == row.firstStep {
+		if (isOwn && row.entersOwnRows(row.table) || keepsRow(intent, i)) && i == row.firstStep {
 			var mask int64 // see keeps_row in guard.sql
 			if isOwn {
 				mask = ^mask

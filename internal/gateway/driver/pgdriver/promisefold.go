@@ -31,6 +31,9 @@ func leastFolded(intents []driver.Intent) int {
 func (f *fold) admitPass(ctx context.Context, in *foldedIntent) error {
 	for i, r := range in.rows {
 		t, reserved := r.in, in.Steps[i].Reservation != wire.Reservation_UNRESERVED
+		if t.part.driver.mindsLostPromises(in.Intent) && in.Steps[i].Records.Promising.Declared() {
+			return errUnfoldable
+		}
 		if !reserved && !r.mayBeHeld() && !keepsRow(in.Intent, i) {
 			continue
 		}

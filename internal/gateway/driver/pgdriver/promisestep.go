@@ -16,6 +16,9 @@ func (s *stepper) applyPass(ctx context.Context) error {
 	if s.Rehearsed {
 		return s.rehearseInPlace(ctx)
 	}
+	if err := s.checkLostPromises(ctx); err != nil {
+		return err
+	}
 	if s.Pass.Kind == wire.Pass_ORDINARY {
 		return s.applyAll(ctx)
 	}

@@ -16,8 +16,8 @@ import (
 //	a promise inserts an order, and reads that it was created at 12:00:00     the call is accepted
 //	the apply inserts it at 12:00:02, and is stale
 //
-// It does so with an UPDATE, which mends that row alone. So a value that may change is promised only where nothing can have copied it, or depends on it,
-// outside the configured columns of that row.
+// It does so with an UPDATE, which mends that row alone. So a value that may change is promised only where nothing can have copied it,
+// and each column outside the configured ones is proved to be independent of it (tiedColumn).
 
 const (
 	usersTriggersSQL = `FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = ANY (parts) AND NOT tgisinternal AND NOT ` + ownTriggerSQL
@@ -34,6 +34,8 @@ const (
 		'Watched', c.relhasrules OR row_security_active(c.oid)
 			OR EXISTS (SELECT ` + usersTriggersSQL + ` AND tgtype & 20 <> 0 AND (tgtype & 2 = 0 OR ` + mayWriteSQL + `)),
 		'Updatable', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = c.oid AND attidentity <> 'a' AND has_column_privilege(attrelid, attnum, 'UPDATE')),
+		'Defaults', (SELECT json_object_agg(attname, coalesce(pg_get_expr(adbin, adrelid), 'identity')) FROM pg_attribute
+			LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = c.oid AND (atthasdef OR attidentity <> '')),
 		'Varying', ARRAY(SELECT attname FROM pg_attribute JOIN pg_type y ON y.oid = atttypid LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum),
 			LATERAL (SELECT coalesce(adbin, typdefaultbin)::text) defaults (tree) WHERE attrelid = c.oid
 			AND (attidentity <> '' OR tree ~ 'SQLVALUEFUNCTION|COERCEVIAIO' OR EXISTS (SELECT ` + callsSQL + ` WHERE provolatile <> 'i'))))`
@@ -41,10 +43,11 @@ const (
 
 // filling describes what fills in a table's rows, and what stands in the way of an UPDATE that puts such a value back.
 type filling struct {
-	BeforeInsert, BeforeUpdate []string // the code of those triggers
-	Varying                    []string // the columns whose default may be another the next time
-	Updatable                  []string // the columns that the role can set
-	Watched                    bool     // a trigger, a rule or a policy could copy a value elsewhere, or refuse that UPDATE
+	BeforeInsert, BeforeUpdate []string          // the code of those triggers
+	Varying                    []string          // the columns whose default may be another the next time
+	Defaults                   map[string]string // by column: its own expression, or "identity"
+	Updatable                  []string          // the columns that the role can set
+	Watched                    bool              // a trigger, a rule or a policy could copy a value elsewhere, or refuse that UPDATE
 }
 
 // keepReadBack precedes the comparison of a record with what its step expects.
@@ -62,6 +65,11 @@ func (s *stepper) keepReadBack(ctx context.Context, u *usage, expected value) er
 		p, err := promisingOf(ctx, s.send, u.table)
 		if err != nil || p.Filling.Watched {
 			return err
+		}
+		for i, c := range u.columns { // a trigger may set a column that it left alone in the first pass
+			if !matches(stored[i:i+1], expected[i:i+1]) && p.tiedColumn(u.table, c, s.records[u].initial == nil) != nil {
+				return nil
+			}
 		}
 		return s.write(ctx, u, expected)
 	}
@@ -114,7 +122,11 @@ func (s *stepper) checkReadBack(ctx context.Context, u *usage, written []byte) e
 		isSteady := !isSetByUpdates(c) && !mayAssign(f.BeforeInsert, c) && !slices.Contains(f.Varying, c.Name)
 		hidden := p.tiedColumn(u.table, c, r.initial == nil)
 		canPutBack := canUpdate && slices.Contains(f.Updatable, c.Name) && hidden == nil
-		if c.Generated && hidden != nil {
+		looksItUp := func(source string) bool {
+			return readsATable.MatchString(source) && findsColumn(assignedField, source, c)
+		}
+		isLookedUp := r.initial == nil && slices.ContainsFunc(f.BeforeInsert, looksItUp) // even if the workflow has put the same value
+		if (c.Generated || isLookedUp) && hidden != nil {
 			return refuse(c)
 		}
 		if c.Generated || own[i] == stored || own[i] == "" && stored == "null" || isSteady || canPutBack {
@@ -132,25 +144,33 @@ func (s *stepper) checkReadBack(ctx context.Context, u *usage, written []byte) e
 	return nil
 }
 
-// tiedColumn returns a column outside the configured ones that may be another in the second pass, and that
-// a trigger, a constraint or a generated column uses together with c. No UPDATE of the configured ones could keep the two consistent.
+// tiedColumn returns a column outside the configured ones that may be another in the second pass, and is not proved to be independent of c.
+// No UPDATE of the configured ones could keep the two consistent. They are independent if no trigger, constraint or generated column uses both,
+// and they can have no common source: one of them is drawn afresh, or the hidden one only says when its row was stored.
 func (p *promising) tiedColumn(t *table, c *column, inserted bool) *column {
-	triggers := p.Filling.BeforeUpdate
+	f := &p.Filling
+	triggers := f.BeforeUpdate
 	if inserted {
-		triggers = slices.Concat(triggers, p.Filling.BeforeInsert)
+		triggers = slices.Concat(triggers, f.BeforeInsert)
 	}
+	uses := func(source string) bool { return !c.Generated && mayUse(source, c) } // no such trigger can see a generated column
+	isDrawn := drawnDefault.MatchString(f.Defaults[c.Name]) && !slices.ContainsFunc(triggers, uses)
 	for _, hidden := range t.All {
 		if t.isConfigured(hidden) || hidden.Generated || hidden.Name == p.HeldColumn {
 			continue
 		}
 		setters := slices.DeleteFunc(slices.Clone(triggers), func(source string) bool { return !mayUse(source, hidden) })
-		varies := len(setters) > 0 || inserted && slices.Contains(p.Filling.Varying, hidden.Name)
+		byDefault := inserted && slices.Contains(f.Varying, hidden.Name)
+		varies := len(setters) > 0 || byDefault
+		own := f.Defaults[hidden.Name]
+		hasSource := byDefault && !drawnDefault.MatchString(own) && !stampDefault.MatchString(own) ||
+			slices.ContainsFunc(setters, func(source string) bool { return !onlyStamps.MatchString(lineComment.ReplaceAllString(source, "")) })
+		mayShareSource := hasSource && !c.Generated && (!isDrawn || lastDrawn.MatchString(own+strings.Join(setters, " ")))
 		usesBoth := func(part tablePart) bool {
 			judges := part.Generates || part.Kind == "pg_constraint c" || part.Kind == "pg_constraint f"
 			return judges && slices.Contains(part.Columns, c.Name) && slices.Contains(part.Columns, hidden.Name)
 		}
-		uses := func(source string) bool { return !c.Generated && mayUse(source, c) } // no such trigger can see a generated column
-		if varies && (slices.ContainsFunc(p.Parts, usesBoth) || slices.ContainsFunc(setters, uses)) {
+		if mayShareSource || varies && (slices.ContainsFunc(p.Parts, usesBoth) || slices.ContainsFunc(setters, uses)) {
 			return hidden
 		}
 	}
@@ -176,7 +196,15 @@ func assigns(sources []string, c *column) bool {
 	return slices.ContainsFunc(sources, func(source string) bool { return findsColumn(assignedField, source, c) })
 }
 
+const stampPattern = `(?:(?:now|(?:clock|statement|transaction)_timestamp)\(\)|(?:current_timestamp|localtimestamp)(?:\(\d\))?)`
+
 var (
+	drawnDefault = regexp.MustCompile(`^(?:identity|nextval\('[^']*'::regclass\)|(?:gen_random_uuid|uuidv[47]|uuid_generate_v4)\(\))$`)
+	readsATable  = regexp.MustCompile(`(?i)\b(?:select|table)\b`)
+	lastDrawn    = regexp.MustCompile(`(?i)currval|last_?val`)
+	stampDefault = regexp.MustCompile(`(?i)^` + stampPattern + `$`)
+	onlyStamps   = regexp.MustCompile(`(?i)^\s*begin(?:\s*new\."?\w+"?\s*:?=\s*` + stampPattern + `\s*;)+\s*` + returnsNew.String() + `\s*end[\s;]*$`)
+
 	lineComment   = regexp.MustCompile(`(?m)--[^'\n]*$`)
 	returnsNew    = regexp.MustCompile(`(?i)\breturn\s+(?:new|coalesce\s*\(\s*new\s*,\s*old\s*\))\s*;`)
 	wholeNew      = regexp.MustCompile(`(?i)\bnew\b`)
