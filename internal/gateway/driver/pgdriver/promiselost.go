@@ -14,8 +14,8 @@ import (
 // A restore ends the log's locks, and only the database knows the promises that came after the backup.
 // So until an operator has settled those, a lane asks the database who has reserved each row that an intent uses (I47). Otherwise:
 //
-//	a promise closes a dock, and books its repair     the cluster is restored, and parks the promise
-//	another workflow reads that the dock is open, and books a shipment
+//	a promise closes an account, and calls     the cluster is restored, and parks the promise
+//	another workflow reads that the account is open, and calls too
 
 // mindsLostPromises reports whether an intent must ask, which only the stepper does.
 func (d *Driver) mindsLostPromises(intent *driver.Intent) bool {
