@@ -11,7 +11,7 @@ from directed.desk import Json, end, eventually, expect, together
 from .scene import Scene
 from .stories import ending, submit, worker
 
-FORGETFUL = {'timeout = "90s"': 'timeout = "5s"\nmax_timeout = "5s"\noutcome_memory = "5s"'}
+FORGETFUL = {'timeout = "90s"': 'timeout = "5s"\nmax_timeout = "5s"\noutcome_memory = "5s"\nid_memory = "5s"'}
 BOUNDED = {"[runtime]\n": "[runtime]\nmax_open = 100\nmax_cluster_open = 100\nmax_kept_mib = 16\n"}
 
 
@@ -51,6 +51,7 @@ def second_signals(s: Scene) -> Json:
 def fair_keys(s: Scene) -> Json:
     with worker(s, "single"):
         pass  # which has offered the name
+    eventually(lambda: not s.c.insist("ListLeases").get("leases"))  # or its last Take may start the first of the flood
     for id in [*(f"{key}-{i}" for key in ("flood", "stream") for i in range(20)), "lone-0"]:
         expect(enqueue(s, id, key=id.split("-")[0]), "ANSWERED")
     s.restart_every_node()
@@ -114,6 +115,7 @@ def signallers(s: Scene) -> Json:
 
     hook = token("ann", "signaller", "--signals", "delivery/*")
     ann, bob = (token(name, "worker", "--tools", "*") for name in ("ann", "bob"))
+    token("heir", "worker", "--tools", "*", "--owner", "")  # of the ids from before the tokens
     for name in GATEWAYS:
         c.commands[name][0].extend(["--tokens", str(file)])
     s.restart_every_node()
