@@ -4506,6 +4506,8 @@ type Outcome struct {
 	InputDigest   *uint64  `protobuf:"fixed64,70,opt,name=input_digest,json=inputDigest,proto3,oneof" json:"input_digest,omitempty"`
 	AnswerDigests []uint64 `protobuf:"fixed64,410,rep,packed,name=answer_digests,json=answerDigests,proto3" json:"answer_digests,omitempty"` // of the last answers that a submitted workflow was given, by which a repeat of one is known
 	SignalDigest  *uint64  `protobuf:"fixed64,1370,opt,name=signal_digest,json=signalDigest,proto3,oneof" json:"signal_digest,omitempty"`    // likewise, of a stage's signal
+	// With ABORTED, in an answer to the attempt itself: another attempt of the id has asked to commit, and waits. So this is not the id's "no".
+	IdUndecided   *bool `protobuf:"varint,8900,opt,name=id_undecided,json=idUndecided,proto3,oneof" json:"id_undecided,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4615,6 +4617,13 @@ func (x *Outcome) GetSignalDigest() uint64 {
 		return *x.SignalDigest
 	}
 	return 0
+}
+
+func (x *Outcome) GetIdUndecided() bool {
+	if x != nil && x.IdUndecided != nil {
+		return *x.IdUndecided
+	}
+	return false
 }
 
 // SubmitRequest may be repeated: an id that is known is not submitted again. With another name or input it is ID_REUSED.
@@ -11223,7 +11232,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"own_writes\x18\xd4H \x03(\tR\townWrites\"/\n" +
 	"\x11GetOutcomeRequest\x12\x1a\n" +
-	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\xe8\x03\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\xa2\x04\n" +
 	"\aOutcome\x12.\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x18.sluice.v1.Outcome.StateR\x05state\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -11238,14 +11247,16 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\finput_digest\x18F \x01(\x06H\x00R\vinputDigest\x88\x01\x01\x12&\n" +
 	"\x0eanswer_digests\x18\x9a\x03 \x03(\x06R\ranswerDigests\x12)\n" +
 	"\rsignal_digest\x18\xda\n" +
-	" \x01(\x06H\x01R\fsignalDigest\x88\x01\x01\":\n" +
+	" \x01(\x06H\x01R\fsignalDigest\x88\x01\x01\x12'\n" +
+	"\fid_undecided\x18\xc4E \x01(\bH\x02R\vidUndecided\x88\x01\x01\":\n" +
 	"\x05State\x12\v\n" +
 	"\aUNKNOWN\x10\x00\x12\b\n" +
 	"\x04OPEN\x10\x01\x12\r\n" +
 	"\tCOMMITTED\x10\x02\x12\v\n" +
 	"\aABORTED\x10\x03B\x0f\n" +
 	"\r_input_digestB\x10\n" +
-	"\x0e_signal_digest\"\xc1\x03\n" +
+	"\x0e_signal_digestB\x0f\n" +
+	"\r_id_undecided\"\xc1\x03\n" +
 	"\rSubmitRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +

@@ -3337,6 +3337,20 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IdUndecided != nil {
+		i--
+		if *m.IdUndecided {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xac
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.SignalDigest != nil {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.SignalDigest))
@@ -10708,6 +10722,9 @@ func (m *Outcome) SizeVT() (n int) {
 	}
 	if m.SignalDigest != nil {
 		n += 10
+	}
+	if m.IdUndecided != nil {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -21224,6 +21241,27 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.SignalDigest = &v
+		case 8900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdUndecided", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.IdUndecided = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -627,7 +627,7 @@ class GetOutcomeRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ...) -> None: ...
 
 class Outcome(_message.Message):
-    __slots__ = ("state", "attempt", "epoch", "result_json", "error", "declined", "unchecked", "approved_by", "input_digest", "answer_digests", "signal_digest")
+    __slots__ = ("state", "attempt", "epoch", "result_json", "error", "declined", "unchecked", "approved_by", "input_digest", "answer_digests", "signal_digest", "id_undecided")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         UNKNOWN: _ClassVar[Outcome.State]
@@ -649,6 +649,7 @@ class Outcome(_message.Message):
     INPUT_DIGEST_FIELD_NUMBER: _ClassVar[int]
     ANSWER_DIGESTS_FIELD_NUMBER: _ClassVar[int]
     SIGNAL_DIGEST_FIELD_NUMBER: _ClassVar[int]
+    ID_UNDECIDED_FIELD_NUMBER: _ClassVar[int]
     state: Outcome.State
     attempt: int
     epoch: int
@@ -660,7 +661,8 @@ class Outcome(_message.Message):
     input_digest: int
     answer_digests: _containers.RepeatedScalarFieldContainer[int]
     signal_digest: int
-    def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., attempt: _Optional[int] = ..., epoch: _Optional[int] = ..., result_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., declined: bool = ..., unchecked: _Optional[_Iterable[str]] = ..., approved_by: _Optional[str] = ..., input_digest: _Optional[int] = ..., answer_digests: _Optional[_Iterable[int]] = ..., signal_digest: _Optional[int] = ...) -> None: ...
+    id_undecided: bool
+    def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., attempt: _Optional[int] = ..., epoch: _Optional[int] = ..., result_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., declined: bool = ..., unchecked: _Optional[_Iterable[str]] = ..., approved_by: _Optional[str] = ..., input_digest: _Optional[int] = ..., answer_digests: _Optional[_Iterable[int]] = ..., signal_digest: _Optional[int] = ..., id_undecided: bool = ...) -> None: ...
 
 class SubmitRequest(_message.Message):
     __slots__ = ("workflow", "name", "input_json", "at_ms", "delay_ms", "first_tried_ms", "key", "priority", "unset_json", "after", "children", "timeout_ms", "derived", "may_be_derived")
