@@ -3392,6 +3392,7 @@ type Attempt struct {
 	Detailed      bool                   `protobuf:"varint,700,opt,name=detailed,proto3" json:"detailed,omitempty"`                                 // its history has details, so relays record the deliveries of its effects
 	ForSubmission bool                   `protobuf:"varint,7400,opt,name=for_submission,json=forSubmission,proto3" json:"for_submission,omitempty"` // it is a snapshot, whose caller has a grant
 	ExactDigest   uint64                 `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"`      // from level 5, another of the input: see digest.go
+	ForSignal     bool                   `protobuf:"varint,8900,opt,name=for_signal,json=forSignal,proto3" json:"for_signal,omitempty"`             // it only names the id of a Signal, for which a tombstone does not hold
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3494,6 +3495,13 @@ func (x *Attempt) GetExactDigest() uint64 {
 		return x.ExactDigest
 	}
 	return 0
+}
+
+func (x *Attempt) GetForSignal() bool {
+	if x != nil {
+		return x.ForSignal
+	}
+	return false
 }
 
 // Begin claims a scope, if there is one, and replies with the attempt's pending calls.
@@ -7924,11 +7932,13 @@ type Configuration struct {
 	DroppedTools           []*DroppedTool          `protobuf:"bytes,6531,rep,name=dropped_tools,json=droppedTools,proto3" json:"dropped_tools,omitempty"`             // those through which something may have been owed at the last change
 	EarlierSchemas         []*EarlierSchema        `protobuf:"bytes,910,rep,name=earlier_schemas,json=earlierSchemas,proto3" json:"earlier_schemas,omitempty"`        // the oldest first
 	EarlierOutcomeMemories []*EarlierOutcomeMemory `protobuf:"bytes,911,rep,name=earlier_outcome_memories,json=earlierOutcomeMemories,proto3" json:"earlier_outcome_memories,omitempty"`
-	KeepsStrings           bool                    `protobuf:"varint,1070,opt,name=keeps_strings,json=keepsStrings,proto3" json:"keeps_strings,omitempty"` // the text was applied at level 4 or later: see Payload.strings
-	Declarations           []*api.Declaration      `protobuf:"bytes,260,rep,name=declarations,proto3" json:"declarations,omitempty"`                       // what workers have added to the text
-	Owners                 []string                `protobuf:"bytes,870,rep,name=owners,proto3" json:"owners,omitempty"`                                   // who has last changed each of those, as in Grant. It is empty if no token has since level 3
-	Callers                *Callers                `protobuf:"bytes,7900,opt,name=callers,proto3" json:"callers,omitempty"`                                // whom the gateways have served. It is unset until one has said so at level 5
-	Original               *Original               `protobuf:"bytes,7901,opt,name=original,proto3" json:"original,omitempty"`                              // of the latest restore
+	KeepsStrings           bool                    `protobuf:"varint,1070,opt,name=keeps_strings,json=keepsStrings,proto3" json:"keeps_strings,omitempty"`                 // the text was applied at level 4 or later: see Payload.strings
+	Declarations           []*api.Declaration      `protobuf:"bytes,260,rep,name=declarations,proto3" json:"declarations,omitempty"`                                       // what workers have added to the text
+	Owners                 []string                `protobuf:"bytes,870,rep,name=owners,proto3" json:"owners,omitempty"`                                                   // who has last changed each of those, as in Grant. It is empty if no token has since level 3
+	Callers                *Callers                `protobuf:"bytes,7900,opt,name=callers,proto3" json:"callers,omitempty"`                                                // whom the gateways have served. It is unset until one has said so at level 5
+	Original               *Original               `protobuf:"bytes,7901,opt,name=original,proto3" json:"original,omitempty"`                                              // of the latest restore
+	NewlyOrderedRoots      []string                `protobuf:"bytes,8900,rep,name=newly_ordered_roots,json=newlyOrderedRoots,proto3" json:"newly_ordered_roots,omitempty"` // the first segments of resources whose owed effects may lack ordering keys
+	NewlyOrderedAt         uint64                  `protobuf:"varint,8901,opt,name=newly_ordered_at,json=newlyOrderedAt,proto3" json:"newly_ordered_at,omitempty"`         // the position after the last of those effects
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -8066,6 +8076,20 @@ func (x *Configuration) GetOriginal() *Original {
 		return x.Original
 	}
 	return nil
+}
+
+func (x *Configuration) GetNewlyOrderedRoots() []string {
+	if x != nil {
+		return x.NewlyOrderedRoots
+	}
+	return nil
+}
+
+func (x *Configuration) GetNewlyOrderedAt() uint64 {
+	if x != nil {
+		return x.NewlyOrderedAt
+	}
+	return 0
 }
 
 // Callers says whom a gateway serves. The reply has the configuration, or an error if that would make the cluster's ids new or let anybody in.
@@ -8253,6 +8277,7 @@ type Declare struct {
 	By            string                 `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"`
 	Owners        []string               `protobuf:"bytes,870,rep,name=owners,proto3" json:"owners,omitempty"`                                  // as in Configuration
 	DroppedTools  []*DroppedTool         `protobuf:"bytes,6531,rep,name=dropped_tools,json=droppedTools,proto3" json:"dropped_tools,omitempty"` // as in Configure
+	NewlyOrdered  []*DroppedTool         `protobuf:"bytes,8900,rep,name=newly_ordered,json=newlyOrdered,proto3" json:"newly_ordered,omitempty"` // the tools, as they were, that gain a rival and change in nothing else
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8332,6 +8357,13 @@ func (x *Declare) GetOwners() []string {
 func (x *Declare) GetDroppedTools() []*DroppedTool {
 	if x != nil {
 		return x.DroppedTools
+	}
+	return nil
+}
+
+func (x *Declare) GetNewlyOrdered() []*DroppedTool {
+	if x != nil {
+		return x.NewlyOrdered
 	}
 	return nil
 }
@@ -8684,6 +8716,7 @@ type Settings struct {
 	Schedules         []*api.Schedule        `protobuf:"bytes,1401,rep,name=schedules,proto3" json:"schedules,omitempty"`                                          // with only what the configuration says
 	OutcomeExtensions []*OutcomeExtension    `protobuf:"bytes,7600,rep,name=outcome_extensions,json=outcomeExtensions,proto3" json:"outcome_extensions,omitempty"` // oldest first. Like the level, they are the log's own
 	Level             uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                                                  // which rules are in force: see level.go. No configuration changes it
+	IdMemoryUs        int64                  `protobuf:"varint,8900,opt,name=id_memory_us,json=idMemoryUs,proto3" json:"id_memory_us,omitempty"`                   // 0 for the default
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -8840,6 +8873,13 @@ func (x *Settings) GetOutcomeExtensions() []*OutcomeExtension {
 func (x *Settings) GetLevel() uint32 {
 	if x != nil {
 		return x.Level
+	}
+	return 0
+}
+
+func (x *Settings) GetIdMemoryUs() int64 {
+	if x != nil {
+		return x.IdMemoryUs
 	}
 	return 0
 }
@@ -12419,7 +12459,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\facknowledged\x18\x05 \x01(\v2\x13.sluice.wire.CursorR\facknowledged\x12\x18\n" +
 	"\atrouble\x18\x06 \x01(\tR\atrouble\x12\x1f\n" +
 	"\vrestored_at\x18\a \x01(\x04R\n" +
-	"restoredAt\"\xb0\x02\n" +
+	"restoredAt\"\xd0\x02\n" +
 	"\aAttempt\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\aR\aattempt\x12 \n" +
@@ -12431,7 +12471,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05grant\x18\x90\x03 \x01(\x04R\x05grant\x12\x1b\n" +
 	"\bdetailed\x18\xbc\x05 \x01(\bR\bdetailed\x12&\n" +
 	"\x0efor_submission\x18\xe89 \x01(\bR\rforSubmission\x12\"\n" +
-	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\"\x1d\n" +
+	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\x12\x1e\n" +
+	"\n" +
+	"for_signal\x18\xc4E \x01(\bR\tforSignal\"\x1d\n" +
 	"\x05Begin\x12\x14\n" +
 	"\x05scope\x18\x01 \x03(\tR\x05scope\"\xed\x01\n" +
 	"\x04Base\x12\x1a\n" +
@@ -12889,7 +12931,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04undo\x18\x02 \x03(\tR\x04undo\"L\n" +
 	"\x14EarlierOutcomeMemory\x12$\n" +
 	"\x0eraised_wall_ms\x18\x01 \x01(\x03R\fraisedWallMs\x12\x0e\n" +
-	"\x02us\x18\x02 \x01(\x03R\x02us\"\x8f\x06\n" +
+	"\x02us\x18\x02 \x01(\x03R\x02us\"\xeb\x06\n" +
 	"\rConfiguration\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12*\n" +
@@ -12905,7 +12947,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\fdeclarations\x18\x84\x02 \x03(\v2\x16.sluice.v1.DeclarationR\fdeclarations\x12\x17\n" +
 	"\x06owners\x18\xe6\x06 \x03(\tR\x06owners\x12/\n" +
 	"\acallers\x18\xdc= \x01(\v2\x14.sluice.wire.CallersR\acallers\x122\n" +
-	"\boriginal\x18\xdd= \x01(\v2\x15.sluice.wire.OriginalR\boriginal\"l\n" +
+	"\boriginal\x18\xdd= \x01(\v2\x15.sluice.wire.OriginalR\boriginal\x12/\n" +
+	"\x13newly_ordered_roots\x18\xc4E \x03(\tR\x11newlyOrderedRoots\x12)\n" +
+	"\x10newly_ordered_at\x18\xc5E \x01(\x04R\x0enewlyOrderedAt\"l\n" +
 	"\aCallers\x12\x16\n" +
 	"\x06anyone\x18\x01 \x01(\bR\x06anyone\x12/\n" +
 	"\x06owners\x18\x02 \x03(\v2\x17.sluice.wire.TokenOwnerR\x06owners\x12\x18\n" +
@@ -12917,7 +12961,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\"8\n" +
 	"\bOriginal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x97\x02\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xd7\x02\n" +
 	"\aDeclare\x12\x1a\n" +
 	"\breplaces\x18\x01 \x01(\x04R\breplaces\x12:\n" +
 	"\fdeclarations\x18\x02 \x03(\v2\x16.sluice.v1.DeclarationR\fdeclarations\x121\n" +
@@ -12925,7 +12969,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\achanged\x18\x04 \x03(\tR\achanged\x12\x0e\n" +
 	"\x02by\x18\x05 \x01(\tR\x02by\x12\x17\n" +
 	"\x06owners\x18\xe6\x06 \x03(\tR\x06owners\x12>\n" +
-	"\rdropped_tools\x18\x833 \x03(\v2\x18.sluice.wire.DroppedToolR\fdroppedTools\"\xfb\x01\n" +
+	"\rdropped_tools\x18\x833 \x03(\v2\x18.sluice.wire.DroppedToolR\fdroppedTools\x12>\n" +
+	"\rnewly_ordered\x18\xc4E \x03(\v2\x18.sluice.wire.DroppedToolR\fnewlyOrdered\"\xfb\x01\n" +
 	"\vDroppedTool\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x1c\n" +
@@ -12950,7 +12995,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\x12\x1d\n" +
 	"\tthrowaway\x18\xf8\n" +
-	" \x01(\bR\tthrowaway\"\xef\x05\n" +
+	" \x01(\bR\tthrowaway\"\x92\x06\n" +
 	"\bSettings\x12\x19\n" +
 	"\blease_us\x18\x01 \x01(\x03R\aleaseUs\x12$\n" +
 	"\x0erelay_lease_us\x18\x02 \x01(\x03R\frelayLeaseUs\x12\x17\n" +
@@ -12974,7 +13019,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tschedules\x18\xf9\n" +
 	" \x03(\v2\x13.sluice.v1.ScheduleR\tschedules\x12M\n" +
 	"\x12outcome_extensions\x18\xb0; \x03(\v2\x1d.sluice.wire.OutcomeExtensionR\x11outcomeExtensions\x12\x15\n" +
-	"\x05level\x18\xbc\x05 \x01(\rR\x05level\"q\n" +
+	"\x05level\x18\xbc\x05 \x01(\rR\x05level\x12!\n" +
+	"\fid_memory_us\x18\xc4E \x01(\x03R\n" +
+	"idMemoryUs\"q\n" +
 	"\x10OutcomeExtension\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x13\n" +
 	"\x05at_us\x18\x02 \x01(\x03R\x04atUs\x12\x15\n" +
@@ -13742,51 +13789,52 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	169, // 203: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
 	84,  // 204: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
 	79,  // 205: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	88,  // 206: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	87,  // 207: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	86,  // 208: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	52,  // 209: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	170, // 210: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	85,  // 211: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
-	90,  // 212: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	111, // 213: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	112, // 214: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	91,  // 215: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	171, // 216: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	172, // 217: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	106, // 218: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	102, // 219: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 220: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 221: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	98,  // 222: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	99,  // 223: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	109, // 224: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	108, // 225: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	97,  // 226: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	45,  // 227: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	125, // 228: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	125, // 229: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
-	36,  // 230: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 231: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	96,  // 232: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	60,  // 233: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	92,  // 234: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 235: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	104, // 236: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	109, // 237: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	107, // 238: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	108, // 239: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	109, // 240: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 241: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	67,  // 242: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 243: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 244: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	109, // 245: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	246, // [246:246] is the sub-list for method output_type
-	246, // [246:246] is the sub-list for method input_type
-	246, // [246:246] is the sub-list for extension type_name
-	246, // [246:246] is the sub-list for extension extendee
-	0,   // [0:246] is the sub-list for field type_name
+	79,  // 206: sluice.wire.Declare.newly_ordered:type_name -> sluice.wire.DroppedTool
+	88,  // 207: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	87,  // 208: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	86,  // 209: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	52,  // 210: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	170, // 211: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	85,  // 212: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
+	90,  // 213: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	111, // 214: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	112, // 215: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	91,  // 216: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	171, // 217: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	172, // 218: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	106, // 219: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	102, // 220: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	5,   // 221: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 222: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	98,  // 223: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	99,  // 224: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	109, // 225: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	108, // 226: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	97,  // 227: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	45,  // 228: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	125, // 229: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	125, // 230: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
+	36,  // 231: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	6,   // 232: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	96,  // 233: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	60,  // 234: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	92,  // 235: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	7,   // 236: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	104, // 237: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	109, // 238: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	107, // 239: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	108, // 240: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	109, // 241: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	8,   // 242: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	67,  // 243: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	26,  // 244: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	32,  // 245: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	109, // 246: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	247, // [247:247] is the sub-list for method output_type
+	247, // [247:247] is the sub-list for method input_type
+	247, // [247:247] is the sub-list for extension type_name
+	247, // [247:247] is the sub-list for extension extendee
+	0,   // [0:247] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }

@@ -3767,6 +3767,20 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForSignal {
+		i--
+		if m.ForSignal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xac
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ExactDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExactDigest))
@@ -8736,6 +8750,28 @@ func (m *Configuration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NewlyOrderedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewlyOrderedAt))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xac
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.NewlyOrderedRoots) > 0 {
+		for iNdEx := len(m.NewlyOrderedRoots) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.NewlyOrderedRoots[iNdEx])
+			copy(dAtA[i:], m.NewlyOrderedRoots[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NewlyOrderedRoots[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xac
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.Original != nil {
 		size, err := m.Original.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -9137,6 +9173,22 @@ func (m *Declare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.NewlyOrdered) > 0 {
+		for iNdEx := len(m.NewlyOrdered) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.NewlyOrdered[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xac
+			i--
+			dAtA[i] = 0xa2
+		}
 	}
 	if len(m.DroppedTools) > 0 {
 		for iNdEx := len(m.DroppedTools) - 1; iNdEx >= 0; iNdEx-- {
@@ -9560,6 +9612,15 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IdMemoryUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdMemoryUs))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xac
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.OutcomeExtensions) > 0 {
 		for iNdEx := len(m.OutcomeExtensions) - 1; iNdEx >= 0; iNdEx-- {
@@ -14852,6 +14913,9 @@ func (m *Attempt) SizeVT() (n int) {
 	if m.ExactDigest != 0 {
 		n += 11
 	}
+	if m.ForSignal {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -16803,6 +16867,15 @@ func (m *Configuration) SizeVT() (n int) {
 		l = m.Original.SizeVT()
 		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.NewlyOrderedRoots) > 0 {
+		for _, s := range m.NewlyOrderedRoots {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.NewlyOrderedAt != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.NewlyOrderedAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -16911,6 +16984,12 @@ func (m *Declare) SizeVT() (n int) {
 	}
 	if len(m.DroppedTools) > 0 {
 		for _, e := range m.DroppedTools {
+			l = e.SizeVT()
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.NewlyOrdered) > 0 {
+		for _, e := range m.NewlyOrdered {
 			l = e.SizeVT()
 			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -17121,6 +17200,9 @@ func (m *Settings) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IdMemoryUs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.IdMemoryUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -26471,6 +26553,26 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExactDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForSignal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForSignal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -38675,6 +38777,57 @@ func (m *Configuration) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8900:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewlyOrderedRoots", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NewlyOrderedRoots = append(m.NewlyOrderedRoots, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 8901:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewlyOrderedAt", wireType)
+			}
+			m.NewlyOrderedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewlyOrderedAt |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -39324,6 +39477,40 @@ func (m *Declare) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DroppedTools = append(m.DroppedTools, &DroppedTool{})
 			if err := m.DroppedTools[len(m.DroppedTools)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 8900:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewlyOrdered", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NewlyOrdered = append(m.NewlyOrdered, &DroppedTool{})
+			if err := m.NewlyOrdered[len(m.NewlyOrdered)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -40562,6 +40749,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8900:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdMemoryUs", wireType)
+			}
+			m.IdMemoryUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdMemoryUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
