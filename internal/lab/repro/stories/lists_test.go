@@ -50,6 +50,7 @@ var slow = []string{
 	"new-url-forgets-what-a-standby-lacks",
 	"old-backup-hides-a-databases-loss",
 	"old-backup-releases-booked-stock",
+	"old-dump-exempts-a-standby",
 	"old-sdk-loses-its-child",
 	"old-worker-refunds-twice",
 	"one-401-spends-the-token-quota",
