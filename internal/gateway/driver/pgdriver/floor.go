@@ -63,16 +63,23 @@ func (d *Driver) proveOn(ctx context.Context, conn *pgconn.PgConn, floor driver.
 	return err
 }
 
-// Prove implements driver.Replicated. It also puts back a mark that a restore has removed.
+// Prove implements driver.Replicated. It also puts back the notes that a restore has replaced.
 func (d *Driver) Prove(ctx context.Context, deadline time.Time, floor driver.Floor) driver.Answer {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	var restored string
 	err := d.borrowBy(ctx, d.pool.Acquire, func(conn *pgconn.PgConn) error {
-		if _, err := exchange(ctx, conn, query{sql: restoredSQL, onRow: scan(&restored)}); err != nil || restored != "t" {
+		if _, err := exchange(ctx, conn, query{sql: restoredSQL, onRow: scan(&restored)}); err != nil {
 			return err
 		}
+		d.primary.extendSightings()
+		if restored != "t" {
+			return nil
+		}
 		if err := d.primary.keepMark(ctx, conn); err != nil {
+			return err
+		}
+		if err := d.primary.keepPrimaries(ctx, conn); err != nil {
 			return err
 		}
 		if err := addRestoreConstraint(ctx, conn); err != nil {

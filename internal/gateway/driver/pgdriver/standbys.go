@@ -17,12 +17,11 @@ import (
 //	a primary commits A, and A's mail goes out     its standby, which PostgreSQL by default does not wait for, is promoted without A
 //
 // It asks the hosts themselves, since no setting shows which standby is which host. Only two kinds of host need not have a commit:
-// a server that Sluice would refuse as a rival, and a primary that has been superseded. A row of sluice_progress names each host
-// that has been the primary. A successor inherits that row, and it is deleted once the host is seen to be a standby again.
+// a server that Sluice would refuse as a rival, and a primary that has been superseded. See superseded.go for the second kind.
 
 const (
 	// flushedSQL returns the end of all that has been committed, and the hosts that have been the primary.
-	flushedSQL = `SELECT pg_catalog.pg_current_wal_flush_lsn() - '0/0', ` + noteNameSQL + `
+	flushedSQL = `SELECT pg_catalog.pg_current_wal_flush_lsn() - '0/0', ` + noteNameSQL + `, ` + isOriginalSQL + `
 		FROM (SELECT) one LEFT JOIN sluice_progress ON starts_with(lane, 'primary at ')`
 	// receivedSQL says which run of a server answers, and how much it has on disk. That is NULL unless it is a standby.
 	receivedSQL = `SELECT extract(epoch FROM pg_catalog.pg_postmaster_start_time()), CASE WHEN pg_catalog.pg_is_in_recovery()
@@ -98,7 +97,8 @@ type host struct {
 	config *pgconn.Config
 	turn   chan *hostState // holds its state while nobody asks the host
 
-	standbyOf atomic.Value // the last run of a primary during which it has answered as a standby
+	standbyOf atomic.Value             // the last run of a primary during which it has answered as a standby
+	noted     atomic.Pointer[sighting] // of its original row, or nil
 }
 
 func (h *host) isStandbyOf(s server) bool { return h.standbyOf.Load() == s.started }
@@ -146,10 +146,12 @@ type logEnd struct {
 	server
 	flushed   uint64
 	primaries []string
+	restored  []string // such rows that a dump has brought
 }
 
 func (e logEnd) exempts(h *host) bool {
-	return slices.Contains(e.primaries, h.row) && !h.isStandbyOf(e.server)
+	wasPrimary := slices.Contains(e.primaries, h.row) || slices.Contains(e.restored, h.row) && h.noted.Load().holdsFor(e.server)
+	return wasPrimary && !h.isStandbyOf(e.server)
 }
 
 func (p *primary) readLogEnd(ctx context.Context, conn *pgconn.PgConn) (end logEnd, err error) {
@@ -158,7 +160,13 @@ func (p *primary) readLogEnd(ctx context.Context, conn *pgconn.PgConn) (end logE
 		return end, errOldServer
 	}
 	_, err = exchange(ctx, conn, query{sql: flushedSQL, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
-		end.flushed, end.primaries = parseNumber(c[0]), append(end.primaries, string(c[1]))
+		end.flushed = parseNumber(c[0])
+		switch string(c[2]) {
+		case "t":
+			end.primaries = append(end.primaries, string(c[1]))
+		case "f":
+			end.restored = append(end.restored, string(c[1]))
+		}
 	}})
 	return end, err
 }
@@ -184,7 +192,7 @@ func (p *primary) awaitStandbys(ctx context.Context, conn *pgconn.PgConn) error 
 			} else if found != itself {
 				continue
 			}
-			change = storeNote(h.row, 0)
+			change = notePrimary(h.row)
 		}
 		if _, err := exchange(ctx, conn, change, query{sql: flushOnlySQL}); err != nil {
 			return err
@@ -327,7 +335,7 @@ func (h *host) noteRoles(ctx context.Context, standbys []string) error {
 	if err := createOwnTables(ctx, conn); err != nil {
 		return err
 	}
-	queries := []query{storeNote(h.row, 0), {sql: flushOnlySQL}}
+	queries := []query{notePrimary(h.row), {sql: flushOnlySQL}}
 	for _, row := range standbys {
 		queries = append(queries, deleteNote(row))
 	}

@@ -49,17 +49,21 @@ func TestANewGatewayAwaitsAnOldPrimaryThatHasRejoined(t *testing.T) {
 	p := startPair(t)
 	rejoined := p.lineTo(p.standby)
 	row := "primary at " + rejoined.address
-	p.db.Run(t, "INSERT INTO sluice_progress (lane) VALUES ($1)", row)
+	p.db.Run(t, "INSERT INTO sluice_progress (lane, intent_id) VALUES ($1, txid_current())", row)
 	p.awaitHosts(p.db.Address, rejoined.address)
 	p.driver.Prove(t.Context(), soon(), driver.Floor{}) // and it commits nothing
 	p.await(func() bool { return p.db.Text(t, "SELECT count(*) FROM sluice_progress WHERE lane = $1", row) == "0" })
 	p.driver.Close()
 	rejoined.frozen.Store(p.standby)
 	p.awaitHosts(p.db.Address, rejoined.address)
-	p.await(func() bool {
-		answer := p.commitBriefly()
+	p.wantSecondHostAwaited()
+}
+
+func (l *lab) wantSecondHostAwaited() {
+	l.await(func() bool {
+		answer := l.commitBriefly()
 		if answer.Kind == driver.Done {
-			t.Fatal("a commit is confirmed without the standby")
+			l.Fatal("a commit is confirmed without the standby")
 		}
 		return strings.Contains(answer.Reason, "commits wait for host 2")
 	})
@@ -87,4 +91,39 @@ func TestAStandbyThatAdmitsNobodyNewStillConfirmsCommits(t *testing.T) {
 			p.wantConfirmed()
 		})
 	}
+}
+
+func TestARestoredDumpExemptsOnlyAHostThatWasExemptJustBefore(t *testing.T) {
+	p := startPair(t)
+	old := p.lineTo(p.db)
+	p.awaitHosts(p.standby.Address, old.address)
+	p.wantConfirmed()
+	dump := p.db.DumpSQL(t, "--clean", "--table=sluice_progress")
+	old.frozen.Store(p.db)
+	p.promote()
+	p.db = p.standby
+	restart := func() {
+		p.driver.Close()
+		p.awaitHosts(p.db.Address, old.address)
+	}
+	prove := func() {
+		p.await(func() bool { return p.driver.Prove(t.Context(), soon(), driver.Floor{}).Kind == driver.Done })
+	}
+	restore := func() {
+		prove()
+		p.must(p.db.Psql(t, strings.NewReader(dump)))
+		prove()
+	}
+
+	restart()
+	restore()
+	p.db.Run(t, "VACUUM FULL sluice_progress")
+	restart()
+	p.wantConfirmed()
+
+	p.db.Run(t, "DELETE FROM sluice_progress WHERE starts_with(lane, $1)", "primary at "+old.address) // another gateway has seen it return
+	restore()
+	p.wantSecondHostAwaited()
+	restart()
+	p.wantSecondHostAwaited()
 }
