@@ -35,6 +35,7 @@ var slow = []string{
 	"digest-covers-unlisted-effects",
 	"down-home-takes-every-slot",
 	"drain-aborts-slow-keyless-call",
+	"dump-without-own-tables-hides-a-loss",
 	"epochs-are-not-the-serial-order",
 	"finished-upgrade-is-not-on-disk",
 	"fresh-holds-undo-is-parked-as-late",
