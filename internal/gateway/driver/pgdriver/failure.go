@@ -24,6 +24,7 @@ const (
 	serializationFailure   = "40001"
 	insufficientPrivilege  = "42501"
 	datatypeMismatch       = "42804"
+	undefinedFunction      = "42883"
 	undefinedTable         = "42P01"
 	undefinedObject        = "42704"
 	notInPrerequisiteState = "55000"

@@ -60,6 +60,10 @@ func (d *Driver) proveOn(ctx context.Context, conn *pgconn.PgConn, floor driver.
 	if hasCode(err, internalError) {
 		closeConnection(conn)
 	}
+	if hasCode(err, undefinedFunction) || hasCode(err, undefinedTable) { // a proof names only Sluice's own
+		d.prepared.Store(false)
+		return errBehind
+	}
 	return err
 }
 
@@ -74,8 +78,9 @@ func (d *Driver) Prove(ctx context.Context, deadline time.Time, floor driver.Flo
 		}
 		d.primary.extendSightings()
 		if restored != "t" {
-			return nil
+			return d.checkOwnTables(ctx, conn, floor)
 		}
+		d.tablesMissed.Store(nil)
 		if err := d.primary.keepMark(ctx, conn); err != nil {
 			return err
 		}

@@ -46,7 +46,8 @@ type Driver struct {
 	exporting chan struct{}       // limits the sessions that Varies opens
 	canceller chan *pgconn.PgConn // holds that session (cancel.go), or nil, while nobody uses it
 
-	cancellerFailure atomic.Pointer[error] // of the canceller's last look, or nil if that worked
+	tablesMissed     atomic.Pointer[time.Time] // since when its own have been gone (restore.go), or nil
+	cancellerFailure atomic.Pointer[error]     // of the canceller's last look, or nil if that worked
 
 	secrets     *driver.Redactor // for errors: all that came from the environment
 	credentials *driver.Redactor // for results, which may well hold the name of the user or the host

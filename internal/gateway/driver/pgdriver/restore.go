@@ -3,8 +3,11 @@ package pgdriver
 import (
 	"context"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"sluice/internal/gateway/driver"
 )
 
 // A restore may load Sluice's rows before the user's, so a database that shows its floor may still be half empty. Otherwise:
@@ -23,7 +26,28 @@ const (
 	// lacksConstraintSQL is true if the tables are as 0.3.0 made them, and the role may alter them.
 	lacksConstraintSQL = `SELECT bool_and(pg_has_role(relowner, 'USAGE'))
 		AND bool_or(NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND conname = 'sluice_restore')) ` + ownTablesSQL
+	// leftOutSQL is true if a table of Sluice's is missing although some table has an index, which a restore drops first and makes last.
+	leftOutSQL = `SELECT count(*) < 2 AND EXISTS (SELECT FROM pg_class WHERE oid >= 16384 AND relkind = 'i' AND relnamespace <> 'pg_toast'::regnamespace) ` + ownTablesSQL
+	// leftOutAfter lets a restore drop and make Sluice's tables beside indexed ones that are not in its dump.
+	leftOutAfter = time.Second
 )
+
+// checkOwnTables fails with errBehind if a database with a history has been restored from a dump that lacks Sluice's tables.
+// An empty database passes, since it may await a dump that has them.
+func (d *Driver) checkOwnTables(ctx context.Context, conn *pgconn.PgConn, floor driver.Floor) error {
+	var leftOut string
+	if _, err := exchange(ctx, conn, query{sql: leftOutSQL, onRow: scan(&leftOut)}); err != nil || leftOut != "t" {
+		d.tablesMissed.Store(nil)
+		return err
+	}
+	since, now := d.tablesMissed.Load(), time.Now()
+	d.tablesMissed.CompareAndSwap(nil, &now)
+	if since == nil || now.Sub(*since) < leftOutAfter || len(d.underOwnName().proofOf(floor)) == 0 {
+		return nil
+	}
+	d.prepared.Store(false)
+	return errBehind
+}
 
 // addRestoreConstraint does nothing while another session uses the tables for long, as pg_dump does.
 func addRestoreConstraint(ctx context.Context, conn *pgconn.PgConn) error {

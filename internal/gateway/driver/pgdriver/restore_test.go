@@ -156,3 +156,40 @@ func TestALaneOrAVoteThatIsClosedBeforeItHasARowTakesNoIntent(t *testing.T) {
 		r.wantAnswer(batch, driver.Mismatch, "closed")
 	})
 }
+
+func TestADatabaseThatIsRestoredWithoutOurTablesIsBehind(t *testing.T) {
+	floor := driver.Floor{Lanes: map[string]uint64{"cluster/s/1": 1}}
+	restore := func(l *lab) {
+		l.start("CREATE TABLE wallets (n int PRIMARY KEY)", statement("pay", "irreversible", "INSERT INTO wallets VALUES (1)", ""))
+		l.wantConfirmed()
+		l.db.Run(l, "DROP TABLE sluice_calls, sluice_progress, sluice_verdicts; DROP FUNCTION sluice_unexpected")
+	}
+	pay := func(l *lab, floor driver.Floor) driver.Answer {
+		call := l.call("pay", "{}").Call
+		call.Key, call.Floor = "payment", floor
+		return l.driver.Send(l.Context(), soon(), call)
+	}
+	replay := func(l *lab) {
+		if answer := pay(l, driver.Floor{}); answer.Kind != driver.Done {
+			l.Fatalf("once the loss is named, a statement gets %v", answer)
+		}
+	}
+	runAll(t, map[string]func(*lab){
+		"at a statement": func(l *lab) {
+			restore(l)
+			if answer := pay(l, floor); !answer.Behind {
+				l.Fatalf("a statement gets %v", answer)
+			}
+			replay(l)
+		},
+		"while idle": func(l *lab) {
+			restore(l)
+			l.await(func() bool { return l.driver.Prove(l.Context(), soon(), floor).Kind == driver.Mismatch })
+			l.db.Run(l, "ALTER TABLE wallets DROP CONSTRAINT wallets_pkey")
+			if answer := l.driver.Prove(l.Context(), soon(), floor); answer.Kind != driver.Retry {
+				l.Fatalf("early in a restore, a proof gets %v", answer)
+			}
+			replay(l)
+		},
+	})
+}
