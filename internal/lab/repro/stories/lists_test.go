@@ -35,6 +35,7 @@ var slow = []string{
 	"digest-covers-unlisted-effects",
 	"down-home-takes-every-slot",
 	"drain-aborts-slow-keyless-call",
+	"dump-and-restart-make-a-standby-a-rival",
 	"dump-without-own-tables-hides-a-loss",
 	"epochs-are-not-the-serial-order",
 	"finished-upgrade-is-not-on-disk",
