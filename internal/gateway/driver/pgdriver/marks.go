@@ -56,6 +56,7 @@ func (p *primary) proposeMark(ctx context.Context, conn *pgconn.PgConn, found *w
 		told.Number = uint32(parseNumber(c[0]))
 	}})
 	if err == nil {
+		p.sharedMarks.Store(found.Server, markName(told))
 		err = p.storeMark(ctx, conn, told, fresh)
 	} else if causeOf(err) != causeSession {
 		err = nil
@@ -97,7 +98,14 @@ func (p *primary) keepMark(ctx context.Context, conn *pgconn.PgConn) error {
 	if present.timeline.GetMark() == 0 || present.started != preparedOn(conn).server {
 		return nil
 	}
-	name, mark := markName(present.timeline), present.timeline.Mark
-	_, err := exchange(ctx, conn, query{sql: correctMarkSQL, params: texts(name, number(mark))}, storeNote(name, mark), query{sql: flushOnlySQL})
+	names, mark := []string{markName(present.timeline)}, present.timeline.Mark
+	if shared, ok := p.sharedMarks.Load(present.started); ok { // the next start takes its mark from that row
+		names = append(names, shared.(string))
+	}
+	queries := []query{{sql: flushOnlySQL}}
+	for _, name := range names {
+		queries = append(queries, query{sql: correctMarkSQL, params: texts(name, number(mark))}, storeNote(name, mark))
+	}
+	_, err := exchange(ctx, conn, queries...)
 	return err
 }

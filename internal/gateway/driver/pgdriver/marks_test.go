@@ -25,10 +25,16 @@ func TestAServerThatHidesItsIdentifierKeepsItsMarkAcrossStarts(t *testing.T) {
 		if err := p.mark(t.Context(), conn, found); err != nil || found.timeline.Mark == 0 {
 			t.Fatalf("the server has no mark: %v", err)
 		}
+		p.server, preparedOn(conn).server = found, start
 		return found.timeline.Mark
 	}
 	if markOf("1") != markOf("2") {
 		t.Error("a standby that has missed the restart would be taken for a rival")
+	}
+	before := markOf("2")
+	db.Run(t, "TRUNCATE sluice_progress") // as a dump from before the promotion does
+	if err := p.keepMark(t.Context(), conn); err != nil || markOf("after a restore") != before {
+		t.Errorf("a restored dump has given the next start a new mark: %v", err)
 	}
 	db.Run(t, "ALTER FUNCTION pg_catalog.pg_walfile_name RENAME TO unsupported")
 	if markOf("3") == markOf("4") {

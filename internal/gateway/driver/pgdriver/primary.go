@@ -50,13 +50,14 @@ func (s server) precedes(other server) bool {
 
 // primary is the server that a driver uses, and the driver's sockets.
 type primary struct {
-	service    string
-	config     *pgconn.Config // of a plain connection, which is of no term
-	pooler     poolerCheck
-	startWatch func()
-	hosts      []*host                     // if the url has several (standbys.go)
-	waits      atomic.Pointer[func() bool] // whether commits wait for those
-	proves     atomic.Pointer[func() bool] // see driver.Replicator
+	service     string
+	config      *pgconn.Config // of a plain connection, which is of no term
+	pooler      poolerCheck
+	startWatch  func()
+	hosts       []*host                     // if the url has several (standbys.go)
+	waits       atomic.Pointer[func() bool] // whether commits wait for those
+	proves      atomic.Pointer[func() bool] // see driver.Replicator
+	sharedMarks sync.Map                    // a server's start to the name of the mark that it shares with other starts (marks.go)
 
 	mu        sync.Mutex
 	server    server
