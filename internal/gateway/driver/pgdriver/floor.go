@@ -60,19 +60,31 @@ func (d *Driver) proveOn(ctx context.Context, conn *pgconn.PgConn, floor driver.
 	if hasCode(err, internalError) {
 		closeConnection(conn)
 	}
+	if hasCode(err, undefinedFunction) || hasCode(err, undefinedTable) { // a proof names only Sluice's own
+		d.prepared.Store(false)
+		return errBehind
+	}
 	return err
 }
 
-// Prove implements driver.Replicated. It also puts back a mark that a restore has removed.
+// Prove implements driver.Replicated. It also puts back the notes that a restore has replaced.
 func (d *Driver) Prove(ctx context.Context, deadline time.Time, floor driver.Floor) driver.Answer {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	var restored string
 	err := d.borrowBy(ctx, d.pool.Acquire, func(conn *pgconn.PgConn) error {
-		if _, err := exchange(ctx, conn, query{sql: restoredSQL, onRow: scan(&restored)}); err != nil || restored != "t" {
+		if _, err := exchange(ctx, conn, query{sql: restoredSQL, onRow: scan(&restored)}); err != nil {
 			return err
 		}
+		d.primary.extendSightings()
+		if restored != "t" {
+			return d.checkOwnTables(ctx, conn, floor)
+		}
+		d.tablesMissed.Store(nil)
 		if err := d.primary.keepMark(ctx, conn); err != nil {
+			return err
+		}
+		if err := d.primary.keepPrimaries(ctx, conn); err != nil {
 			return err
 		}
 		if err := addRestoreConstraint(ctx, conn); err != nil {
