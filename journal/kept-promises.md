@@ -83,3 +83,15 @@ So a lane can take little more than half as many promises as before. We keep the
 - Without a superuser there is no event trigger, and a migration must drain of its own accord.
 - A record that nearly every booking reads is nearly always kept. Another program can drain the promises before it writes there.
 - A promise is refused near the end of its table's sequences (`TestASequenceCannotRunOutBetweenThePasses`). No rule can stop a program that takes a million numbers, or calls `setval`, during one call.
+
+## The cost under load
+
+`refusing-carrier.toml --for 25s --scale 0.33` offers 1,000 orders a second. The two builds ran in turn on a quiet machine of 32 cores. No run had a failed workflow or a violation.
+
+| | ae0300e5 | 9f8f26dd |
+| --- | --- | --- |
+| median added wait | 108, 105, 107 ms | 47, 7.9, 43 s |
+| p99 | 215, 134, 136 ms | 51, 8.5, 46 s |
+| log commands for each commit | 6.8, 6.7, 6.8 | 38.7, 8.1, 31.0 |
+
+This is the cost of all of level 5's fixes together. We had guessed from single statements that it would be a factor of two. The commands suggest that the overload also feeds itself.

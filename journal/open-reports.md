@@ -21,6 +21,7 @@ One thing was seen and not traced. A `get` was twice repaired to an outdated val
 | name | what is reported |
 | --- | --- |
 | [two-databases-meets-deadlines](bugs/unnamed-rows-convoy.md) | On a busy host, nothing accounted for 57 deadlines among the 16,752 workflows of the trial `two_databases` |
+| refusing-carrier-collapses | At [a third of the load](kept-promises.md#the-cost-under-load) that 0.3.0 carried, orders with a deciding call wait for up to 50 s |
 | row-and-balance-never-true-together | Another program moves money between a row and an account and back, and a workflow commits having seen both full |
 | real-day-collapses, peak-day-collapses | [A host that is short of CPU](bugs/overfull-database-collapses.md#what-is-not-shown) commits less when it is offered more. The peak day has not been run again |
 | job-queue-gets-a-tenth, wide-claims-exceed-their-tenth | Rests give a queue too little time, or writers |

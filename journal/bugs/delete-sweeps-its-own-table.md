@@ -1,6 +1,6 @@
 # delete-sweeps-its-own-table: a delete still takes a committed child that only a snapshot has looked for
 
-**Open.** Found by a model that tested the fixes from outside.
+**Fixed.** Found by a model that tested the fixes from outside.
 
 A snapshot found no draft in a folder, and another workflow saved one. The caller got the folder and deleted it. That committed, and the draft, a row of the same table, was gone.
 It happens with `ON DELETE CASCADE` if the snapshot's read is a `get` of the child. It happens with a SQL read if a trigger deletes the children. This is what remains of [get-clears-a-deletes-cascade](get-clears-a-deletes-cascade.md).
@@ -10,6 +10,8 @@ It happens with `ON DELETE CASCADE` if the snapshot's read is a `get` of the chi
 **Cause.** `needsTables` in `gateway/run/independent.go` is false for a delete and a read of one collection, so nobody asks for the cascades. By reading, a search has the same gap.
 `cascadesInto` assumes on purpose that a trigger leaves the rest of its own table alone, which that page does not say. 341ee262 has both too.
 
-**Proposed rule.** Ask for every delete's cascades. A trigger that fires on a delete and is not confined reaches its own table too.
+**Fix.** A delete's own table is judged like any other that its cascades or triggers may reach.
 
-**Test.** The script of this name.
+**Test.** The script of this name, which CI plays.
+
+**Cost.** If a table's delete trigger does more than log, a worker must repeat its snapshot's list before it deletes a row of it.

@@ -142,6 +142,7 @@ func (t Text) Assigned() (names []string) {
 	if !t.startsWith("update") || t.Change() == nil {
 		return nil
 	}
+	t, _ = t.cut("returning")
 	for _, rest := t.cut("set"); len(rest) > 0; _, rest = rest.cut(",") {
 		columns, _ := rest.cut("=")
 		for i, token := range columns { // such as a, a[1], a.b or (a, b)

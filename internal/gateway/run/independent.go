@@ -89,21 +89,17 @@ func (c *Call) isSQL() bool {
 
 // needsTables reports whether the names of resources cannot settle how a write stands to a read.
 func needsTables(c, read *Call) bool {
-	return c.Tool.Service.Name == read.Tool.Service.Name && (c.isSQL() || read.isSQL() || c.Tool.Deletes() && c.Tool.Records != cmp.Or(read.Tool.Searches, read.Tool.Records))
+	return c.Tool.Service.Name == read.Tool.Service.Name && (c.isSQL() || read.isSQL() || c.Tool.Deletes())
 }
 
 // cascadesInto reports whether the delete of a record may take with it other rows, which a snapshot's read has used.
-// A trigger is taken to leave the rest of its own table alone, or no worker could delete a job that it has picked from a list.
 func (t *Attempt) cascadesInto(c *Call, read *snapshotRead) bool {
 	if read.Call == nil || !c.Tool.Deletes() || !t.mayShareTables(c, read.Call) {
 		return false
 	}
 	written, used := t.reaches[c.Tool.Name], t.reaches[read.Tool.Name]
-	if !used.Known {
-		return !written.Known || len(written.Cascades) > 0
-	}
-	return slices.ContainsFunc(used.Tables, func(table string) bool {
-		return slices.Contains(written.Cascades, table) || !written.Known && table != tableOf(c.Tool.Records)
+	return !written.Known || slices.ContainsFunc(written.Cascades, func(table string) bool {
+		return !used.Known || slices.Contains(used.Tables, table)
 	})
 }
 

@@ -40,7 +40,7 @@ func (t *Attempt) seenBy(c *Call, read *catalog.Call) seenRead {
 	seen := seenRead{call: t.runner.signRead(read), tool: c.asked.tool}
 	seen.found, _ = t.foundBy(c)
 	if l := t.opaqueReads[t.name(c)]; l != nil && l.result != nil {
-		seen.values = valuesIn(append(parametersOf(read), gjson.GetBytes(l.result.Value, "rows")))
+		seen.values = valuesIn(read.Resources, append(parametersOf(read), gjson.GetBytes(l.result.Value, "rows")))
 	}
 	if len(read.Arguments) <= maxSeenArguments {
 		seen.arguments = string(read.Arguments)

@@ -18,14 +18,19 @@ import (
 // maxSeenValues bounds a token. A read with more may have shown any key.
 const maxSeenValues = 4096
 
-// seenValues are the checksums, in order, of the strings and numbers in a read's parameters and result.
+// seenValues are the checksums, in order, of the strings and numbers in a read's resources, parameters and result.
 type seenValues struct {
 	listed bool
 	sums   []uint32
 }
 
-func valuesIn(documents []gjson.Result) seenValues {
+func valuesIn(resources []string, documents []gjson.Result) seenValues {
 	var sums []uint32
+	for _, resource := range resources {
+		for _, segment := range strings.Split(resource, "/")[1:] {
+			sums = append(sums, checksum(segment))
+		}
+	}
 	var add func(_, value gjson.Result) bool
 	add = func(name, value gjson.Result) bool {
 		if name.Type == gjson.String {

@@ -19,14 +19,17 @@ import (
 const writtenSQL = `WITH RECURSIVE written (oid, cascaded) AS (
 		SELECT to_regclass(nullif($1, ''))::oid, false
 		UNION SELECT relation, false FROM pg_locks WHERE pid = pg_backend_pid() AND relation >= 16384 AND mode NOT IN ('AccessShareLock', 'RowShareLock')
-		UNION SELECT conrelid, true FROM written JOIN pg_constraint ON contype = 'f' AND (confupdtype NOT IN ('a', 'r') OR $2::bool AND confdeltype NOT IN ('a', 'r'))
+		UNION SELECT conrelid, true FROM written JOIN pg_constraint ON contype = 'f' AND (confupdtype NOT IN ('a', 'r') AND ` + mayUpdateSQL + ` OR $2::bool AND confdeltype NOT IN ('a', 'r'))
 			AND coalesce(pg_partition_root(confrelid), confrelid) = coalesce(pg_partition_root(written.oid), written.oid))
 	SELECT coalesce(json_agg(json_build_object('Root', ` + rootNameSQL + `, 'Name', c.oid::regclass::text, 'Cascaded', cascaded, 'IsView', relkind = 'v',
-		'Triggers', EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND NOT tgisinternal AND NOT ` + ownTriggerSQL + `),
+		'Triggers', EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND (tgtype & 8 <> 0 OR ` + mayUpdateSQL + `) AND NOT tgisinternal AND NOT ` + ownTriggerSQL + `),
 		'Opaque', NOT (relkind IN ('p', 'v') OR relkind = 'r' AND NOT relhassubclass)
 			OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid AND ev_type <> '1')
 			OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (ARRAY` + partitionsSQL + `) AND tgparentid = 0 AND NOT tgisinternal AND NOT ` + ownTriggerSQL + `))), '[]')
 	FROM written JOIN pg_class c USING (oid)`
+
+// mayUpdateSQL is false for the table of a record that is deleted.
+const mayUpdateSQL = `(cascaded OR $1 = '' OR NOT $2::bool)`
 
 type writtenTable struct {
 	Root, Name                         string
