@@ -21,6 +21,8 @@ One thing was seen and not traced. A `get` was twice repaired to an outdated val
 | name | what is reported |
 | --- | --- |
 | [two-databases-meets-deadlines](bugs/unnamed-rows-convoy.md) | On a busy host, nothing accounted for 57 deadlines among the 16,752 workflows of the trial `two_databases` |
+| seed 50000000301450 | A workflow is told that a ticket will never be made, and it has been |
+| seeds 50000000300238, 50000000301252, 50000000301752, 50000000304530, 50000000305294 and 50000000305744 | A replay parks a workflow because a tool that it only read with has changed |
 | refusing-carrier-collapses | At [a third of the load](kept-promises.md#the-cost-under-load) that 0.3.0 carried, orders with a deciding call wait for up to 50 s |
 | row-and-balance-never-true-together | Another program moves money between a row and an account and back, and a workflow commits having seen both full |
 | real-day-collapses, peak-day-collapses | [A host that is short of CPU](bugs/overfull-database-collapses.md#what-is-not-shown) commits less when it is offered more. The peak day has not been run again |
@@ -41,3 +43,18 @@ One thing was seen and not traced. A `get` was twice repaired to an outdated val
 | the tests of idle attempts and heartbeats | A real lack of CPU |
 | `TestASlowLaneNamesTheOldSnapshot` | A lane that folds |
 | B4, and admission's first wave | The first has no rule, and the second a bound of 150 ms where it had 100 |
+
+## What the latest fixes have left
+
+Their entries have the details. None has a test.
+
+| of | what remains |
+| --- | --- |
+| [old-id-runs-again](bugs/old-id-runs-again.md) | An upgraded cluster keeps the bug until `id_memory` is set, and any cluster has it after that time |
+| [renewed-token-parks-a-refusal](bugs/renewed-token-parks-a-refusal.md) | If a token ends between a proxy's two copies of a request, a later bare 400 hides the effect |
+| [restore-shows-a-promised-rows-old-value](bugs/restore-shows-a-promised-rows-old-value.md) | SQL reads and searches still see the old value |
+| [committed-statement-starves-behind-readers](bugs/committed-statement-starves-behind-readers.md) | Overlapping calls of over a minute can still starve it |
+| [swapped-nulls-charge-twice](bugs/swapped-nulls-charge-twice.md) | By reading, catalog tools, MCP and TypeScript still make both calls |
+| [insert-hides-a-functions-overwrite](bugs/insert-hides-a-functions-overwrite.md), [snapshot-put-revives-a-deleted-row](bugs/snapshot-put-revives-a-deleted-row.md) | A stale write passes if it names no key that the snapshot has shown |
+| [purchase-waits-behind-its-own-writes](bugs/purchase-waits-behind-its-own-writes.md) | Fourteen quick writes before a purchase are refused, which 0.3.0 committed |
+| the simulator | Second readers found three checks weaker: consent and claims after a lost attempt, and the excuse for [a database that is only read](bugs/promise-ignores-a-database-it-only-reads.md) |

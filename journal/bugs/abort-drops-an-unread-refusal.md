@@ -13,3 +13,5 @@ A workflow charges and books. The booking is refused and given up, and its stage
 **Test.** The script of this name, which CI plays.
 
 **Cost.** None.
+
+**The attempt to break it,** by a model that had not written it. Ran sluice abort twice in a row. The first told the refusal, and the stage stayed parked after both.

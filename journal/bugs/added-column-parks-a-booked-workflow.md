@@ -11,3 +11,5 @@ Orders have an audit trigger that copies `NEW.*`. During a booking, a migration 
 **Test.** `TestAMigrationCannotBreakAPromise`, which had asserted that the column is let through, and `admitted/added-column-parks-a-booked-workflow.py`.
 
 **Cost.** Where any guarded table has a trigger, every new column of a guarded table needs a drain.
+
+**The attempt to break it,** by a model that had not written it. During a booking with a read-back, added nullable columns named like Sluice's aliases, and one that made its SQL read ambiguous: it committed. A column with a default was refused.

@@ -15,3 +15,5 @@ Neither asks whether the snapshot's read used that table. It turns off both `sha
 **Test.** `TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, and the script of this name.
 
 **Cost.** None measured.
+
+**The attempt to break it,** by a model that had not written it. A get of the customer after a joined list, and after a joined read of one row, did not let the stale balance be written.

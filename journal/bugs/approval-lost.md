@@ -23,3 +23,5 @@ The scripts `approval_outlives_a_lost_attempt` and `shipper/approval_lost.py`. T
 ## Cost
 
 The next attempt makes its reversible calls anew. If its effects quote their new ids, the person is rightly asked again.
+
+**The attempt to break it,** by a model that had not written it. After a worker was killed in three approved repairs, the same effects committed, a changed amount was asked again, and an aborted one failed.

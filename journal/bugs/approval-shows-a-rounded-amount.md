@@ -18,3 +18,5 @@ A question that a program builds from a single float of the graph's state still 
 ## Tests
 
 `test_a_person_approves_the_amounts_that_the_tool_gets` in sdk/python/tests/test_agent_values.py.
+
+**The attempt to break it,** by a model that had not written it. HumanInTheLoopMiddleware showed all of 12345678901234567.89. When another tool in the same turn, which needed no approval, had arguments that round alike, the question had that tool's digits: 1.123456789012345671 was approved and 1.123456789012345679 paid.

@@ -24,3 +24,5 @@ An append writes the defaults of the list's old items too, as in 0.3.0.
 
 sdk/python/tests/test_kept.py, and "an item keeps its stored text" in sdk/typescript/test/fidelity.test.ts.
 The script is internal/lab/repro/scripts/clients/backfill_of_a_list_is_not_stored.py.
+
+**The attempt to break it,** by a model that had not written it. Items that lacked a default were stored unsorted, and rewritten through a type that sorts them in Python and TypeScript, and through a frozenset in Python. No item got another's member, and the set's defaults were stored.

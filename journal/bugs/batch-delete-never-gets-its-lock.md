@@ -22,3 +22,5 @@ By reading, one wait remains. A locking `SELECT`, or a role with grants only on 
 **Test.** `TestAStatementThatMayChooseItsRowsGetsItsLocks`, in the lane and outside it, and `record/batch_delete_never_gets_its_lock.py`.
 
 **Cost.** Sluice's scans of a large table no longer share their reads from disk with other scans. That was not measured.
+
+**The attempt to break it,** by a model that had not written it. Five batch deletes in a table of 60,000 rows (ORDER BY random(), a ctid array, FOR UPDATE OFFSET FETCH, SKIP LOCKED, NOWAIT LIMIT OFFSET), with no rival. Each committed and took exactly 100 rows.

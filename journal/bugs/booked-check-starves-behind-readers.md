@@ -15,3 +15,5 @@ A busy second pass keeps no new promise waiting. 0.3.0 has no guard, and applies
 **Test.** `TestWhatAPromiseHasReadIsKept`, and `record/booked_check_starves_behind_readers.py`.
 
 **Cost.** A promise that has read `updated_at` does not keep it from a hold. A program that writes `held`, against the manual, passes the guard.
+
+**The attempt to break it,** by a model that had not written it. With a stock trigger that touches the product which the others read, the booked check still waited after 40 s (holds-trigger-starves-behind-readers).

@@ -13,3 +13,5 @@ ae0300e5 has it too.
 **Test.** `TestAPurchaseThatLeftAndThenLostItsHoldIsInDoubt`, and the script `connectors/bought_seat_is_parked_as_refused.py`.
 
 **Cost.** If a new hold is granted, the purchase may not have used it. So others wait on its resources until that hold must have run out, as after a lost answer.
+
+**The attempt to break it,** by a model that had not written it. A 429's Retry-After outlasted the hold, and the venue granted another in a 300 KB answer. The purchase was made on the new hold, and nothing was parked.

@@ -27,3 +27,5 @@ The state machine's script `busy_key_leaves_half_of_the_slots`, and `TestTheLogI
 ## What it cost
 
 Up to half of `concurrency` fewer of one key's calls may wait before more are refused. The log looks at each such queue after every command.
+
+**The attempt to break it,** by a model that had not written it. 30 calls for a key that got only 429s with Retry-After 30, at concurrency 16. Another key's calls took 0.2 s, the service's own time.

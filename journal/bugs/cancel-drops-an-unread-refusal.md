@@ -14,3 +14,5 @@ If the cancellation comes a moment before the refusal, the booking is parked. Th
 **Test.** The script of this name, which CI plays.
 
 **Cost.** One more command for the operator.
+
+**The attempt to break it,** by a model that had not written it. Cancelling a running stage parked it, and a second cancellation ended it. One sluice abort did both and showed no refusal: abort-drops-an-unread-refusal.

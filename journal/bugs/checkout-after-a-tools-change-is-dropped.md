@@ -27,3 +27,5 @@ A repeat that follows any change may read the first call's records again.
 The rows from "a checkout is repeated" on, in sdk/scenarios/testdata/repeats.json, which all four adapters play.
 `test_the_workflows_own_write_between_two_runs_of_a_conversation_is_a_change`.
 The script is internal/lab/repro/scripts/clients/checkout_after_a_tools_change_is_dropped.py.
+
+**The attempt to break it,** by a model that had not written it. In three Python adapters a second checkout aborted after a raw put, and when it had read its cart with a tool. But a true repeat now aborts if the first call's own tool changed what it read (own-change-aborts-a-repeat), and a deposit that reads with a tool is made twice (read-tools-deposit-is-made-twice).

@@ -24,3 +24,5 @@ A gateway adds the constraint to tables of 0.3.0 if its role owns them. A restor
 **Cost.** One query of `pg_class` in each transaction, which tries two advisory locks. A first version kept those, and `TestAScriptResetsAfterAnyCodeThatNeedsIt` found them. A statement with no floor makes one more round trip. Neither was measured.
 
 **The attempt to break it,** by a model that had not written it. Committed while pg_restore --clean was building a secondary index. Broken: commit-before-a-restores-triggers.
+
+**Another attempt,** by another such model. Tables of 0.3.0 worked with a role that does not own them, also with a gateway of 0.3.0 put back; such a role then loses a commit in a data-only restore, as the changelog says. Reads, a SQL snapshot, a decline, a take and a booking all waited for a paused restore. A dump that lacks Sluice's tables: dump-without-own-tables-hides-a-loss.

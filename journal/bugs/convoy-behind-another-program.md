@@ -12,3 +12,5 @@ To drop the claims for good would starve a search that workflows disturb too, be
 **Test.** `reader_gives_way_to_another_program`.
 
 **Cost.** Those who pass may make that one run stale. Several such readers still take their four runs one after another.
+
+**The attempt to break it,** by a model that had not written it. Another program changed two rows for 7 s under one slow declining reader. Its answer was consistent, and adders took at most 1.1 s.

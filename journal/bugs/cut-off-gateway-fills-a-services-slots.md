@@ -13,3 +13,5 @@
 **Test.** The state machine's script `cut_off_gateway_leaves_half_of_the_slots`, and `TestTheLogIsToldWhatACallMayWaitForInItsSlot`. No test cuts a real route.
 
 **Cost.** While a service is down for all gateways, calls are refused as `OVERLOADED` after 4.5 times `concurrency`, and not 5.
+
+**The attempt to break it,** by a model that had not written it. A second gateway had a closed port for the service, and 40 calls, spaced or at once. The first gateway's calls took under 0.1 s.

@@ -13,3 +13,5 @@
 **Test.** The script of this name, which CI plays.
 
 **Cost.** One more step in a decline for each row that it has added to.
+
+**The attempt to break it,** by a model that had not written it. Ran its story with a negative balance, and with a positive one in a column whose default is positive. Both ended with no such account.

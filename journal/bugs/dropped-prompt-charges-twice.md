@@ -24,3 +24,5 @@ An earlier entry said that no rule could tell this loop from one over two orders
 ## Cost
 
 A loop over tasks within one node aborts if two tasks make a call with the same arguments. A forgetful loop that asks from two different nodes, or changes an argument, still passes for two tasks.
+
+**The attempt to break it,** by a model that had not written it. A forgetful loop in a LangGraph entrypoint aborted. It charged twice when it asked its model in a task: see loop-of-tasks-charges-twice.

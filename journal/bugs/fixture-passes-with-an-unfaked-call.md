@@ -11,3 +11,5 @@
 **Test.** Python's and TypeScript's tests of an unfaked call that is still owed, and the script `connectors/fixture_passes_with_an_unfaked_call.py`.
 
 **Cost.** One more query for each test. While any effect is parked, one that waits behind another is not judged, since it may never be sent.
+
+**The attempt to break it,** by a model that had not written it. In Python a submitted workflow owed an unfaked function behind a slow fake, and the test failed. It passed when both were faked, and when the first fake refused.

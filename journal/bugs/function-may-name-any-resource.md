@@ -14,3 +14,5 @@ The first version forgot gateways without tokens, and refused every function wit
 **Test.** `TestANarrowTokenNamesNoResourceByDefault`, and the script `connectors/function_may_name_any_resource.py`.
 
 **Cost.** A narrow token whose functions name resources needs `resources` before the upgrade. Its file still loads.
+
+**The attempt to break it,** by a model that had not written it. Narrow tokens with and without resources were refused another family, a templated first segment and a mixed list.

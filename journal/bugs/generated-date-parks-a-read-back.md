@@ -15,3 +15,5 @@ To refuse every read-back of a varying value would be simpler, but an order with
 **Test.** `TestAReadBackIsNotPromisedApartFromItsRow`, and `record/generated_date_parks_a_read_back.py`.
 
 **Cost.** Such a workflow is refused before its call, also if one trigger sets the two columns independently.
+
+**The attempt to break it,** by a model that had not written it. Read back a column generated from a configured now(), an unconfigured serial and an unconfigured domain default. Each was refused before the call, but by the check of varying read-backs, so the new rule itself was not reached.

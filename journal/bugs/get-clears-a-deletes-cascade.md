@@ -14,3 +14,5 @@ The same happens if a trigger deletes the children, or if a function has counted
 **Test.** `TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, and the script of this name.
 
 **Cost.** Such a delete fails if the read has changed, unless the run repeats that read.
+
+**The attempt to break it,** by a model that had not written it. Ran list, get and delete on five kinds of table, and two deletes of children in the same table. Found notify-trigger-fails-a-picked-job and delete-sweeps-its-own-table.

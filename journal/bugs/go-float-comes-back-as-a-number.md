@@ -17,3 +17,5 @@ A value with a number of 16 digits or more is marshalled twice. Where the expone
 ## Tests
 
 `TestALargeFloatInAnAnyComesBackAsThatFloat` in client.
+
+**The attempt to break it,** by a model that had not written it. Large floats in an any field, a []any and a map came back from a record as float64, beside exact ids. An item of a []float64 held in an any still came back as a json.Number.

@@ -26,3 +26,5 @@ The script `operators_abort_runs_no_handler`.
 ## Cost
 
 None was found. If the worker of an unheard attempt dies before its release, the submission still starts again.
+
+**The attempt to break it,** by a model that had not written it. No handler ran after sluice abort of a raced workflow or a running stage. The command refuses an attempt that has only read, so neither of the fix's two interleavings was reached.

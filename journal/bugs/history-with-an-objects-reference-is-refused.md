@@ -21,3 +21,5 @@ To rewrite it anywhere would store words for a tracking number, in a program tha
 
 `test_a_placeholder_in_an_object_is_explained_whatever_is_beside_it` and `test_a_tools_object_is_history_only_within_a_message` in sdk/python/tests/test_agent_values.py, and sdk/typescript/test/held.test.ts.
 The script is internal/lab/repro/scripts/clients/history_with_an_objects_reference_is_refused.py.
+
+**The attempt to break it,** by a model that had not written it. Three Python adapters stored histories whose dict had its reference in a nested model, or in a list beside a Decimal. A result that is itself a list or a model was refused, which is a recorded cost.

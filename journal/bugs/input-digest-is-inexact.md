@@ -25,3 +25,5 @@ To store only the new digest of an input was rejected. A gateway that had not ye
 
 Each Begin and Submit normalizes and signs its input twice, and each of an attempt's commands and its outcome have 11 more bytes. That was not timed.
 An id from before `upgrade finish` keeps the old comparison. So does the SDKs' own check of a commit that answers an abort.
+
+**The attempt to break it,** by a model that had not written it. Eight pairs of inputs and signals: other spellings and orders were equal, numbers that differ beyond a float's precision differed, and lone surrogates were refused.

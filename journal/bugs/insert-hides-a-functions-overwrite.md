@@ -13,3 +13,5 @@ A snapshot read 100, and a rival added 50. The caller ran `INSERT INTO journal S
 **Test.** `TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, and the script of this name.
 
 **Cost.** None measured.
+
+**The attempt to break it,** by a model that had not written it. The first story fails rightly. With a literal segment in the resource the deposit is lost: literal-segment-hides-an-overwrite. It is lost too if the insert names only a new journal key, as documented.

@@ -23,3 +23,5 @@ A restored row takes the place of its note, as it takes that of a closed row und
 **Test.** `TestAJointCommitLeavesNoKeyOfADumpInAnEmptyDatabase` empties the coordinator, the participant, and both. `TestALaneOrAVoteThatIsClosedBeforeItHasARowTakesNoIntent` checks the note. The script is `admitted/joint-commit-spoils-a-restore.py`.
 
 **Cost.** Up to three more round trips when a lane opens a session in a participant.
+
+**The attempt to break it,** by a model that had not written it. Ran its story once with the emptied service renamed to sort last. The replay left 111 of stock for 111 of money.

@@ -14,3 +14,5 @@ In the other order all is well. This brings back [cancel-after-a-restore-lies-to
 **Test.** `TestASubmissionThatIsParkedAgainMayStillHaveCommitted`, and the script of this name.
 
 **Cost.** None.
+
+**The attempt to break it,** by a model that had not written it. After the give-up, a second backup and restore still allowed done, and a cancel gave the join PENDING and not FAILED. Held.

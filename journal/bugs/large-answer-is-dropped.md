@@ -16,3 +16,5 @@ No workflow or stage is shown an excerpt, since it would pass for the whole answ
 **Test.** `TestAnAnswerThatIsTooLongToKeepStillFillsAMailAPurchaseAndAnUndo`, `TestAnExcerptHasJustWhatItsPathsFind`, and the script `connectors/large_answer_is_dropped.py`.
 
 **Cost.** A referenced call's payload repeats its paths, and a gateway may hold 16 MiB for each effect in flight.
+
+**The attempt to break it,** by a model that had not written it. Answers of 400 KB filled a purchase, an undo and a mail with list paths, and one of 300 KB a renewed hold. Refusals of 300 KB and 12 MB were refusals, with nothing parked.

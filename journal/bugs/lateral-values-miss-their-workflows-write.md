@@ -18,3 +18,5 @@ To refuse every plan with a `Limit` would have brought back the refusal of a pla
 **Test.** `TestNoReadIsExcusedByAPlanOrAStatementThatHidesAColumn` has eight such reads. The script is `record/lateral_values_miss_their_workflows_write.py`.
 
 **Cost.** A read with a correlated `LIMIT` or `VALUES` is refused if a write has only changed its order. The error names `ORDER BY` as the cure.
+
+**The attempt to break it,** by a model that had not written it. Ran five shapes of UPDATE before a read of other columns. With a qualified RETURNING list, a sound LIMIT 1 read is now refused: returning-refuses-a-sound-read.

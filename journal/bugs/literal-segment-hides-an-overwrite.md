@@ -13,3 +13,5 @@ This is the story of [insert-hides-a-functions-overwrite](insert-hides-a-functio
 **Test.** `TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, and the script of this name.
 
 **Cost.** An insert that calls a function, and whose resource has a seen customer beside a new key, now fails if the read has changed.
+
+**The attempt to break it,** by a model that had not written it. Passed the key to SQL with a prefix. The stale balance was committed: prefixed-parameter-hides-an-overwrite.

@@ -16,3 +16,5 @@ Each replica may hold that much more for each such database. While a database wi
 No bounded store can name them. Let n workflows commit after a backup, with ids of b bits that their callers chose freely. After the restore the database has nothing of them. So Sluice's own state must tell 2^(nb) histories apart, which takes nb bits, and n has no bound.
 Nor can commits wait for the next backup, as they do for a standby, since an operator may restore any earlier one. Only an archive that grows for ever would do, and the database's own WAL archive is that.
 `TestEveryLostCommitIsNamed` shows the limit, and is expected to fail.
+
+**The attempt to break it,** by a model that had not written it. A failover that lost 42 MiB had all 740 commits named and replayed. Broken if the dead primary first leaves the url: new-url-forgets-what-a-standby-lacks.

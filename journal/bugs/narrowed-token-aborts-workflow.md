@@ -13,3 +13,5 @@ A drain's way was considered, but that lets the stream's other work go on under 
 **Test.** The script `operator/narrowed_token_aborts_workflow.py`, which CI plays.
 
 **Cost.** That worker's other workflows wait for the call too, for its time-out at most.
+
+**The attempt to break it,** by a model that had not written it. With a keyless call out for 25 s, its workflow and a neighbour committed with each call made once, and the removed tool was refused.

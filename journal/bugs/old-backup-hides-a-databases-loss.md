@@ -14,3 +14,5 @@ This is what remains of [recovery-hides-a-databases-loss](recovery-hides-a-datab
 **Test.** `TestALossOfLevel4StillBarsAfterARestoreAndIsReplayedInOrder`, and the script `admitted/old-backup-hides-a-databases-loss.py`.
 
 **Cost.** A backup of 0.3.0 does not name its cluster. So a copy that is made from one also expects its databases to have the backup's commits. Level 3 kept no tail, so nothing can be named from its backups.
+
+**The attempt to break it,** by a model that had not written it. A restore and a recovery of 0.3.0's data with a home, beside an older dump, named and replayed all three losses. Broken with a backup of 0.2.0: level-3-backup-hides-a-databases-loss.

@@ -14,3 +14,5 @@ A promise that was open at such a backup is parked, and is released too. This is
 **Test.** `TestAnOldBackupIsRestoredByTheNewestRules`, and the script `admitted/old-backup-releases-booked-stock.py`.
 
 **Cost.** No node of an older release can join a cluster that this release has restored.
+
+**The attempt to break it,** by a model that had not written it. Only the raising of the level was tried, with no promise open: data of 0.2.0 and 0.3.0 with a home, owed mails and an open charge was restored and recovered. Each came up at level 5, sent each mail once and parked the refund.

@@ -12,3 +12,5 @@ This is what remains of [resend-sends-what-a-stage-gave-up](resend-sends-what-a-
 **Test.** `TestTheSwitchExemptsWhatAHomeHasInheritedAtLevel4`, and the script `operator/old_home_resends_what_a_stage_gave_up.py`.
 
 **Cost.** In a cluster that has been restored, that entry reads all that is owed once.
+
+**The attempt to break it,** by a model that had not written it. Played its story without any upgrade finish after the restore: the booking stayed parked. Held. The story could not be started on 0.2.0.

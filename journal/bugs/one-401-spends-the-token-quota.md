@@ -13,3 +13,5 @@ ae0300e5 has it too.
 **Test.** `TestOneRejectionLeavesTheOthersATokenThatCannotBeRenewed`, and the script `connectors/one_401_spends_the_token_quota.py`.
 
 **Cost.** If a token is revoked while its provider is down, probes leave with it, as they do with a fixed token. Their keys start to age.
+
+**The attempt to break it,** by a model that had not written it. Let the last token expire after the 401s had spent the quota. Another tool's effect is then not sent: one-401-leaves-no-next-token.

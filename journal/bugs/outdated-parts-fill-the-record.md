@@ -14,3 +14,5 @@ A snapshot whose step gets another key, because an earlier answer has changed, s
 ## Tests
 
 sdk/python/tests/test_parts.py. The clause of large-snapshot-asks-for-ever plays the new form in all three SDKs.
+
+**The attempt to break it,** by a model that had not written it. A Python workflow took two snapshots of over 1 MiB of multi-byte text each, and paused twice while orders came. Both totals held and it committed. A snapshot that is taken anew was not tried.

@@ -26,3 +26,5 @@ A true repeat of a charge aborts if it spells out a default of a Pydantic model 
 
 `test_a_patch_that_spells_out_another_default_is_no_repeat` in sdk/python/tests/test_agent_repeats.py.
 The script is internal/lab/repro/scripts/clients/patch_to_a_default_is_taken_for_a_repeat.py.
+
+**The attempt to break it,** by a model that had not written it. A second call that spells out fewer defaults is still dropped (wider-filter-is-taken-for-a-repeat), and one that swaps its nulls is made twice (swapped-nulls-charge-twice).

@@ -17,3 +17,5 @@ The workflow aborts with `INVALID` before any write is made.
 With default time-outs and a hold of five minutes, 14 instant notes on one customer are refused, where 0.3.0 commits 50.
 The refusal has not been narrowed: before the commit, only the time-out tells those notes from slow ones, and after it the purchase cannot be taken back.
 The error at first said "too many purchases" of one purchase. From level 5 it names the writes and their time-outs, as the txn script `purchases_that_cannot_fit` shows.
+
+**The attempt to break it,** by a model that had not written it. A refusable note behind eight sure writes was refused before its commit, and a purchase passed 20 of its own writes under a rate. With default time-outs and a 5 m hold, 14 instant notes on one customer now abort, as the changelog warns, where 341ee262 commits 50.

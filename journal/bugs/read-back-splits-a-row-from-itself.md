@@ -15,3 +15,5 @@ To refuse every read-back of a varying value would be simpler, but an order with
 **Test.** `TestAReadBackIsNotPromisedApartFromItsRow`, and `record/read_back_splits_a_row_from_itself.py`.
 
 **Cost.** Such a workflow is refused before its call, also if one trigger sets the two columns independently.
+
+**The attempt to break it,** by a model that had not written it. With the price and the total in two triggers, the order still commits with 100 and 240 (two-triggers-split-a-read-back).

@@ -14,3 +14,5 @@ To claim only the row's table needs each statement's reach, through its triggers
 **Tests.** `reader_claims_unnamed_rows`, and the script `databases/reader_starves_behind_sql_tools.py`, also with `--trigger`.
 
 **Cost.** All statements of that database wait for such a repair, whatever they change, and even if another program was the cause. That made [a convoy](unnamed-rows-convoy.md), until the claim's share of the time was bounded. Gateways now ask for each written table's reach once a second, also where no tool makes a deciding call.
+
+**The attempt to break it,** by a model that had not written it. Nine slow declining readers ran against three loops of SQL statements. Each saw one moment and ended within 0.9 s; writers took at most 0.45 s.

@@ -16,3 +16,5 @@ The rule is `mayBeAProxys`. It reads `Failing.Sent`, which the outbox keeps, so 
 **Test.** `TestAfterA429OnlyTheServicesOwnRefusalIsAVerdict`, and the script `connectors/refusal_after_a_429_hides_a_payment.py`.
 
 **Cost.** A true 400, 413 or 415 with no sign in its body is parked in doubt if it follows one of the `retry_statuses`.
+
+**The attempt to break it,** by a model that had not written it. Sent a 401 and then the bank's own 400, with no proxy. Both payments are parked in doubt, where 341ee262 refuses them: renewed-token-parks-a-refusal.

@@ -41,3 +41,5 @@ At the full 1,000 a second for 15 s, on the same five cores, the median was 3.8 
 - Where a refusal must be rehearsed on a popular row, about one fits between two of the lane's transactions. Beyond that rate the refused orders wait. In the last two runs their p99 was 20 and 14 s, and none failed.
 - A joint rehearsal keeps the locks on the rows that it names, but no longer on those that only its triggers or statements wrote.
 - A gateway goes by a table's reach for a second. In that second after a migration adds a trigger, a decline's yeses are validated as before the migration. Its refusals use a fresh description.
+
+**The attempt to break it,** by a model that had not written it. Broken: decline-keeps-a-closed-accounts-credit. Declines after triggers, cascades and raced takes were right, as were 213 two-database declines under gateway kills and pauses.

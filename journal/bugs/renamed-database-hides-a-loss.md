@@ -21,3 +21,5 @@ The second found that an idle database was not checked until its first commit un
 
 **Cost.** Each transaction of a renamed database has up to two more queries for each former name. A replay stops at a commit from before the rename, as at any whose tools have changed, so a person makes its writes.
 A database that is dropped, and later comes back with both another name and another `url`, counts as a new one.
+
+**The attempt to break it,** by a model that had not written it. A rename at level 4, and a rename there and back with two restores, named every loss in order. Broken by a new database under the old name: reused-name-takes-a-databases-history.

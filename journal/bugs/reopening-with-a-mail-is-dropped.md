@@ -26,3 +26,5 @@ In Python an `update` that read nothing stands while its own members do, so "pay
 The rows that call `buy` in sdk/scenarios/testdata/repeats.json, which all four adapters play. `test_an_update_stands_while_its_own_members_do`.
 `test_open_close_open_ends_open_unless_opening_does_more_than_write` had asserted the wrong commit, and now demands the abort.
 The script is internal/lab/repro/scripts/clients/reopening_with_a_mail_is_dropped.py.
+
+**The attempt to break it,** by a model that had not written it. Set 5, set 6, set 5, each with an after_commit, aborted in three Python adapters. A true repeat of a set followed by its own add tool aborts needlessly: see own-change-aborts-a-repeat.

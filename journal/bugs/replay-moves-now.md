@@ -13,3 +13,5 @@ A workflow puts a row with `"paid_at": "now"`, which PostgreSQL reads as the pre
 **Test.** `TestAReplayStopsAtAWordThatReadsTheClock`, and the script `admitted/replay-moves-now.py`.
 
 **Cost.** The replay also stops at a composite whose text has one of those words, or a backslash.
+
+**The attempt to break it,** by a model that had not written it. "now" as a key is refused, and the replay stopped at it in a domain and a multirange, and at a nested domain's default. It also stops needlessly: replay-takes-unknown-for-now.

@@ -16,3 +16,5 @@ By reading, one such row was left: a gateway that withdrew a joint commit from t
 **Cost.** Two gateways may each store a copy of such a row.
 
 **The attempt to break it,** by a model that had not written it. An open order committed between createdb and pg_restore. It held with one database, and broke with two: joint-commit-spoils-a-restore.
+
+**Another attempt,** by another such model. A restarted gateway without pg_control_system() wrote its marks into the emptied schema of a promoted server before the dump was loaded. The replay made only the one missing commit. Held.

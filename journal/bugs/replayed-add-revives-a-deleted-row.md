@@ -13,3 +13,5 @@ Where it is not known, as for a commit of 0.3.0 or a verdict that was recalled a
 **Test.** `TestAReplayedAddMakesARowOnlyIfTheOriginalDid`, and the script `databases/replayed_add_revives_a_deleted_row.py`.
 
 **Cost.** Eight bytes in the log and in the tail for each record that a workflow adds to unread.
+
+**The attempt to break it,** by a model that had not written it. Six clients ran 143 random workflows of adds, puts, deletes and gets on six keys, over one and two databases, and each database was restored and replayed. No needless stop, and the rows were equal. Held.

@@ -14,3 +14,5 @@ So a stale one pauses under its claims, for a time that doubles. That outwaits t
 **Tests.** `snapshot_passes_a_promise`, and the script `shipper/report_stalls_orders.py`.
 
 **Cost.** Such a snapshot may be run up to twelve times more. Under heavy traffic, orders still wait for about as long as most calls take. If promises keep ending for over 4 s, the report waits for all of them, as before.
+
+**The attempt to break it,** by a model that had not written it. 644 two-database snapshots ran beside 273 three-database orders, about half with deciding calls, and six gateway kills or pauses. None was inconsistent or stale.

@@ -11,3 +11,5 @@
 **Test.** `TestARepairClaimsARangeAndNotTheRecordsInIt`, and the script of this name. In one run on a crowded machine the longest unrelated commit took 3.4 s.
 
 **Cost.** None. An entry's work still has no bound of its own: thirty such seals that arrive together are validated one after another, which takes about 2 s even with no change.
+
+**The attempt to break it,** by a model that had not written it. Eight reports of two pages over 40 records beside four writers each summed rightly within two repairs. The large load was not run again.

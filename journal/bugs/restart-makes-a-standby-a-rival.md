@@ -14,3 +14,5 @@ The first idea was to tell the log that number. A gateway of 0.3.0 tells none fo
 **Test.** `TestAServerThatHidesItsIdentifierKeepsItsMarkAcrossStarts`, and the script `databases/restart_makes_a_standby_a_rival.py`.
 
 **Cost.** One more row for each timeline. Where `pg_walfile_name` is unavailable too, each start still gets a new mark, and the status may name only the host that is down.
+
+**The attempt to break it,** by a model that had not written it. Played its story after a failover and the restore of an older dump. Broken: dump-and-restart-make-a-standby-a-rival.

@@ -14,3 +14,5 @@ This is what remains of [restore-releases-booked-stock](restore-releases-booked-
 **Test.** `TestAPromiseThatTheLogHasLost`, and `admitted/restore-frees-a-promised-row.py`.
 
 **Cost.** One more entry for each such row, and a second look into the guard for every write. A collection of documents has no triggers for rows, so [its rows were still freed](restore-frees-a-promised-document.md).
+
+**The attempt to break it,** by a model that had not written it. A document was still booked twice (restore-frees-a-promised-document). A workflow that only read the promised row booked on its old value (restore-shows-a-promised-rows-old-value).

@@ -11,3 +11,5 @@ A purchase is parked at the backup, since no hold can be had. After the restore 
 **Test.** `TestARetryWithoutAHoldIsHeededWhyEverThePurchaseIsParked`, and the script `operator/restore_ignores_without_hold.py`.
 
 **Cost.** None.
+
+**The attempt to break it,** by a model that had not written it. With no restore, retried a refused purchase without a hold while the venue refused holds, before and after its hold expired. It was sent once each time, and nothing stayed parked.

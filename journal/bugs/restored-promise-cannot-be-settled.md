@@ -16,3 +16,5 @@ This is in the fix of [restore-releases-booked-stock](restore-releases-booked-st
 **Test.** `TestAPromiseThatTheLogHasLost`. The script `admitted/restored-promise-cannot-be-settled.py` now follows the reason's advice. Its plain `UPDATE` is still refused.
 
 **Cost.** None. A promise that was made at level 4 has no entry in the guard, so the function does not know it.
+
+**The attempt to break it,** by a model that had not written it. Released a promise with three takes from two rows and an insert as its reason says: the writes were made, a second release was refused, and a later promise's units stayed held.

@@ -14,3 +14,5 @@ After a restore the guide to stages even prescribes repeating `retry-all` as sta
 **Test.** The script of this name, which CI plays.
 
 **Cost.** None.
+
+**The attempt to break it,** by a model that had not written it. Stages with a refused and a dropped call were parked again after repeated retry-all.

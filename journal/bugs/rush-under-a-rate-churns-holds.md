@@ -11,3 +11,5 @@
 **Test.** `TestAnOrdersSecondHoldPassesARushOfFirstOnesUnderARate`. In the script `stores/rush_under_a_rate_churns_holds.py`, all 200 orders committed in 121 s, with 6 holds made again.
 
 **Cost.** In a rush, a workflow's first request waits longer.
+
+**The attempt to break it,** by a model that had not written it. Rushes of 66 and 200 orders at one service all committed. With a first hold at another service, 124 of 200 did in 160 s: rush-ages-a-hold-at-another-service.

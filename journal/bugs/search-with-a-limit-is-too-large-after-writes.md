@@ -11,3 +11,5 @@
 **Test.** The script of this name, which CI plays.
 
 **Cost.** A query carries those keys.
+
+**The attempt to break it,** by a model that had not written it. Thirty searches and discards of 50 kB records, repaired after a rival changed, deleted and inserted among them, gave the right keys and values.

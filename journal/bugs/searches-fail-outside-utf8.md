@@ -11,3 +11,5 @@
 **Test.** The script `databases/searches_fail_outside_utf8.py`.
 
 **Cost.** `tools check` objects to records in an encoding such as WIN1252, even if no workflow searches them.
+
+**The attempt to break it,** by a model that had not written it. In LATIN1 and SQL_ASCII, searches with non-ASCII keys, prefixes and indexed values were right, and a search before a booking committed. A prefix outside LATIN1 fails with a clear error.

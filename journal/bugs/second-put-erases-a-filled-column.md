@@ -13,3 +13,5 @@ A workflow put a new order with no price, which an insert trigger filled in. It 
 **Test.** `TestASecondPutLeavesAColumnThatATriggerHasFilled`, and the script of this name.
 
 **Cost.** None.
+
+**The attempt to break it,** by a model that had not written it. Sixteen sequences of puts, gets, deletes and a statement, on a table with a trigger and one with a default, erased no filled column and revived no deleted value.

@@ -20,3 +20,5 @@ The last worker's text is retracted once for each `send`, when the first branch 
 
 "a second try retracts once" in sdk/python/tests/test_branches.py and sdk/typescript/test/tries.test.ts.
 The script is internal/lab/repro/scripts/clients/second_try_erases_the_winners_text.py.
+
+**The attempt to break it,** by a model that had not written it. In Python three branches streamed and failed twice each. On the third try one failed, one lost, and the winner opened its stream twice. The stream ended with exactly the winner's text, though the loser's word was still shown when result() returned.

@@ -13,3 +13,5 @@ A service's PIN was 1000, and it refused with `{"why": "too heavy", "max_kg": 10
 **Test.** `TestAHiddenNumberLeavesTheRestOfItsDocument`.
 
 **Cost.** None.
+
+**The attempt to break it,** by a model that had not written it. Put the PIN in a refusal as a negative number, a decimal, a member's name and inside an escaped string. The object stayed, with each hidden.

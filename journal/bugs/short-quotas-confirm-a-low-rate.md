@@ -11,3 +11,5 @@
 **Test.** `TestALowRateIsBackAMinuteAfterShortQuotas`, unchanged, and `TestCutsAfterOneRequestConfirmNoRate`.
 
 **Cost.** A service that takes under three requests between cuts is asked to take more a little sooner.
+
+**The attempt to break it,** by a model that had not written it. Four spells of 429s of 10 s, 1 s apart, at rate 3. The rate was back within 20 s and nothing was parked. No probe fell in a gap, so this was in effect one long quota.

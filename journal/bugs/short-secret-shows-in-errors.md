@@ -14,3 +14,5 @@ HTTP and MCP also take them out of results, unless they are plain words or numbe
 **Test.** `TestAShortKeyIsHiddenAsAWholeWord`, `TestAResultKeepsAWordThatIsAlsoAShortKey`, and the script `connectors/short_secret_shows_in_errors.py`.
 
 **Cost.** A short key that is a common word is hidden wherever an error has that word. A short value is still taken for a setting if neither its variable nor its place is named like a credential's.
+
+**The attempt to break it,** by a model that had not written it. A short key and a PIN were hidden in a refusal, also after a percent escape. A PIN that equals a JSON number turned the body into text: short-pin-turns-a-refusal-into-text.

@@ -24,3 +24,5 @@ The 30 days after a stage's end remain a condition of the promise.
 ## Cost
 
 One more lookup for a signal that finds no stage.
+
+**The attempt to break it,** by a model that had not written it. Signals to an unknown id were early both times, those to a waiting stage were not, and those to a committed id or a plain submission were late.

@@ -15,3 +15,5 @@ And `unread` in `overwrite.go` skips the log's check for such a tool, because it
 **Test.** `TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, and the script of this name.
 
 **Cost.** A question to the catalog for each such tool, each second.
+
+**The attempt to break it,** by a model that had not written it. Deletes through a cascade, a cascade within one table and a trigger failed rightly. After a get of the parent, three of four lost the child: get-clears-a-deletes-cascade.

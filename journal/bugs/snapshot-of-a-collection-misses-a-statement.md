@@ -15,3 +15,5 @@ Only the protocol's I52 adds that two SQL tools must share a resource.
 **Test.** `TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, and the script of this name.
 
 **Cost.** Such a write fails if the read has changed, though it may be about another row. Reading its own row first avoids that.
+
+**The attempt to break it,** by a model that had not written it. An update and a function of another family failed after a read that names the record. A list named money/all, and a read named by e-mail, still let an update of money/ann lose a deposit, which I52 exempts.

@@ -13,3 +13,5 @@ Between two reads of a snapshot, one transaction turned a column into grams and 
 **Test.** `TestNoSnapshotReadsAColumnAChildOrAViewThatWasReplacedAfterItsMoment`, and the script of this name.
 
 **Cost.** Each of a snapshot's reads looks at those rows of the catalog. That was not timed.
+
+**The attempt to break it,** by a model that had not written it. A function that was dropped and made again was noticed. A swap of schemas was not: snapshot-of-a-swapped-schema.

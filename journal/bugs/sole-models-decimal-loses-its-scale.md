@@ -19,3 +19,5 @@ In Pydantic AI, a tool's only parameter is also matched with the whole text.
 
 `test_an_amount_keeps_its_scale_in_a_tools_only_model` in sdk/python/tests/test_agent_values.py.
 The script is internal/lab/repro/scripts/clients/sole_models_decimal_loses_its_scale.py.
+
+**The attempt to break it,** by a model that had not written it. In Pydantic AI 10.50 kept its scale in a sole dataclass, TypedDict, dict, and a model whose field has the parameter's name. A field with an alias lost it, which is a recorded cost.

@@ -9,3 +9,5 @@
 **Test.** `TestAProofThatMeetsAnInternalErrorEndsItsSession`, which raises that error's code and does not play the race.
 
 **Cost.** One new connection.
+
+**The attempt to break it,** by a model that had not written it. Thirty restores under load with two gateways, twenty in one transaction, against lanes and statements. Commits resumed each time, and the totals matched what was confirmed. Held, though the race may not have occurred.

@@ -13,3 +13,5 @@ That first noticed a move only once the old connection had ended, which a change
 **Test.** `TestAStandbyIsAwaitedOnceAnAddressHasMovedToIt`, and the script `databases/standby_behind_a_moved_name_is_not_awaited.py`.
 
 **Cost.** Each gateway keeps polling the primary, as it does a standby. If a `url` lists several hosts, each gateway opens about one connection a second to each.
+
+**The attempt to break it,** by a model that had not written it. The reader's address moved to and fro, and the gateway restarted while it led nowhere: commits waited. Broken by siblings: old-dump-exempts-a-standby, and the regression full-standby-stops-every-commit.

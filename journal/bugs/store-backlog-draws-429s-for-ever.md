@@ -12,3 +12,5 @@ ae0300e5 has it too.
 **Test.** `TestABacklogOfWritesReachesAStoreThatLimitsItsRequests` has buckets of 200 and of 10. The script `connectors/store_backlog_draws_429s_for_ever.py` now draws six 429s.
 
 **Cost.** A job that has met many 429s needs up to seven more requests to get back to whole batches.
+
+**The attempt to break it,** by a model that had not written it. One record drains slowly through a bucket of 20 (149 of 200 in 50 s). Eight records stall for over 120 s, and a store that answers 503 gets no smaller request: several-backlogs-stall-a-store, store-backlog-draws-503s-for-ever.

@@ -12,3 +12,5 @@ The tester's rule, the tail's newest entry, would not do: a participant that was
 **Test.** `TestARestoreJustAfterTheUpgradeLosesNothingUnnoticed`, and the script `databases/upgrade_starts_with_no_floor.py`.
 
 **Cost.** That one command decodes the tail, which is up to 32 MiB. It was not timed.
+
+**The attempt to break it,** by a model that had not written it. Under 0.3.0 each of two databases in turn lost a joint commit and had it replayed; after the upgrade the same dump was restored again. No false loss, and the second loss was named. Held.

@@ -12,3 +12,5 @@ This is what remains of [woke-is-no-longer-json](woke-is-no-longer-json.md).
 **Fix.** `_Effects` is pickled as a plain list, and that counts as reading.
 
 **Tests.** `test_to_pickle_woke_counts_as_reading` in sdk/python/tests/test_stages.py, and the script `stages/woke_cannot_be_pickled.py`.
+
+**The attempt to break it,** by a model that had not written it. A stage that a signal woke pickled tx.woke, its copy and its deep copy with protocols 0, 2 and 5. All came back equal, and it committed.
