@@ -6,10 +6,8 @@
 
 | of | what remains |
 | --- | --- |
-| [recover-commits-an-aborted-workflow](bugs/recover-commits-an-aborted-workflow.md) | An unconfirmed commit is named and parked, but its outcome and its embedded records can be read |
 | [removed-tokens-workflows-stay-open](bugs/removed-tokens-workflows-stay-open.md) | An attempt is missed if its gateway has restarted first |
 | [replaced-token-aborts-a-moved-workflow](bugs/replaced-token-aborts-a-moved-workflow.md) | A workflow that has resumed on another gateway still aborts |
-| [drain-times-out-a-neighbour](bugs/drain-times-out-a-neighbour.md) | A neighbour that needs a function or a keyless call can still time out |
 
 The fixes of the bugs that the attempts to break the first fixes found have had no such attempt themselves. Nor has any fix whose entry records none.
 
@@ -24,10 +22,9 @@ One thing was seen and not traced. A `get` was twice repaired to an outdated val
 | seed 50000000301450 | A workflow is told that a ticket will never be made, and it has been |
 | seeds 50000000300238, 50000000301252, 50000000301752, 50000000304530, 50000000305294 and 50000000305744 | A replay parks a workflow because a tool that it only read with has changed |
 | refusing-carrier-collapses | At [a third of the load](kept-promises.md#the-cost-under-load) that 0.3.0 carried, orders with a deciding call wait for up to 50 s |
-| row-and-balance-never-true-together | Another program moves money between a row and an account and back, and a workflow commits having seen both full |
 | real-day-collapses, peak-day-collapses | [A host that is short of CPU](bugs/overfull-database-collapses.md#what-is-not-shown) commits less when it is offered more. The peak day has not been run again |
-| job-queue-gets-a-tenth, wide-claims-exceed-their-tenth | Rests give a queue too little time, or writers |
-| starved-gateway-aborts-a-waiter-as-idle, result-collector-thrashes, sick-gateway-unexplained-stall | Starved nodes waste or abort work |
+| real-day-collapses, peak-day-collapses | [A host that is short of CPU](bugs/overfull-database-collapses.md#what-is-not-shown) commits less when it is offered more. The peak day has not been run again |
+| result-collector-thrashes, sick-gateway-unexplained-stall | Starved nodes waste work, or stall |
 
 ## Checks that are still weak
 

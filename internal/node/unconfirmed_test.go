@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/node"
 	"sluice/internal/replica"
 )
@@ -88,6 +89,27 @@ func TestARecoveryIsDatedByItsCheckpointIfNoEntryFollows(t *testing.T) {
 		second, err := node.Recover(t.Context(), survivor, false)
 		if err != nil || second.Written.IsZero() || !second.Written.Equal(first.Written) {
 			t.Errorf("the last entry is of %v, and the checkpoint is dated %v: %v", first.Written, second.Written, err)
+		}
+	})
+}
+
+// The lost replicas may have aborted that attempt, and told its caller so.
+func TestNoCallerIsToldOfAnUnconfirmedCommitBeforeAnOperatorHasLooked(t *testing.T) {
+	if knownbug.Open(t, "unconfirmed-commit-can-be-read", "is told of a commit that no majority had") {
+		return
+	}
+	onFakeClock(t, func(t *testing.T) {
+		c := prepare(t)
+		g := c.startWithHomes(0)[0]
+		open := c.begin("tail")
+		open.call("sit", "{'key':'2'}")
+		_, err := node.Recover(t.Context(), c.loseAllButALeaderWith(g, open), true)
+		must(t, err)
+		g.powerOn(1, 2, 3)
+		c.restartGateways()
+		c.firstParked(1).has("workflow", "tail", "in_doubt", "true")
+		if c.curl("GetOutcome", "{'workflow':'tail'}").Get("state").Str == "COMMITTED" {
+			t.Error("a caller is told of a commit that no majority had")
 		}
 	})
 }

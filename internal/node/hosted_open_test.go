@@ -1,0 +1,84 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"sluice/client"
+	"sluice/internal/lab/knownbug"
+)
+
+// The supplier answers a repeated number with the order as it is now, and cancelling it raises its version.
+func TestARetryDoesNotCommitOnTheCancelledOrderThatAFunctionReturns(t *testing.T) {
+	if knownbug.Open(t, "version-passes-for-an-id", "the retry commits on its cancelled order") {
+		return
+	}
+	type order struct {
+		Number  string
+		Version int32
+	}
+	onFakeClock(t, func(t *testing.T) {
+		c, app := start(t), new(client.App)
+		var cancellations atomic.Int32
+		client.Reversible(app, client.Tool{Name: "place", UndoLeavesTrace: new(true), Keyed: true, Resources: []string{"parcel/{key}"}},
+			func(_ context.Context, p parcel) (order, error) { return order{p.Key, 1 + cancellations.Load()}, nil },
+			func(context.Context, order, parcel) error {
+				cancellations.Add(1)
+				return nil
+			})
+		worker, err := app.Start(t.Context(), client.Config{Gateways: c.gateways[:1], Dialer: fakeDial})
+		must(t, err)
+		defer worker.Close()
+		first := c.begin("w")
+		first.call("place", "{'key':'1'}").has("answer.value.Version", "1")
+		first.send("Abort", "")
+		c.await("the order is cancelled", func() bool { return cancellations.Load() == 1 })
+
+		retry := c.named("w")
+		retry.id = "'workflow':'w','attempt':2"
+		retry.send("Begin", "").has("outcome.state", "OPEN")
+		retry.call("place", "{'key':'1'}")
+		if retry.commit().Get("outcome.state").Str == "COMMITTED" {
+			t.Error("the retry commits on its cancelled order")
+		}
+	})
+}
+
+// The neighbour needs 3 s of its 15. The drain holds its worker for 20 s, for the sake of another workflow's call.
+func TestADrainDoesNotTimeOutANeighbourThatMakesAKeylessCall(t *testing.T) {
+	if knownbug.Open(t, "drain-times-out-a-keyless-neighbour", "the neighbour has run out of time") {
+		return
+	}
+	onFakeClock(t, func(t *testing.T) {
+		c := drainable(t, "[tools.sit]", "[tools.sit]\ndedupe = 'none'", "[services.shop]", "[services.shop]\ntimeout = '25s'")
+		arrived, release := c.shop.stall("/sit")
+		defer release()
+		address, switchOver := c.switchboard()
+		worker, slow, neighbour := c.dial(address), make(chan error, 1), make(chan error, 1)
+		sit := func(w client.Workflow, after time.Duration, done chan<- error) {
+			_, err := client.Run(t.Context(), worker, w, func(ctx context.Context, tx *client.Tx) (any, error) {
+				time.Sleep(after)
+				return client.Call[any](ctx, tx, "sit", client.Args{"key": w.ID})
+			})
+			done <- err
+		}
+		go sit(client.Workflow{ID: "slow", Timeout: time.Minute}, 0, slow)
+		go sit(client.Workflow{ID: "neighbour", Timeout: 15 * time.Second}, 3*time.Second, neighbour)
+		<-arrived
+		time.Sleep(time.Second)
+		time.AfterFunc(20*time.Second, release)
+		switchOver()
+		if err := <-slow; err != nil {
+			t.Fatal("the slow workflow has failed")
+		}
+		err := <-neighbour
+		if regexp.MustCompile("ran past Workflow.Timeout|passed its deadline").MatchString(fmt.Sprint(err)) {
+			t.Fatal("the neighbour has run out of time")
+		}
+		must(t, err)
+	})
+}
