@@ -68,6 +68,19 @@ type Relay struct {
 
 // New returns a Relay.
 func New(config Config) *Relay {
+	c := newUnseen(config)
+	c.overseeDrivers()
+	return c
+}
+
+// overseeDrivers lets the drivers' own goroutines use the relay, so its fields must not change afterwards.
+func (c *Relay) overseeDrivers() {
+	for name, service := range c.config.Catalog.Services {
+		c.oversee(service, c.config.Drivers[name])
+	}
+}
+
+func newUnseen(config Config) *Relay {
 	if config.Clock == nil {
 		config.Clock = SystemClock{}
 	}
@@ -81,7 +94,6 @@ func New(config Config) *Relay {
 			panic("relay: no driver for service " + name)
 		}
 		c.breakers[name] = newHealth()
-		c.oversee(service, config.Drivers[name])
 	}
 	return c
 }

@@ -20,7 +20,7 @@ func (c *Relay) Reconfigure(tools *catalog.Catalog, drivers map[string]driver.Dr
 	before := c.latest.Load()
 	config := before.config
 	config.Catalog, config.Drivers = tools, drivers
-	next := New(config)
+	next := newUnseen(config)
 	for name, service := range before.config.Catalog.Services {
 		if now := tools.Services[name]; now != nil && now.Definition == service.Definition {
 			next.breakers[name] = before.breakers[name]
@@ -29,6 +29,7 @@ func (c *Relay) Reconfigure(tools *catalog.Catalog, drivers map[string]driver.Dr
 	next.latest, next.leaving, next.day = c.latest, c.leaving, c.day
 	next.audited, next.promotions, next.lastStatements = c.audited, c.promotions, c.lastStatements
 	next.floors, next.witnessed = c.floors, c.witnessed
+	next.overseeDrivers()
 	c.latest.Store(next)
 }
 

@@ -4,7 +4,7 @@ import "testing"
 
 func TestSeedsWithPromises(t *testing.T) {
 	t.Parallel()
-	play(t, seedsFrom(FirstSeedWithPromises, 40), nil).mustReach(t,
+	play(t, seedsFrom(FirstSeedWithPromises, 80), nil).mustReach(t,
 		"promise: PROMISE was ACCEPTED", "promise: PROMISE was BUSY", "promise: APPLY was ACCEPTED", "promise: APPLY was BUSY",
 		"promise: RELEASE was ACCEPTED", "promise: a second pass was refused", "database: a replay was ACCEPTED",
 	)

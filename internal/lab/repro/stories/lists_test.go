@@ -33,6 +33,7 @@ var slow = []string{
 	"cron-step-in-a-day-field",
 	"decline-on-an-old-verdicts-value",
 	"digest-covers-unlisted-effects",
+	"done-is-refused-for-a-restored-tick",
 	"down-home-takes-every-slot",
 	"drain-aborts-slow-keyless-call",
 	"dump-and-restart-make-a-standby-a-rival",

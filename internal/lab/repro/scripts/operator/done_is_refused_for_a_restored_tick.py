@@ -35,14 +35,13 @@ def story():
         by_hand = dict(workflow="by-hand", name="invoices", input={}, delay_ms=4000)
         until("the submission", lambda: "http_error" not in c.post("Submit", **by_hand))
     else:
-        tick = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=4)
+        tick = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=66)
         c.apply(
-            config
-            + f'[schedules.nightly]\ncron="{tick.second} {tick.minute} {tick.hour} * * *"\nzone="UTC"\nworkflow="invoices"\n'
+            config + f'[schedules.nightly]\ncron="{tick.minute} {tick.hour} * * *"\nzone="UTC"\nworkflow="invoices"\n'
         )
     backup = c.backup()
     assert not s.applied
-    run = until("the invoices", lambda: s.applied)[0]["body"]["run"]
+    run = until("the invoices", lambda: s.applied, 80)[0]["body"]["run"]
     time.sleep(0.5)
     w.kill()
     c.restore(backup)
