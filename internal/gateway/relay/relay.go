@@ -89,7 +89,7 @@ func newUnseen(config Config) *Relay {
 	c.audited, c.cleared, c.promotions = new(sync.Map), new(sync.Map), new(atomic.Uint64)
 	c.lastStatements, c.floors, c.witnessed = new(atomic.Value), new(atomic.Value), new(sync.Map)
 	c.latest.Store(c)
-	for name, service := range config.Catalog.Services {
+	for name := range config.Catalog.Services {
 		if config.Drivers[name] == nil {
 			panic("relay: no driver for service " + name)
 		}
