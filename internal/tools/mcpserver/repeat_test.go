@@ -98,7 +98,7 @@ func TestTheTableOfRepeats(t *testing.T) {
 	rig, shop := scenarios.StartShop(t, scenarios.Build(t, "sluice/cmd/sluice"), time.Minute, scenarios.CartTools)
 	url := serveHTTP(t, client.Config{Gateways: rig.GatewayAddrs()})
 	isFunction := func(call string) bool {
-		return slices.Contains([]string{"checkout", "checkout_all", "fill", "buy", "deposit"}, strings.Fields(call)[0])
+		return slices.Contains([]string{"checkout", "checkout_all", "fill", "buy", "deposit", "top_up", "copy", "grow", "refill", "wrap"}, strings.Fields(call)[0])
 	}
 	for i, row := range rows {
 		if slices.ContainsFunc(row.Calls, isFunction) {

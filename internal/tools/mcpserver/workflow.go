@@ -136,6 +136,9 @@ func (w *workflow) run(ctx context.Context, c *client.Client, begun func()) {
 		w.givenUp = err
 		return result, err
 	})
+	if e, ok := errors.AsType[*client.UnknownOutcomeError](err); ok && w.givenUp != nil && errors.Is(e.Cause, w.givenUp) {
+		err = e.Cause // only another attempt can still commit, of which confirmAbort tells
+	}
 	if _, doubt := errors.AsType[*client.UnknownOutcomeError](err); doubt {
 		w.ending = unknown(w.spec.ID, err.Error())
 	} else if err != nil {
