@@ -52,6 +52,5 @@ Their entries have the details. None has a test.
 | [restore-shows-a-promised-rows-old-value](bugs/restore-shows-a-promised-rows-old-value.md) | SQL reads and searches still see the old value |
 | [committed-statement-starves-behind-readers](bugs/committed-statement-starves-behind-readers.md) | Overlapping calls of over a minute can still starve it |
 | [swapped-nulls-charge-twice](bugs/swapped-nulls-charge-twice.md) | By reading, catalog tools, MCP and TypeScript still make both calls |
-| [insert-hides-a-functions-overwrite](bugs/insert-hides-a-functions-overwrite.md), [snapshot-put-revives-a-deleted-row](bugs/snapshot-put-revives-a-deleted-row.md) | A stale write passes if it names no key that the snapshot has shown |
 | [purchase-waits-behind-its-own-writes](bugs/purchase-waits-behind-its-own-writes.md) | Fourteen quick writes before a purchase are refused, which 0.3.0 committed |
 | the simulator | Second readers found three checks weaker: consent and claims after a lost attempt, and the excuse for [a database that is only read](bugs/promise-ignores-a-database-it-only-reads.md) |

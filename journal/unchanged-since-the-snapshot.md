@@ -23,18 +23,34 @@ Validation was sound each time. What failed was a reason for skipping it that wa
 
 A Bloom filter of a fixed size was considered for the keys that a read has shown. Its false hits would have failed a sound insert at random, so the token lists 32-bit checksums instead.
 
+## One rule, by cells
+
+That list still went by the names of resources, and five more patches followed. Three holes stayed: [a read of another column](bugs/snapshots-list-loses-an-update.md), an insert whose function overwrites a row that it does not name,
+and a lookup that shows no key. Each was a guess about which rows or columns two calls share. Now the driver describes each tool's **cells**: tables, columns, and the columns that its condition fixes.
+It reads the bodies of functions, views, rules and triggers. In each shared table, a write must be about other rows by its condition, or follow the run's own read of the shared columns. No name of a resource shows any longer that two calls are independent.
+
+| option | verdict |
+| --- | --- |
+| look for overwritten rows whose `xmin` is newer than the snapshot | weighed only: it scans each table in the lane, and knows no columns |
+| take the columns from `EXPLAIN VERBOSE` | weighed only: a plan needs arguments, and shows nothing inside a function |
+| treat every function as writing every table | an order that takes its number from a function could not follow a list of orders |
+| **overestimate from the texts, and take the shown columns from the result's description** | chosen |
+
+These sound writes now fail if the read has changed, until the run reads their row: a function or an upsert on another key than the snapshot's, and a put of a new key after a read that shows no keys, or after a sum with parameters.
+A statement whose trigger or cascade overwrites a second table of a list must repeat that list. A `get` of Bob no longer bars a plain `UPDATE` of Ann.
+
+One story of the test below has changed from a commit to a failure: an insert under a new key, whose function sets a balance. No name proves which row that function sets. An insert whose function only takes a number has its place.
+
 ## What is still inferred
 
-- An insert and an add are known by their text. Their triggers are taken to overwrite nothing with a value of the caller's.
-- Where a function hides which tables are used, two SQL tools with unrelated resources are independent, as they declare.
-- A run that has read one row of a list itself may write that row, though the list has changed. Otherwise no worker could take a job. Sluice does not know [which columns that read has shown](bugs/snapshots-list-loses-an-update.md).
-  It knows the row by a resource's name, or by a record's key among the statement's parameters.
+- An insert and an add are known by their text. Their triggers are taken to overwrite nothing with a value of the caller's. Nor are those of a put that follows a `get`.
+- A count, or a total with no parameters, is no row's value. So a put of a missing key may follow it, though that row may have been in the total. An `INSERT` could store the same.
+- A run's own read is of the written row if their resources say so.
 
 ## Cost
 
 - A token of about 100 bytes, plus its arguments, for each such read. A read with over 1,024 bytes of arguments is not kept, and counts as changed.
 - A validated SQL read runs up to three more times. A write to another table, or one that follows the run's own read, pays only for a question to the catalog, which is cached for a second. Nothing was timed.
-- A sound write still fails if the read has changed, and nothing proves the write independent: a `get` of Bob in the snapshot, a change to Bob, and a statement that sets Ann without reading her.
 
 ## A test that changed
 

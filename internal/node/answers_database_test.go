@@ -180,6 +180,16 @@ pull_lever = { service = "db", resources = ["wallet/{id}"], request = { sql = "U
 note_and_store = { service = "db", resources = ["wallet/{id}"], request = { sql = "INSERT INTO levers SELECT store($1)::text", params = ["{id}"] } }
 file_report = { service = "db", resources = ["report"], request.sql = "SELECT file_report()" }
 add_cents = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE wallets SET cents = cents + 10 WHERE id = $1", params = ["{id}"] } }
+open_numbered = { service = "db", resources = ["wallet/{id}"], request = { sql = "INSERT INTO wallets VALUES ($1, next_number(), 'EUR')", params = ["{id}"] } }
+journal_and_store = { service = "db", resources = ["journal/{other}"], request = { sql = "INSERT INTO levers SELECT store($1)::text", params = ["{id}"] } }
+store_dynamically = { service = "db", resources = ["wallet/{id}"], request = { sql = "SELECT store_dynamically($1)", params = ["{id}"] } }
+set_funds = { service = "db", resources = ["balance/{id}"], request = { sql = "UPDATE wallets SET cents = 110 WHERE id = $1", params = ["{id}"] } }
+set_currency = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE wallets SET currency = 'USD', tier = 'new' WHERE id = $1", params = ["{id}"] } }
+gold = { service = "db", tier = "read", resources = ["wallet/gold"], isolation = "claim", request.sql = "SELECT cents FROM wallets WHERE cents >= 100" }
+by_owner = { service = "db", tier = "read", resources = ["wallet/of-{id}"], request = { sql = "SELECT cents FROM wallets WHERE 'of-' || owner = $1", params = ["of-{id}"] } }
+sum_of_all = { service = "db", tier = "read", resources = ["wallet/all"], isolation = "claim", request.sql = "SELECT sum(cents) FROM wallets" }
+solvent = { service = "db", tier = "read", resources = ["wallet/{id}"], request = { sql = "SELECT cents > 0 FROM wallets WHERE id = $1", params = ["{id}"] } }
+whole_rows = { service = "db", tier = "read", resources = ["wallet"], isolation = "claim", request.sql = "SELECT to_json(w) FROM wallets w" }
 [records.owners]
 service = "db"
 table = "owners"
@@ -194,6 +204,8 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 	db, c := startWithWallets(t, walletStatements)
 	db.Run(t, `CREATE VIEW purses AS SELECT id, cents FROM wallets;
 		CREATE FUNCTION store(text) RETURNS void LANGUAGE sql AS 'UPDATE wallets SET cents = 110 WHERE id = $1';
+		CREATE FUNCTION store_dynamically(text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE 'SELECT store($1)' USING $1; END$$;
+		CREATE FUNCTION next_number() RETURNS bigint LANGUAGE sql AS 'UPDATE lines SET cents = cents + 1; SELECT count(*) FROM wallets';
 		CREATE FUNCTION file_report() RETURNS void LANGUAGE sql AS 'UPDATE lines SET cents = 1';
 		ALTER TABLE wallets ADD owner text REFERENCES owners ON DELETE CASCADE;
 		CREATE FUNCTION owned(text) RETURNS numeric LANGUAGE sql AS 'SELECT sum(cents) FROM wallets WHERE owner = $1';
@@ -235,7 +247,28 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 		{"funds", "currency", "set_cents", false},
 		{"nameless", "", "set_cents", false},
 		{"cents", "", "note_and_store", false},
-		{"everyone", "", "note_and_store new", true},
+		{"everyone", "", "note_and_store new", false},
+		{"everyone", "", "open_numbered new", true},
+		{"cents", "", "journal_and_store", false},
+		{"gold", "", "note_and_store", false},
+		{"by_owner", "", "set_cents", false},
+		{"sum_of_all", "", "set_cents", false},
+		{"everyone", "currency", "set_cents", false},
+		{"everyone", "solvent", "set_cents", false},
+		{"everyone", "currency", "store", false},
+		{"everyone", "currency", "set_purse", false},
+		{"everyone", "currency", "close", false},
+		{"everyone", "currency", "store_dynamically", false},
+		{"whole_rows", "currency", "set_cents", false},
+		{"everyone", "cents", "store", true},
+		{"everyone", "purse", "set_purse", true},
+		{"everyone", "cents", "close", true},
+		{"everyone", "cents", "store_dynamically", true},
+		{"everyone", "funds", "set_funds", true},
+		{"everyone", "currency", "set_currency", true},
+		{"whole_rows", "cents", "set_cents", true},
+		{"get_wallet", "", "set_cents eve", true},
+		{"cents", "", "put_wallet eve", true},
 		{"all", "", "set_cents", false},
 		{"owned", "get_owner", "drop_owner", false},
 		{"cents", "", "store_part", false},
@@ -249,6 +282,7 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 		{"cents", "cents", "drop_owner", true},
 		{"everyone", "", "put_wallet new", true},
 		{"cents", "", "put_wallet new", true},
+		{"total", "", "put_wallet new", true},
 		{"cents", "", "set_cents eve", true},
 		{"cents", "", "add_cents", true},
 		{"total", "", "set_lines", true},
@@ -303,11 +337,11 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 
 func TestAPutDoesNotReviveARowThatItsSnapshotHasSeen(t *testing.T) {
 	db, c := startWithWallets(t, walletStatements)
-	for _, read := range []string{"cents", "everyone"} {
+	for _, read := range []string{"cents", "everyone", "gold"} {
 		db.Run(t, "INSERT INTO wallets VALUES ('ann', 100, 'EUR')")
 		w := c.begin(read)
 		s := c.snapshot("of-"+read, "'caller':'"+read+"','caller_attempt':1,")
-		s.call(read, map[string]string{"cents": "{'id':'ann'}", "everyone": "{}"}[read]).has("answer.kind", "OK")
+		s.call(read, map[string]string{"cents": "{'id':'ann'}", "everyone": "{}", "gold": "{}"}[read]).has("answer.kind", "OK")
 		s.commit().has("outcome.state", "COMMITTED")
 		c.once("close-"+read, "close", "{'id':'ann'}")
 		w.call("put_wallet", "{'id':'ann'"+walletRow)

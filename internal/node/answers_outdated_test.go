@@ -2,16 +2,9 @@
 
 package node_test
 
-import (
-	"testing"
-
-	"sluice/internal/lab/knownbug"
-)
+import "testing"
 
 func TestAReadOfAnotherColumnDoesNotClearARowOfASnapshotsList(t *testing.T) {
-	if knownbug.Open(t, "snapshots-list-loses-an-update", "the rival's deposit is lost") {
-		return
-	}
 	db, c := startWithWallets(t, `list = { service = "db", tier = "read", resources = ["wallet"], isolation = "claim", request.sql = "SELECT id, cents FROM wallets" }`+
 		walletStatements)
 	w := c.begin("w")

@@ -15,3 +15,5 @@ A snapshot read 100, and a rival added 50. The caller ran `INSERT INTO journal S
 **Cost.** None measured.
 
 **The attempt to break it,** by a model that had not written it. The first story fails rightly. With a literal segment in the resource the deposit is lost: literal-segment-hides-an-overwrite. It is lost too if the insert names only a new journal key, as documented.
+
+**What that left is fixed too.** An insert's functions are now judged by their bodies, whatever keys it names: see [the rule by cells](../unchanged-since-the-snapshot.md#one-rule-by-cells).

@@ -15,3 +15,5 @@ A snapshot's SQL read found 100. Another workflow paid that out and deleted the 
 **Cost.** Four bytes for each distinct value in a snapshot's SQL read, up to 4,096. After a larger read that has changed, a plain put of a new key needs a `get` first.
 
 **The attempt to break it,** by a model that had not written it. A put or an upsert after a keyed read, and a put after a joined list, failed once the row was deleted. After a lookup by e-mail that did not show the key, the put still revived the row, as the manual now allows.
+
+**What that left is fixed too.** A read that shows no key may now have seen any row: see [the rule by cells](../unchanged-since-the-snapshot.md#one-rule-by-cells).

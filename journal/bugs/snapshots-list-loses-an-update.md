@@ -1,14 +1,15 @@
 # snapshots-list-loses-an-update: a read of another column clears a row of a snapshot's list
 
-**Open.** Found by the model that fixed [snapshot-guard-has-gaps](snapshot-guard-has-gaps.md).
+**Fixed.** Found by the model that fixed [snapshot-guard-has-gaps](snapshot-guard-has-gaps.md).
 
-A snapshot lists all wallets, and a rival adds 50 to Bob's 100. The caller reads Bob's currency with SQL, and stores 110.
+A snapshot listed all wallets, and a rival added 50 to Bob's 100. The caller read Bob's currency with SQL, and stored 110.
 
-**Cause.** `sharesAnUnreadResource` in `run/unchanged.go` lets any read of a row stand in for the list.
+**Cause.** Any read of a row stood in for the list. Without some such exemption, a worker that picks a job from a list would fail whenever another job changes.
 
-No fix was built. Without that exemption, a worker that picks a job from a list and reads its state again would fail whenever another job changes.
-A fix must compare the columns that the two reads use. PostgreSQL shows those in `EXPLAIN VERBOSE`, and in a view's dependencies.
+**Fix.** The run's own reads must show each column that the list has used and the write sets. See [the rule](../unchanged-since-the-snapshot.md#one-rule-by-cells).
 
-**Test.** `TestAReadOfAnotherColumnDoesNotClearARowOfASnapshotsList` is expected to fail.
+**Test.** `TestAReadOfAnotherColumnDoesNotClearARowOfASnapshotsList` and `TestNoToolOverwritesARowThatOnlyASnapshotHasRead`.
 
-**One more way.** The rule needs the columns that a statement assigns, and those that a read shows. PostgreSQL records both only for a stored view or function, so Sluice would have to make a temporary one, which a role or a standby may not allow. That was not built.
+**Cost.** A worker that deletes a job must read again each column that its list has shown or tested.
+
+**A wrong guess.** This entry once said that the columns could be had only from a temporary view. PostgreSQL describes the origin of each column of a result, and the rest may be overestimated from the text.

@@ -1,6 +1,6 @@
-// Package sqltext recognizes a few plain forms of PostgreSQL's INSERT, UPDATE and DELETE.
+// Package sqltext recognizes a few plain forms of PostgreSQL's SELECT, INSERT, UPDATE and DELETE.
 //
-// It is no parser, and vouches for nothing in a statement of any other form. Package catalog calls it.
+// It is no parser, and vouches for nothing in a statement of any other form. Packages catalog and pgdriver call it.
 package sqltext
 
 import (
@@ -138,11 +138,16 @@ func (t Text) ColumnsOf(alias string) (names []string) {
 }
 
 // Assigned returns the columns that an UPDATE sets. It returns nil for any other statement.
-func (t Text) Assigned() (names []string) {
+func (t Text) Assigned() []string {
 	if !t.startsWith("update") || t.Change() == nil {
 		return nil
 	}
+	return t.setList()
+}
+
+func (t Text) setList() (names []string) {
 	t, _ = t.cut("returning")
+	t, _ = t.cut("where")
 	for _, rest := t.cut("set"); len(rest) > 0; _, rest = rest.cut(",") {
 		columns, _ := rest.cut("=")
 		for i, token := range columns { // such as a, a[1], a.b or (a, b)
@@ -238,14 +243,7 @@ func (t Text) Changes() (changes []*Change) {
 		if !first.is("select") && (!first.is("update", "delete") || i > 0 && !t[i-1].is("(", ")")) {
 			continue
 		}
-		var part Text
-		for _, token := range t[i:] {
-			if token.depth < first.depth {
-				break
-			}
-			token.depth -= first.depth
-			part = append(part, token)
-		}
+		part := t.partAt(i)
 		if change := part.Change(); change != nil {
 			change.Counted = i == 0 && first.is("delete") && !part.has("using")
 			changes = append(changes, change)

@@ -61,14 +61,12 @@ type Reach struct {
 	Known  bool     // otherwise it is all those of its database
 	// RowsStandAlone says of a record tool that its write changes no other record, and that no policy decides whether its record shows.
 	RowsStandAlone bool
-	// Cascades has, from Overwrites, those of the tables that a foreign key leads to.
-	Cascades []string
 }
 
 // Surveyor is a Promiser whose steps may use more than they name, as through a view, a trigger or a cascade.
 type Surveyor interface {
 	// Reach takes a record tool, or a SQL read.
 	Reach(ctx context.Context, deadline time.Time, tool *catalog.Tool) Reach
-	// Overwrites returns the tables whose present rows a write may change. Even if that is not Known, it lists those that are.
-	Overwrites(ctx context.Context, deadline time.Time, tool *catalog.Tool) Reach
+	// Cells returns what a read uses, or what a write may overwrite, which an insert or an add does not.
+	Cells(ctx context.Context, deadline time.Time, tool *catalog.Tool) []Cells
 }

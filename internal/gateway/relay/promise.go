@@ -100,11 +100,11 @@ func (c *Relay) Reach(ctx context.Context, tool *catalog.Tool) driver.Reach {
 	return driver.Reach{Known: true}
 }
 
-// Overwrites is driver.Surveyor's too.
-func (c *Relay) Overwrites(ctx context.Context, tool *catalog.Tool) driver.Reach {
+// Cells is driver.Surveyor's too.
+func (c *Relay) Cells(ctx context.Context, tool *catalog.Tool) []driver.Cells {
 	e := c.newRead(tool.Service)
 	if surveyor, ok := e.driver.(driver.Surveyor); ok {
-		return surveyor.Overwrites(ctx, e.deadline(), tool)
+		return surveyor.Cells(ctx, e.deadline(), tool)
 	}
-	return driver.Reach{Known: true}
+	return nil
 }

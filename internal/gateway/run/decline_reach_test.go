@@ -17,9 +17,7 @@ func (f *company) Reach(context.Context, time.Time, *catalog.Tool) driver.Reach 
 	return driver.Reach{Known: !f.reachesAll, RowsStandAlone: f.rowsStandAlone}
 }
 
-func (f *company) Overwrites(ctx context.Context, deadline time.Time, tool *catalog.Tool) driver.Reach {
-	return f.Reach(ctx, deadline, tool)
-}
+func (f *company) Cells(context.Context, time.Time, *catalog.Tool) []driver.Cells { return nil }
 
 var _ driver.Surveyor = (*company)(nil)
 

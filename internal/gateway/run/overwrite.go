@@ -41,7 +41,7 @@ func (t *Attempt) writing(c *Call) writing {
 
 // mayOverwriteRows reports whether a call is subject to the rule in unchanged.go.
 func (t *Attempt) mayOverwriteRows(c *Call) bool {
-	return (c.Tool.InLane() || c.isSQL()) && (t.writing(c) != harmless || t.callsCode[c.Tool.Name])
+	return (c.Tool.InLane() || c.isSQL()) && (t.writing(c) != harmless || c.addsByItsText() && len(t.cells[c.Tool.Name]) > 0)
 }
 
 // addsByItsText reports whether c is a statement that only inserts or adds, unless a function of its does more.
@@ -63,7 +63,7 @@ func (t *Attempt) checkOverwrite(c *Call) *api.Error {
 		}
 	}
 	for _, read := range t.restedOn {
-		if read.state == outdated && t.mayOverwriteRows(c) && !read.hasNotSeen(c) && t.mayRestOn(c, read) {
+		if read.state == outdated && t.mayOverwriteRows(c) && !t.hasNotSeen(read, c) && t.mayRestOn(c, read) {
 			return seenOnlyInASnapshot(c, "what "+read.seen.tool+" returns")
 		}
 	}

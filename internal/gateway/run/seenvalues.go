@@ -7,13 +7,15 @@ import (
 	"strings"
 
 	"github.com/tidwall/gjson"
+
+	"sluice/internal/gateway/driver"
 )
 
 // A put of a row that does not exist is an insert, unless the snapshot has seen that row. Otherwise:
 //
 //	A's snapshot finds 100 in Ann's account     B pays that out, and deletes the account     A puts 110
 //
-// Sluice does not know which column of a result is the key. So it keeps a checksum of each value.
+// A snapshot does not know which table its caller will write. So it keeps a checksum of each value.
 
 // maxSeenValues bounds a token. A read with more may have shown any key.
 const maxSeenValues = 4096
@@ -60,14 +62,6 @@ func (v seenValues) lacks(value string) bool {
 	return v.listed && !found
 }
 
-// showOtherKey reports whether a read on one resource has shown the key of another, as a list named account/all does.
-func (v seenValues) showOtherKey(other, own string) bool {
-	owned := strings.Split(own, "/")
-	return v.listed && slices.ContainsFunc(strings.Split(other, "/"), func(segment string) bool {
-		return !slices.Contains(owned, segment) && !v.lacks(segment)
-	})
-}
-
 // encode starts with one more than the number of checksums, or with 0 if they are not listed.
 func (v seenValues) encode() []byte {
 	if !v.listed {
@@ -90,18 +84,24 @@ func cutSeenValues(text []byte) (v seenValues, rest []byte) {
 	return v, rest
 }
 
-// hasNotSeen reports whether c writes a record whose key the read has neither been given nor shown.
-func (read *snapshotRead) hasNotSeen(c *Call) bool {
-	return c.Op != nil && slices.ContainsFunc(c.keySegments(), read.seen.values.lacks)
+// hasNotSeen reports whether c writes a record that cannot have been among a read's rows. A lookup by e-mail that shows no key may have found any.
+func (t *Attempt) hasNotSeen(read *snapshotRead, c *Call) bool {
+	if c.Op == nil {
+		return false
+	}
+	for i, segment := range c.given() {
+		if read.seen.values.lacks(segment) && !t.hidesKey(read.Call, c, i) {
+			return true
+		}
+	}
+	return false
 }
 
-// hasSeenAKeyOf reports whether a statement may be about a row that the read has shown.
-func (read *snapshotRead) hasSeenAKeyOf(c *Call) bool {
-	if read.Op != nil {
-		return c.isGivenKeyOf(read.Call)
-	}
-	return len(c.touches()) == 0 || slices.ContainsFunc(c.touches(), func(resource string) bool {
-		segments := strings.Split(resource, "/")[1:] // of which some may be constants
-		return len(segments) == 0 || len(slices.DeleteFunc(segments, read.seen.values.lacks)) > 0
+// hidesKey reports whether a read may show a row of a record's table without one of its key columns.
+func (t *Attempt) hidesKey(read, record *Call, column int) bool {
+	return read != nil && slices.ContainsFunc(t.cells[record.Tool.Name], func(written driver.Cells) bool {
+		return written.Fixed != nil && slices.ContainsFunc(t.rowsOf(read, written), func(seen rows) bool {
+			return !seen.Total && !seen.tell(record.Tool.Records.Table.Key[column])
+		})
 	})
 }

@@ -34,19 +34,20 @@ func (t *Attempt) reviewSnapshots(ctx context.Context) error {
 	if !t.followsASnapshot(len(t.calls)) {
 		return nil
 	}
-	t.askWhichAddsCallCode(ctx)
+	t.cells = map[string][]driver.Cells{}
+	for _, c := range t.calls {
+		if c.counts() && c.addsByItsText() {
+			t.askCells(ctx, c)
+		}
+	}
 	writes := slices.DeleteFunc(slices.Clone(t.calls), func(c *Call) bool { return !c.counts() || !t.mayOverwriteRows(c) })
 	if len(writes) == 0 {
 		return nil
 	}
-	t.reaches = map[string]driver.Reach{}
 	for _, read := range t.snapshotReads() {
 		var resting []*Call
 		for _, c := range writes {
-			if read.Call != nil && needsTables(c, read.Call) {
-				t.askReach(ctx, c.Tool)
-				t.askReach(ctx, read.Tool)
-			}
+			t.askCellsFor(ctx, c, read.Call)
 			if t.mayRestOn(c, read) {
 				resting = append(resting, c)
 			}
@@ -71,7 +72,7 @@ func (t *Attempt) stateOf(ctx context.Context, read *snapshotRead, writes []*Cal
 				return outdated, err
 			}
 		}
-		onlyInserts = onlyInserts && read.hasNotSeen(c) && len(t.baseValue(c)) == 0
+		onlyInserts = onlyInserts && t.hasNotSeen(read, c) && len(t.baseValue(c)) == 0
 	}
 	if onlyInserts {
 		return beforeInserts, nil

@@ -79,6 +79,7 @@ type Driver struct {
 	ability ability                 // to prepare (hindrance.go)
 
 	reaches surveys[driver.Reach]
+	cells   surveys[*[]driver.Cells]
 	silent  surveys[bool] // see neverNotifies
 
 	goroutines goroutines.Pool // for loads

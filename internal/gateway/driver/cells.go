@@ -1,0 +1,20 @@
+package driver
+
+// Cells is the part of one table that a read uses, or that a write may overwrite.
+// The zero value stands for all that code may use whose text does not show its tables.
+type Cells struct {
+	Table   string // without its schema
+	Columns []string
+	// Fixed has the columns whose values the tool's condition dictates. Each has the parameters, or the
+	// segments of a record's key, of which it must equal one. It has none if it must be a constant.
+	Fixed map[string][]int
+
+	Shown []string // of a read: the columns that its result has
+	Total bool     // of a read: its result is no single row's value
+	Swept bool     // of a write: these rows go with another that it deletes, by a foreign key or a trigger
+}
+
+// MayShareTable reports whether two parts can be of the same table.
+func (c Cells) MayShareTable(other Cells) bool {
+	return c.Table == other.Table || c.Table == "" || other.Table == ""
+}
