@@ -172,7 +172,7 @@ type Records struct {
 	Documents bool
 	Index     []string
 	approval  time.Duration
-	scans     map[string]*Tool // in PostgreSQL, by field
+	scans     map[string]*Tool // in PostgreSQL, by kind and field
 
 	Promising Promising
 	Table     *SQLTable // for PostgreSQL, in place of all that follows

@@ -137,9 +137,11 @@ func (c *Catalog) addDocumentTools(file *table) {
 		}
 		records.scans = map[string]*Tool{}
 		for _, field := range append([]string{""}, records.Index...) {
-			records.scans[field] = add(name+".scan."+field, map[string]any{
-				"service": records.Service.Name, "tier": "read", "retired": true, "request": scanRequest(records, field),
-			})
+			for _, kind := range []string{wholeScan, partialScan} {
+				records.scans[kind+field] = add(name+kind+field, map[string]any{
+					"service": records.Service.Name, "tier": "read", "retired": true, "request": scanRequest(records, kind, field),
+				})
+			}
 		}
 	}
 }
@@ -187,16 +189,23 @@ func member(field string) string { return "(" + documentColumn + "::jsonb -> '" 
 // aboveAllKeysSQL repeats the encoding's last character until it is longer than any key. It fails in an encoding whose order is not Unicode's.
 const aboveAllKeysSQL = `repeat(chr(CASE WHEN getdatabaseencoding() IN ('LATIN1', 'SQL_ASCII') THEN 255 ELSE 1114111 END), 513)`
 
+// These are parts of the names of scans. A partial one leaves out the values of some keys.
+const wholeScan, partialScan = ".scan.", ".partial_scan."
+
 // scanRequest is the statement behind a search. The key's collation is "C", so its order is that of the embedded store.
 // The names in it match namePattern and fieldPattern, and so need no escapes.
-func scanRequest(records *Records, field string) map[string]any {
-	sql := fmt.Sprintf(`SELECT key, %s FROM "%s" WHERE key > $1 AND key >= $2 AND key < $2 || %s`, documentColumn, records.Table.Name[0], aboveAllKeysSQL)
-	params := []any{"{after}", "{prefix}", "{limit}"}
+func scanRequest(records *Records, kind, field string) map[string]any {
+	sql := fmt.Sprintf(` FROM "%s" WHERE key > $1 AND key >= $2 AND key < $2 || %s`, records.Table.Name[0], aboveAllKeysSQL)
+	value, params := documentColumn, []any{"{after}", "{prefix}", "{limit}"}
 	if field != "" {
 		sql += " AND " + IndexExpression(field) + " = jsonb_hash_extended($4::text::jsonb, 0) AND " + member(field) + " = $4::text::jsonb"
 		params = append(params, "{equals}")
 	}
-	return map[string]any{"sql": sql + " ORDER BY key LIMIT $3", "params": params}
+	if kind == partialScan {
+		params = append(params, "{omitted}")
+		value = fmt.Sprintf("CASE WHEN NOT $%d::text::jsonb ? key THEN %s END AS %[2]s", len(params), value)
+	}
+	return map[string]any{"sql": "SELECT key, " + value + sql + " ORDER BY key LIMIT $3", "params": params}
 }
 
 // checkOperation refuses what a tool of the file cannot do to documents, and asks for the collection's approval.
@@ -269,14 +278,19 @@ func (c *Call) bindSearch() error {
 	return nil
 }
 
-// BindScan returns the statement that finds a search's first records in PostgreSQL.
-func (c *Call) BindScan(limit uint32) (*Call, error) {
-	s, equals := c.Search, gjson.GetBytes(c.Arguments, "equals").Raw
-	arguments, err := json.Marshal(map[string]any{"after": s.After, "prefix": s.Prefix, "limit": limit, "equals": equals})
+// BindScan returns the statement that finds a search's first records in PostgreSQL, with null for the values of the omitted keys.
+func (c *Call) BindScan(limit uint32, omitted ...string) (*Call, error) {
+	s, kind := c.Search, wholeScan
+	members := map[string]any{"after": s.After, "prefix": s.Prefix, "limit": limit, "equals": gjson.GetBytes(c.Arguments, "equals").Raw}
+	if len(omitted) > 0 {
+		keys, _ := json.Marshal(omitted) // strings always can be
+		kind, members["omitted"] = partialScan, string(keys)
+	}
+	arguments, err := json.Marshal(members)
 	if err != nil {
 		return nil, err
 	}
-	return c.Tool.Searches.scans[search.Field(s.Term)].bind(string(arguments))
+	return c.Tool.Searches.scans[kind+search.Field(s.Term)].bind(string(arguments))
 }
 
 func (c *Catalog) embeddedCollections() (collections []*wire.EmbeddedCollection) {

@@ -1,11 +1,15 @@
 # add-to-a-deleted-row-is-refused: an unbounded `add` to a row that a rival then deletes can end with `REFUSED_AT_COMMIT`, and is not repaired
 
-**Open.** Found by a model that worked on other fixes.
+**Fixed.** Found by a model that worked on other fixes.
 
-A run adds to a row, and another workflow deletes the row. The commit is refused with 23502, for a `NOT NULL` column. A repair should have told the run "there is no record".
+A run added to a row, and another workflow deleted the row. The commit was refused with 23502, for a `NOT NULL` column. A repair should have told the run "there is no record".
 
-**Cause.** By reading, the add is sealed with no condition that its row exists. The lane then tries to insert a row with only that column.
+**Cause.** The add was sealed with no condition that its row exists. The lane then tried to insert a row with only that column.
 
-No fix was built. The seal would have to say that the add relied on the row's existence, without relying on its value.
+**Fix.** The lane calls an add stale if its row is missing, and the check that the call has passed would now fail it.
 
-**Test.** `TestAnAddToARowThatARivalHasDeletedIsRepaired` is expected to fail.
+**Test.** `TestAnAddToARowThatARivalHasDeletedIsRepaired`.
+
+**Cost.** None.
+
+**A wrong guess.** The seal was thought to need a new condition. But an add that has seen no row is already an exact step, so any other has relied on its row or could create one.

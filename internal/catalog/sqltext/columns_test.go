@@ -9,11 +9,11 @@ func TestUsesWholeRowsOf(t *testing.T) {
 	for sql, want := range map[string]bool{
 		"SELECT count(*), 2 * n FROM t WHERE n > 0":   false,
 		"SELECT a.n FROM s.t AS a JOIN u USING (key)": false,
-		"SELECT * FROM t":                             true,
-		"SELECT row(a.*) FROM t a":                    true,
-		"SELECT to_json(a) FROM t a":                  true,
-		"SELECT y FROM t a (x, y)":                    true,
-		"TABLE t":                                     true,
+		"SELECT * FROM t":            true,
+		"SELECT row(a.*) FROM t a":   true,
+		"SELECT to_json(a) FROM t a": true,
+		"SELECT y FROM t a (x, y)":   true,
+		"TABLE t":                    true,
 	} {
 		if got := Scan(sql).UsesWholeRowsOf("t"); got != want {
 			t.Errorf("%s: got %t", sql, got)

@@ -3,6 +3,7 @@ package run
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -36,6 +37,7 @@ type listing struct {
 	scan      *catalog.Call
 	result    *wire.Result
 	documents map[string][]byte
+	omitted   []string // the keys whose documents it lacks
 }
 
 // listingName tells the listings of an attempt apart.
@@ -69,7 +71,10 @@ func (t *Attempt) view(c *Call) searchView {
 		}
 	}
 	v.query.Limit += uint32(len(v.written))
-	v.listing = t.listings[nameOfListing(v.query)]
+	isNeeded := func(key string) bool { return !slices.ContainsFunc(v.written[key], replaces) }
+	if l := t.listings[nameOfListing(v.query)]; l != nil && !slices.ContainsFunc(l.omitted, isNeeded) {
+		v.listing = l
+	}
 	return v
 }
 
@@ -201,7 +206,11 @@ func (t *Attempt) list(ctx context.Context, c *Call) error {
 	case v.Embedded():
 		return t.listEmbedded(ctx, v.query, v.replaced())
 	}
-	return t.listInDatabase(ctx, c, v.query)
+	err := t.listInDatabase(ctx, c, v.query, nil)
+	if _, failed := errors.AsType[readFailure](err); failed && v.replaced() != nil && t.runner.lanesScanInPart() { // it may fit without those
+		return t.listInDatabase(ctx, c, v.query, v.replaced())
+	}
+	return err
 }
 
 func (t *Attempt) keepListing(l *listing) {
@@ -267,9 +276,9 @@ func notEmbedded(resource string) *api.Error {
 	return api.Errorf(api.Error_SERVICE_FAILED, "the collection of %s has just been changed in the configuration", resource)
 }
 
-func (t *Attempt) listInDatabase(ctx context.Context, c *Call, query *wire.Search) (err error) {
-	l := &listing{Search: query, documents: map[string][]byte{}}
-	if l.scan, err = c.BindScan(query.Limit); err != nil {
+func (t *Attempt) listInDatabase(ctx context.Context, c *Call, query *wire.Search, omitted []string) (err error) {
+	l := &listing{Search: query, documents: map[string][]byte{}, omitted: omitted}
+	if l.scan, err = c.BindScan(query.Limit, omitted...); err != nil {
 		return api.Errorf(api.Error_INVALID, "tool %s: %v", c.Tool.Name, err)
 	}
 	if err := t.readService(ctx, c, func(ctx context.Context) (waits []*api.ServiceWait, err *api.Error) {

@@ -414,7 +414,7 @@ func (s *stepper) apply(ctx context.Context, step *driver.Step, u *usage) error 
 		s.seen.note(u, r.json)
 	}
 	after, refused := record.Apply(r.json, step.Op)
-	if refused != step.Op.Refused {
+	if refused != step.Op.Refused || r.value == nil && !s.rehearsing && u.needsItsRow(step) {
 		return errStale
 	}
 	if err := s.checkHeld(ctx, step, u, after); err != nil || !record.Writes(step.Op) {

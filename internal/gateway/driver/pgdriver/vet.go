@@ -124,6 +124,16 @@ func (t *table) examine(step *driver.Step) (after value, doubtful []int, err err
 	return after, doubtful, nil
 }
 
+// needsItsRow reports whether a step is an add that could not create its row, and was not answered from that row's absence.
+func (t *table) needsItsRow(step *driver.Step) bool {
+	if step.Exact || step.Op.Kind != wire.Op_ADD || step.Op.Refused {
+		return false
+	}
+	text, _ := record.Apply(nil, step.Op)
+	created, err := t.splitValue(text)
+	return err == nil && created != nil && t.checkNulls(step, created, true) != nil
+}
+
 func (t *table) checkNulls(step *driver.Step, after value, inserts bool) error {
 	if t.Triggers || t.Rules { // either may fill a column in
 		return nil
