@@ -79,7 +79,6 @@ So a lane can take little more than half as many promises as before. We keep the
 
 ## What is left
 
-- Other programs can change what was read in a database where the promise reserves nothing. To keep it, that database would need a second pass and a prepared transaction.
 - Without a superuser there is no event trigger, and a migration must drain of its own accord.
 - A record that nearly every booking reads is nearly always kept. Another program can drain the promises before it writes there.
 - A promise is refused near the end of its table's sequences (`TestASequenceCannotRunOutBetweenThePasses`). No rule can stop a program that takes a million numbers, or calls `setval`, during one call.

@@ -8,8 +8,8 @@ import (
 	"sluice/internal/catalog"
 )
 
-// mendable matches a collection's or a tool's mistake that ends with the SQL which mends it.
-var mendable = regexp.MustCompile(`^((records|tools)\.([^:]+): .*?); run:? ((?:ALTER|CREATE|DO|DROP) .*?);?$`)
+// mendable matches a mistake that ends with the SQL which mends it.
+var mendable = regexp.MustCompile(`^((services|records|tools)\.([^:]+): .*?); run:? ((?:ALTER|CREATE|DO|DROP) .*?);?$`)
 
 // describeMistakes lists what the drivers have found, and then the SQL that they ask for, as a script that can be pasted.
 func describeMistakes(file string, c *catalog.Catalog, mistakes []string) string {
@@ -17,10 +17,11 @@ func describeMistakes(file string, c *catalog.Catalog, mistakes []string) string
 	for _, mistake := range mistakes {
 		if parts := mendable.FindStringSubmatch(mistake); parts != nil {
 			section, name, sql := parts[2], parts[3], parts[4]
-			var service *catalog.Service
-			if section == "tools" {
+			service := c.Services[name]
+			switch section {
+			case "tools":
 				service = c.Tools[name].Service
-			} else {
+			case "records":
 				service = c.Records[name].Service
 			}
 			script = append(script, fmt.Sprintf("\n-- %s.%s, in the database of service %s\n%s;", section, name, service.Name, sql))

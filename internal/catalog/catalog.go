@@ -79,6 +79,8 @@ type Service struct {
 	HasLane bool
 	// Joins says that it has a lane and so has another service, so that a workflow may use both.
 	Joins bool
+	// readByPromises says that a workflow with a deciding call could read something here that other programs write.
+	readByPromises bool
 	// NeverRefuses is the user's word that a service which does not decide takes every buffered write.
 	NeverRefuses bool
 

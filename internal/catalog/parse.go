@@ -66,6 +66,7 @@ func ParseWith(name string, data []byte, declarations []*api.Declaration) (_ *Ca
 	c.findNewKeys(file)
 	c.findBlindAdds()
 	c.findReadCollections()
+	c.findPromisedReads()
 	c.listUnitAdds()
 	return c, nil
 }

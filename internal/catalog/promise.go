@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -120,6 +121,26 @@ func (t *Tool) TouchesPromises() bool {
 // MakesPromises reports whether a database has a collection whose rows can be reserved.
 func (s *Service) MakesPromises() bool {
 	return slices.ContainsFunc(s.Postgres.Collections, func(r *Records) bool { return r.Promising.Declared() })
+}
+
+// MayNeedGuard reports whether a promise could reserve or keep anything in a database.
+func (s *Service) MayNeedGuard() bool { return s.readByPromises || s.MakesPromises() }
+
+// ReadsWhatOthersWrite reports whether a promise that has made this read needs its database's guard. No other program writes documents.
+func (t *Tool) ReadsWhatOthersWrite() bool {
+	records := cmp.Or(t.Records, t.Searches)
+	return records == nil || !records.Documents
+}
+
+func (c *Catalog) findPromisedReads() {
+	if !c.HasDecidingTool() {
+		return
+	}
+	for _, tool := range c.Tools {
+		if tool.DecidedInLane() && tool.CheckPromisable() == nil && tool.ReadsWhatOthersWrite() {
+			tool.Service.readByPromises = true
+		}
+	}
 }
 
 // sharesAPromise reports whether one of two tools is a deciding call, and a database could promise the other.

@@ -50,6 +50,7 @@ func TestAWriterWaitsForAPromiseThatHasReadItsRow(t *testing.T) {
 			c.text = test.edit.Replace(c.text + promisedStatements)
 			c.db.Run(t, test.schema)
 			c.configure()
+			mend(t, c.db, drivers.Check(t.Context(), c.config.Catalog), drivers.UnkeptReads(t.Context(), c.config.Catalog))
 			c.launch(replica.Config{Found: true}, vfs.NewMem())
 			arrived, release := c.shop.stall("/sit")
 			t.Cleanup(release)
@@ -92,11 +93,7 @@ func TestALostPromiseIsReplayedWithoutItsReads(t *testing.T) {
 	c, db := prepareLossyPromising(t)
 	c.text += promisedStatements
 	c.configure()
-	for _, mistake := range drivers.Check(t.Context(), c.config.Catalog) { // a SQL read is promised only with the guard
-		if _, sql, found := strings.Cut(mistake, "run: "); found {
-			c.db.Run(t, sql)
-		}
-	}
+	mend(t, c.db, drivers.Check(t.Context(), c.config.Catalog)) // a SQL read is promised only with the guard
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	c.shipment("seated", "1").commit().has("outcome.state", "COMMITTED")
 	db.detach()

@@ -65,7 +65,7 @@ func awaitVerdict(seal *wire.Seal) *claims.Blocker {
 }
 
 // routesAfterVerdict lists the routes of the effects that the attempt's intent, if it has one, would release,
-// and those of the embedded collections that it would write. A promise also needs those of its call and its reserved rows.
+// and those of the embedded collections that it would write. A promise also needs those of its call and its second pass.
 func (m *Machine) routesAfterVerdict(t *attempts.Attempt) (routes []string) {
 	if !t.HasIntent {
 		return nil
@@ -80,7 +80,7 @@ func (m *Machine) routesAfterVerdict(t *attempts.Attempt) (routes []string) {
 			routes = append(routes, wire.RecordsRoute(resources.Root(a.Base.Resource)))
 		}
 	}
-	return routes
+	return append(routes, t.Seal().GetDecider().GetKeptRoutes()...)
 }
 
 // deferCommand keeps an abort, or a command of a later incarnation or another grant, until the verdict, and reports whether it did.

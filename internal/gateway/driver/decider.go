@@ -155,7 +155,7 @@ type Step struct {
 	// one on a nested field, or on something that is not an integer.
 	Exact  bool
 	Before []byte
-	// Reservation is that of the record, in a pass of a promise.
+	// Reservation is set in a pass of a promise. A second pass does not make a step that is KEPT, which only names its database.
 	Reservation wire.Reservation
 
 	// Call is a bufferable call to make, or a read to make again, which is stale unless it gets Result.
@@ -171,12 +171,20 @@ type Step struct {
 // ReadsCommitted reports whether the step repeats a read or a search on the committed state, before the intent's writes.
 func (s *Step) ReadsCommitted() bool { return s.Result != nil && s.Searched == nil && !s.InPlace }
 
+// ReservesRow reports whether a promise shares the step's row, or has it to itself.
+func (s *Step) ReservesRow() bool {
+	return s.Reservation == wire.Reservation_SHARED || s.Reservation == wire.Reservation_EXCLUSIVE
+}
+
 // Writes reports whether the step changes its service.
 func (s *Step) Writes() bool {
-	if s.Call != nil {
+	switch {
+	case s.Reservation != wire.Reservation_UNRESERVED:
+		return true
+	case s.Call != nil:
 		return s.Result == nil
 	}
-	return record.Writes(s.Op) || s.Reservation != wire.Reservation_UNRESERVED
+	return record.Writes(s.Op)
 }
 
 // Service returns the service that applies the step.

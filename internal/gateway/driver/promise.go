@@ -22,7 +22,7 @@ type Pass struct {
 	Kind    wire.Pass_Kind
 	Cluster string
 	Promise uint64
-	Guarded bool // a database that reserves rows for it also keeps those that it only reads, and its own schema
+	Guarded bool // its databases also keep what it only reads, and their own schemas
 }
 
 // LostPromises is those of a cluster's promises that restores have cut off. Their rows stay reserved until an operator has settled them (I47).

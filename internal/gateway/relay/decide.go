@@ -105,7 +105,7 @@ func (e *retryLoop) stepOf(step *wire.Step, databases ...string) (driver.Step, e
 		return driver.Step{}, fmt.Errorf("service %s has no collection of records called %s", e.service.Name, step.Searched)
 	}
 	call := &driver.Call{Tool: tool, Arguments: payload.Arguments, Hold: payload.Hold, Strings: payload.Strings}
-	return driver.Step{Call: call, Result: step.Result, Searched: searched, InPlace: step.InPlace}, nil
+	return driver.Step{Call: call, Result: step.Result, Searched: searched, InPlace: step.InPlace, Reservation: step.Reservation}, nil
 }
 
 // Vet returns an error if a decider's own types rule out a write. Without an answer it returns none, since the verdict will tell.

@@ -115,7 +115,7 @@ func (e *retryLoop) checkDecided(l *lane, coordinator driver.Replicated, number 
 
 // Hindrance says why a write could not be part of a subordinate. It asks nothing if the configuration has only one database.
 func (c *Relay) Hindrance(ctx context.Context, tool *catalog.Tool, step *wire.Step) driver.Hindrance {
-	if !tool.InLane() || !tool.Service.Joins {
+	if !tool.InLane() && step.Reservation == wire.Reservation_UNRESERVED || !tool.Service.Joins {
 		return driver.Hindrance{}
 	}
 	e := c.newRead(tool.Service)

@@ -29,7 +29,7 @@ func (c *Relay) isOutdated(intent *wire.Intent, steps []driver.Step) bool {
 		return false
 	case intent.Pass.GetKind() == wire.Pass_APPLY:
 		return slices.ContainsFunc(steps, func(step driver.Step) bool {
-			return !tools.Honors(wire.RecordsRoute(step.Records.Name), intent.ConfigurationVersion)
+			return step.Reservation != wire.Reservation_KEPT && !tools.Honors(wire.RecordsRoute(step.Records.Name), intent.ConfigurationVersion)
 		})
 	}
 	return true
@@ -73,7 +73,7 @@ func (p *Pool) sweepIfDue(l *lane, database string, news *wire.Intents) {
 	l.swept[database] = sweep{before, now}
 	service := config.Catalog.Services[database]
 	promiser, ok := config.Drivers[database].(driver.Promiser)
-	if !ok || !service.MakesPromises() {
+	if !ok || !service.MayNeedGuard() {
 		return
 	}
 	p.spawn(func() { // if a request fails, there is the next sweep

@@ -200,6 +200,8 @@ func (t *Attempt) addDecider(ctx context.Context, seal *wire.Seal) (calls []*Cal
 		seal.Decider = &wire.Decider{Kind: wire.Decider_CALL, Service: t.calls[i].Tool.Service.Name}
 	default:
 		t.reserveRows(seal, steps)
+		t.keepReads(calls, steps)
+		t.askHindrancesOfReads(ctx, calls, steps)
 		t.nameDecider(seal, calls, steps)
 		seal.Decider.ReadCollections = readCollections(calls)
 		seal.Decider.CallMs = max(1, t.calls[i].Tool.Service.Timeout.Milliseconds())
@@ -267,7 +269,7 @@ func (t *Attempt) nameDecider(seal *wire.Seal, calls []*Call, steps *wire.Steps)
 	if !service.HasLane {
 		steps.KeyForm = t.runner.Relay.KeyFormFor(service)
 	}
-	seal.Decider = &wire.Decider{Kind: wire.Decider_STORE, Service: service.Name, Steps: encode(steps)}
+	seal.Decider = &wire.Decider{Kind: wire.Decider_STORE, Service: service.Name, Steps: encode(steps), KeptRoutes: steps.KeptRoutes()}
 	if service.HasLane {
 		seal.Decider.Kind = wire.Decider_LANE
 		t.nameDatabases(seal, calls)

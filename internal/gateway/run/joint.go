@@ -31,12 +31,7 @@ func (t *Attempt) nameDatabases(seal *wire.Seal, calls []*Call) {
 	}
 	needs := map[string]int{}
 	for _, c := range calls {
-		needs[c.Tool.Service.Name] = max(needs[c.Tool.Service.Name], t.needToCoordinate(c))
-	}
-	for _, a := range seal.Records {
-		if a.Reservation != wire.Reservation_UNRESERVED { // a promised check holds units
-			needs[a.Service] = max(needs[a.Service], written)
-		}
+		needs[c.Tool.Service.Name] = max(needs[c.Tool.Service.Name], t.needToCoordinate(seal, c))
 	}
 	most := slices.Max(slices.Collect(maps.Values(needs)))
 	decider.Databases = slices.Sorted(maps.Keys(needs))
@@ -44,8 +39,14 @@ func (t *Attempt) nameDatabases(seal *wire.Seal, calls []*Call) {
 	decider.Service = decider.Coordinators[0]
 }
 
-func (t *Attempt) needToCoordinate(c *Call) int {
-	if !c.writesToDecider() {
+// changesItsDatabase reports whether a step's call writes, or is in a database where its promise holds units or keeps its reads.
+func (t *Attempt) changesItsDatabase(seal *wire.Seal, c *Call) bool {
+	isOwn := func(route string) bool { return t.runner.View.Catalog().ServiceOf(route) == c.Tool.Service.Name }
+	return c.writesToDecider() || reservationOf(seal, c) != wire.Reservation_UNRESERVED || slices.ContainsFunc(seal.Decider.KeptRoutes, isOwn)
+}
+
+func (t *Attempt) needToCoordinate(seal *wire.Seal, c *Call) int {
+	if !t.changesItsDatabase(seal, c) {
 		return onlyRead
 	}
 	switch hindrance := t.hindrances[c.Tool.Name]; {
@@ -64,15 +65,12 @@ func (t *Attempt) noteHindrance(c *Call, hindrance driver.Hindrance) error {
 		return nil
 	}
 	for _, earlier := range t.calls[:c.index] {
-		if hindrance.Certain && t.needToCoordinate(earlier) == cannotPrepare && earlier.Tool.Service.Name != name {
+		if hindrance.Certain && earlier.writesToDecider() && t.hindrances[earlier.Tool.Name].Certain && earlier.Tool.Service.Name != name {
 			return api.Errorf(api.Error_INVALID, "%s and call %d, %s, write to two databases, of which one must prepare its transaction, "+
 				"but %s, and %s", c.Tool.Name, earlier.index, earlier.Tool.Name, hindrance.Reason, t.hindrances[earlier.Tool.Name].Reason)
 		}
 	}
-	if t.hindrances == nil {
-		t.hindrances = map[string]driver.Hindrance{}
-	}
-	t.hindrances[c.Tool.Name] = hindrance
+	note(&t.hindrances, c.Tool.Name, hindrance)
 	return nil
 }
 

@@ -2,9 +2,11 @@ package run
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"sluice/api"
+	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/record"
 )
@@ -61,6 +63,40 @@ func (t *Attempt) reserveRows(seal *wire.Seal, steps *wire.Steps) {
 	}
 }
 
+// keepReads gives the second pass a step in each database where a promise only reads.
+// The database's guard can then keep what was read, since that pass ends its entries. Otherwise:
+//
+//	a promise reads in one database that an account is open, and calls     another program closes it, and deletes its orders in the other
+//	the apply inserts an order
+func (t *Attempt) keepReads(calls []*Call, steps *wire.Steps) {
+	if !t.runner.keepsReadsEverywhere() {
+		return
+	}
+	takesPart := map[string]bool{}
+	for i, c := range calls {
+		if steps.Steps[i].Reservation != wire.Reservation_UNRESERVED {
+			takesPart[c.Tool.Service.Name] = true
+		}
+	}
+	for i, c := range calls {
+		if database := c.Tool.Service.Name; !takesPart[database] && c.Tool.ReadsWhatOthersWrite() {
+			takesPart[database] = true
+			steps.Steps[i].Reservation = wire.Reservation_KEPT
+		}
+	}
+}
+
+// askHindrancesOfReads is askHindrance for the reads that write only because they are promised.
+func (t *Attempt) askHindrancesOfReads(ctx context.Context, calls []*Call, steps *wire.Steps) {
+	for i, c := range calls {
+		if step := steps.Steps[i]; c.Tool.Service.Joins && step.Reservation != wire.Reservation_UNRESERVED && !c.writesToDecider() {
+			var hindrance driver.Hindrance
+			t.unlocked(func() { hindrance = t.runner.Relay.Hindrance(ctx, c.Tool, step) })
+			note(&t.hindrances, c.Tool.Name, hindrance)
+		}
+	}
+}
+
 func readCollections(calls []*Call) (names []string) {
 	for _, c := range calls {
 		names = append(names, c.Tool.ReadCollections...)
@@ -92,13 +128,13 @@ func (t *Attempt) checkPreparable(seal *wire.Seal, calls []*Call) error {
 	}
 	var first *Call
 	for _, c := range calls {
-		if t.needToCoordinate(c) < mayNotPrepare {
+		if t.needToCoordinate(seal, c) < mayNotPrepare {
 			continue
 		}
 		first = cmp.Or(first, c)
 		if c.Tool.Service.Name != first.Tool.Service.Name {
 			return api.Errorf(api.Error_INVALID, "%s and %s cannot both be promised before the deciding call, since one of their databases must prepare "+
-				"its transaction, but %s, and %s; notify from an irreversible statement instead",
+				"its transaction, but %s, and %s; set max_prepared_transactions, and notify only from irreversible statements",
 				first.Tool.Name, c.Tool.Name, t.hindrances[first.Tool.Name].Reason, t.hindrances[c.Tool.Name].Reason)
 		}
 	}

@@ -65,7 +65,6 @@ type run struct {
 
 	committedUnder *catalog.Catalog // the configuration that was in force at its commit
 
-	unguarded bool // its promise reserves nothing, and another program has written a row that it had read
 }
 
 type made struct {

@@ -1,10 +1,6 @@
 package sim
 
-import (
-	"testing"
-
-	"sluice/internal/lab/knownbug"
-)
+import "testing"
 
 // bookingsBesideAnotherProgram has that program write a row during most deciding calls.
 func bookingsBesideAnotherProgram(p *plan) {
@@ -15,9 +11,6 @@ func bookingsBesideAnotherProgram(p *plan) {
 }
 
 func TestAPromiseThatOnlyReadsIsSerialBesideAnotherProgram(t *testing.T) {
-	if knownbug.Open(t, "promise-ignores-a-database-it-only-reads", unguardedRead) {
-		return
-	}
 	for dice := range uint64(20) {
 		if r := runScenario(dice, bookingsBesideAnotherProgram, nil); r.Failure != "" {
 			t.Fatalf("with the dice of seed %d: %s", dice, r.Failure)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"runtime"
-	"strings"
 	"sync"
 	"testing"
 )
@@ -31,9 +30,7 @@ func play(t *testing.T, seeds []uint64, scenario func(*plan)) Summary {
 	summary := Summary{Paths: map[string]Reach{}}
 	for _, r := range results {
 		summary.add(r)
-		if strings.Contains(r.Failure, unguardedRead) { // an open bug, which any change may make another fixed seed meet
-			t.Log(r)
-		} else if scenario == nil {
+		if scenario == nil {
 			failure(t)(r)
 		} else if r.Failure != "" {
 			t.Errorf("with the dice of seed %d: %s", r.Seed, r.Failure)

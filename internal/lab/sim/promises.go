@@ -134,8 +134,8 @@ func (p *promises) replay(r *run, s state) state {
 		if c := p.immediate(m.call); c != nil {
 			value, ok := c.tool.do(&s, c)
 			if ok != m.stands() || m.answer.Kind == api.Answer_OK && value != m.answer.ValueJson {
-				p.world.fail("call %d of %v, %s %s, was told %v %s, but in epoch order gets %t %s%s",
-					i, r, m.tool.name, m.arguments, m.answer.Kind, m.answer.ValueJson, ok, value, r.knownCause(c))
+				p.world.fail("call %d of %v, %s %s, was told %v %s, but in epoch order gets %t %s",
+					i, r, m.tool.name, m.arguments, m.answer.Kind, m.answer.ValueJson, ok, value)
 			}
 			if c.tool.name == "notes.find" {
 				p.world.count("workflow: committed a search")

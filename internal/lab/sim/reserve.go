@@ -99,7 +99,8 @@ func (w *world) applyPass(after *state, pass driver.Pass, steps []driver.Step) (
 	if shares {
 		after.pins = after.pins.without(func(promise uint64) bool { return promise == pass.Promise })
 	}
-	return w.applySteps(after, steps)
+	isKept := func(step driver.Step) bool { return step.Reservation == wire.Reservation_KEPT }
+	return w.applySteps(after, slices.DeleteFunc(slices.Clone(steps), isKept))
 }
 
 // checkPromiseKept takes a verdict as it becomes durable. A late try at a joint batch may judge a pass that has been made already.
@@ -150,9 +151,9 @@ func (s *service) breaksAPromise(intent driver.Intent) bool {
 // notePromise takes an accepted first pass. One that reserves nothing has no second pass to give it a place among the lane's transactions.
 func (w *world) notePromise(seal int, intent driver.Intent) {
 	read := intent
-	read.Steps = slices.DeleteFunc(slices.Clone(intent.Steps), func(step driver.Step) bool { return step.Reservation != wire.Reservation_UNRESERVED })
-	reserves := len(read.Steps) < len(intent.Steps)
-	w.db.promisedReads = append(w.db.promisedReads, promisedRead{w.sealed[seal].run, stockOf(read), reserves, reserves && intent.Pass.Guarded})
+	read.Steps = slices.DeleteFunc(slices.Clone(intent.Steps), func(step driver.Step) bool { return step.ReservesRow() })
+	reserves := slices.ContainsFunc(intent.Steps, func(step driver.Step) bool { return step.Reservation != wire.Reservation_UNRESERVED })
+	w.db.promisedReads = append(w.db.promisedReads, promisedRead{w.sealed[seal].run, stockOf(read), reserves && intent.Pass.Guarded})
 	if leaf, _ := spanOf(intent.Steps[0]); w.plan.Deciding.Pinned && w.chance(0.1) {
 		w.after(nil, ms, func() { w.lockForAWhile(leaf) }) // so that second passes often meet a lock
 	}
@@ -163,20 +164,9 @@ func (w *world) notePromise(seal int, intent driver.Intent) {
 
 // promisedRead has the rows that an open promise has only read.
 type promisedRead struct {
-	run      *run
-	rows     [leaves]bool
-	reserves bool
-	guarded  bool // as in package pgdriver, only if the promise reserves something
-}
-
-// unguardedRead marks the failures of a known issue.
-const unguardedRead = "another program wrote that during its promise, which reserves nothing: see promise-ignores-a-database-it-only-reads"
-
-func (r *run) knownCause(wrong *call) string {
-	if r.unguarded && wrong.tool.root == "stock" {
-		return "; " + unguardedRead
-	}
-	return ""
+	run     *run
+	rows    [leaves]bool
+	guarded bool // as in package pgdriver, only if the promise has a second pass
 }
 
 // passesGuard takes another program's write, which the database's guard may refuse.
@@ -185,9 +175,6 @@ func (w *world) passesGuard(leaf int) bool {
 	if slices.ContainsFunc(w.db.promisedReads, func(r promisedRead) bool { return r.rows[leaf] && r.guarded }) {
 		w.count("promise: the guard refused another program")
 		return false
-	}
-	for _, r := range w.db.promisedReads {
-		r.run.unguarded = r.run.unguarded || r.rows[leaf] && !r.reserves
 	}
 	return true
 }

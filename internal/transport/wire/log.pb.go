@@ -6618,6 +6618,7 @@ type Decider struct {
 	// The tables that its steps reach, by views, triggers and cascades too. See TableResource. Only a promise has reads.
 	TablesRead    []string `protobuf:"bytes,7200,rep,name=tables_read,json=tablesRead,proto3" json:"tables_read,omitempty"`
 	TablesWritten []string `protobuf:"bytes,7201,rep,name=tables_written,json=tablesWritten,proto3" json:"tables_written,omitempty"`
+	KeptRoutes    []string `protobuf:"bytes,7202,rep,name=kept_routes,json=keptRoutes,proto3" json:"kept_routes,omitempty"` // of a promise's steps that are KEPT
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6718,6 +6719,13 @@ func (x *Decider) GetTablesRead() []string {
 func (x *Decider) GetTablesWritten() []string {
 	if x != nil {
 		return x.TablesWritten
+	}
+	return nil
+}
+
+func (x *Decider) GetKeptRoutes() []string {
+	if x != nil {
+		return x.KeptRoutes
 	}
 	return nil
 }
@@ -12800,7 +12808,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"timeout_us\x18\x03 \x01(\x03R\ttimeoutUs\x12\x13\n" +
 	"\x04most\x18\xf9\b \x01(\rR\x04most\x12\x0f\n" +
-	"\x02id\x18\xe89 \x01(\x04R\x02id\"\xf8\x02\n" +
+	"\x02id\x18\xe89 \x01(\x04R\x02id\"\x9a\x03\n" +
 	"\aDecider\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Decider.KindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
@@ -12814,7 +12822,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	" \x03(\tR\x0freadCollections\x12 \n" +
 	"\vtables_read\x18\xa08 \x03(\tR\n" +
 	"tablesRead\x12&\n" +
-	"\x0etables_written\x18\xa18 \x03(\tR\rtablesWritten\"%\n" +
+	"\x0etables_written\x18\xa18 \x03(\tR\rtablesWritten\x12 \n" +
+	"\vkept_routes\x18\xa28 \x03(\tR\n" +
+	"keptRoutes\"%\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04LANE\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +

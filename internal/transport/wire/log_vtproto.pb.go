@@ -7417,6 +7417,19 @@ func (m *Decider) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.KeptRoutes) > 0 {
+		for iNdEx := len(m.KeptRoutes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.KeptRoutes[iNdEx])
+			copy(dAtA[i:], m.KeptRoutes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeptRoutes[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xc2
+			i--
+			dAtA[i] = 0x92
+		}
+	}
 	if len(m.TablesWritten) > 0 {
 		for iNdEx := len(m.TablesWritten) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.TablesWritten[iNdEx])
@@ -16290,6 +16303,12 @@ func (m *Decider) SizeVT() (n int) {
 	}
 	if len(m.TablesWritten) > 0 {
 		for _, s := range m.TablesWritten {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.KeptRoutes) > 0 {
+		for _, s := range m.KeptRoutes {
 			l = len(s)
 			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -35210,6 +35229,38 @@ func (m *Decider) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.TablesWritten = append(m.TablesWritten, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 7202:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptRoutes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeptRoutes = append(m.KeptRoutes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

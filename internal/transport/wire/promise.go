@@ -12,11 +12,24 @@ func (p *Pass) Select(steps []*Step) []*Step {
 	}
 	steps = slices.DeleteFunc(steps, func(s *Step) bool { return s.Reservation == Reservation_UNRESERVED })
 	for i, s := range steps {
-		if p.Kind == Pass_RELEASE {
+		switch {
+		case s.Op == nil:
+			steps[i] = &Step{Payload: s.Payload, Reservation: s.Reservation}
+		case p.Kind == Pass_RELEASE, s.Reservation == Reservation_KEPT:
 			steps[i] = &Step{Resource: s.Resource, Op: &Op{Kind: Op_GET}, Reservation: s.Reservation}
 		}
 	}
 	return steps
+}
+
+// KeptRoutes returns the routes of those that are KEPT.
+func (s *Steps) KeptRoutes() (routes []string) {
+	for _, step := range s.Steps {
+		if step.Reservation == Reservation_KEPT {
+			routes = append(routes, step.Route())
+		}
+	}
+	return routes
 }
 
 // Writes reports whether an accepted intent with this pass has made its run's writes. The pass may be nil.

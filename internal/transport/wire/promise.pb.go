@@ -30,6 +30,8 @@ const (
 	Reservation_UNRESERVED Reservation = 0 // the row is only read
 	Reservation_SHARED     Reservation = 1 // by a pin, and a hold on the units that its adds and checks need
 	Reservation_EXCLUSIVE  Reservation = 2 // by the log's lock, since no other program writes the row
+	// By the guard. In a database where a promise only reads, its first step stands for all that it has read, and so takes part in the second pass.
+	Reservation_KEPT Reservation = 3
 )
 
 // Enum value maps for Reservation.
@@ -38,11 +40,13 @@ var (
 		0: "UNRESERVED",
 		1: "SHARED",
 		2: "EXCLUSIVE",
+		3: "KEPT",
 	}
 	Reservation_value = map[string]int32{
 		"UNRESERVED": 0,
 		"SHARED":     1,
 		"EXCLUSIVE":  2,
+		"KEPT":       3,
 	}
 )
 
@@ -338,13 +342,14 @@ const file_internal_transport_wire_promise_proto_rawDesc = "" +
 	"\x06Parked\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x18\n" +
 	"\apromise\x18\x02 \x01(\x04R\apromise\x12\x1a\n" +
-	"\bdatabase\x18\x03 \x01(\tR\bdatabase*8\n" +
+	"\bdatabase\x18\x03 \x01(\tR\bdatabase*B\n" +
 	"\vReservation\x12\x0e\n" +
 	"\n" +
 	"UNRESERVED\x10\x00\x12\n" +
 	"\n" +
 	"\x06SHARED\x10\x01\x12\r\n" +
-	"\tEXCLUSIVE\x10\x02B Z\x1esluice/internal/transport/wireb\x06proto3"
+	"\tEXCLUSIVE\x10\x02\x12\b\n" +
+	"\x04KEPT\x10\x03B Z\x1esluice/internal/transport/wireb\x06proto3"
 
 var (
 	file_internal_transport_wire_promise_proto_rawDescOnce sync.Once

@@ -32,7 +32,8 @@ const (
 func isPromise(seal *wire.Seal) bool { return seal.GetDecider().GetCallMs() != 0 }
 
 func reserves(seal *wire.Seal) bool {
-	return slices.ContainsFunc(seal.Records, func(a *wire.Access) bool { return a.Reservation != wire.Reservation_UNRESERVED })
+	isReserved := func(a *wire.Access) bool { return a.Reservation != wire.Reservation_UNRESERVED }
+	return len(seal.Decider.KeptRoutes) > 0 || slices.ContainsFunc(seal.Records, isReserved)
 }
 
 // DecidingCall returns the held call whose answer decides a seal, or nil.
@@ -91,7 +92,7 @@ func (in *Table) Advance(t *attempts.Attempt, v *wire.Verdict, result []byte) (_
 	}
 
 	next, final := transition(p, v, intent.Revoked != nil, stopped)
-	if final == nil && next != wire.Promise_CALLING && !reserves(t.Seal()) { // it has only read, and needs no second pass
+	if final == nil && next != wire.Promise_CALLING && !reserves(t.Seal()) { // it has left nothing for a second pass to end
 		final = cmp.Or(p.Verdict, v)
 	}
 	if final != nil {

@@ -36,22 +36,12 @@ func (d *Driver) Check(ctx context.Context, c *catalog.Catalog) (mistakes []stri
 		return mistakes
 	}
 	check("services."+d.service.Name, d.checkCanceller)
-	if i := slices.IndexFunc(d.service.Postgres.Collections, func(r *catalog.Records) bool { return r.Promising.Declared() }); i >= 0 {
-		check("services."+d.service.Name, func(ctx context.Context, conn *pgconn.PgConn) error {
-			missing, err := missingGuard(ctx, conn)
-			if missing != "" {
-				mistakes = append(mistakes, "records."+d.service.Postgres.Collections[i].Name+": "+missing)
-			}
-			return err
-		})
-	}
 	if slices.ContainsFunc(d.service.Postgres.Collections, func(r *catalog.Records) bool { return r.Documents }) {
 		check("runtime.records", checkEncoding)
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.Records)) {
 		if records := c.Records[name]; records.Service == d.service && !records.Documents { // whose table may not be made yet
 			check("records."+name, func(ctx context.Context, conn *pgconn.PgConn) error { return d.checkTable(ctx, conn, c, records) })
-			mistakes = append(mistakes, d.checkPromising(ctx, records)...)
 		}
 	}
 	for field, request := range c.Requests(d.service) {
@@ -63,7 +53,37 @@ func (d *Driver) Check(ctx context.Context, c *catalog.Catalog) (mistakes []stri
 			return checkParameters(request.Statement, described.ParamOIDs)
 		})
 	}
-	return append(mistakes, d.checkKeptReads(ctx, c)...)
+	if d.service.MakesPromises() {
+		mistakes = append(mistakes, d.CheckPromises(ctx, c)...)
+	}
+	return mistakes
+}
+
+// CheckPromises says what would have a promise refused. Check reports that too if a collection is declared for promises.
+func (d *Driver) CheckPromises(ctx context.Context, c *catalog.Catalog) (obstacles []string) {
+	for _, name := range slices.Sorted(maps.Keys(c.Records)) {
+		if records := c.Records[name]; records.Service == d.service && !records.Documents {
+			obstacles = append(obstacles, d.checkPromising(ctx, records)...)
+		}
+	}
+	return slices.Concat(d.checkGuardInstalled(ctx), obstacles, d.checkKeptReads(ctx, c))
+}
+
+func (d *Driver) checkGuardInstalled(ctx context.Context) []string {
+	ctx, cancel := context.WithTimeout(ctx, d.service.Timeout)
+	defer cancel()
+	var missing string
+	err := d.borrow(ctx, func(conn *pgconn.PgConn) (err error) {
+		missing, err = missingGuard(ctx, conn)
+		return err
+	})
+	if err != nil {
+		missing = d.reason(err)
+	}
+	if missing == "" {
+		return nil
+	}
+	return []string{"services." + d.service.Name + ": " + missing}
 }
 
 func checkUsable(ctx context.Context, conn *pgconn.PgConn) error {
@@ -120,15 +140,15 @@ func (c *column) mayHoldIntegers() bool {
 	return c.integerBits() > 0 || c.holdsJSON() || c.OID == pgtype.Float4OID || c.OID == pgtype.Float8OID
 }
 
-// checkPromising says nothing of a table that checkTable could not describe.
+// checkPromising says nothing of a table that cannot be described, which checkTable reports.
 func (d *Driver) checkPromising(ctx context.Context, records *catalog.Records) (mistakes []string) {
-	t := d.cachedTable(records)
-	if t == nil || !d.service.MakesPromises() {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, d.service.Timeout)
 	defer cancel()
 	err := d.borrow(ctx, func(conn *pgconn.PgConn) error {
+		t, err := d.table(ctx, conn, records)
+		if err != nil {
+			return nil
+		}
 		p, err := promisingOf(ctx, sendOn(conn), t)
 		if err != nil {
 			return err

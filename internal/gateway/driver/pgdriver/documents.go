@@ -48,7 +48,7 @@ func (d *Driver) createDocuments(ctx context.Context, conn *pgconn.PgConn, table
 		return err
 	}
 	statements := lockSchemaSQL + fmt.Sprintf(documentsSQL, table) + ";"
-	if d.service.MakesPromises() {
+	if d.service.MayNeedGuard() {
 		statements += made.statements()
 	}
 	return conn.Exec(ctx, statements).Close()

@@ -61,6 +61,12 @@ func GuardStatements(role string) string {
 		" GRANT SELECT, INSERT, DELETE ON sluice_guard.kept TO " + role + "; GRANT INSERT, UPDATE, DELETE ON sluice_guard.waiting TO " + role + ";"
 }
 
+func hasGuard(ctx context.Context, send sender) (bool, error) {
+	var exists string
+	_, err := send(ctx, query{sql: "SELECT " + keptSQL + " IS NOT NULL", onRow: scan(&exists)})
+	return exists == "t", err
+}
+
 // missingGuard says what to run if the database's guard is missing or incomplete, or else returns "".
 func missingGuard(ctx context.Context, conn *pgconn.PgConn) (string, error) {
 	var installed, role string
@@ -169,14 +175,14 @@ func (p *promising) judgeGuard(t *table) {
 }
 
 // keepsRow reports whether the guard keeps a step's row. No other program writes a collection of documents.
-// A database in which the promise reserves nothing has no second pass, which could end its entries.
+// A seal of level 4 has no step that is KEPT, and so may give a database no second pass, which could end its entries.
 func keepsRow(intent *driver.Intent, i int) bool {
 	read := &intent.Steps[i]
-	if !intent.Pass.Guarded || read.Op == nil || read.Reservation != wire.Reservation_UNRESERVED || read.Records.Documents {
+	if !intent.Pass.Guarded || read.Op == nil || read.ReservesRow() || read.Records.Documents {
 		return false
 	}
 	return slices.ContainsFunc(intent.Steps, func(step driver.Step) bool {
-		return step.Reservation != wire.Reservation_UNRESERVED && step.Records.Service == read.Records.Service
+		return step.Reservation != wire.Reservation_UNRESERVED && step.Service() == read.Service()
 	})
 }
 

@@ -129,9 +129,9 @@ func (s *stepper) tablesOfRead(ctx context.Context, step *driver.Step) (used []u
 }
 
 // keepTables precedes a promise's steps. It shuts other writers out of the tables that its reads use, and returns the queries that enter those in the guard.
-func (s *stepper) keepTables(ctx context.Context, rows []promisedRow) (entries []query, err error) {
-	reserved := slices.IndexFunc(s.Steps, func(step driver.Step) bool { return step.Reservation != wire.Reservation_UNRESERVED })
-	if !s.Pass.Guarded || reserved < 0 { // see keepsRow
+func (s *stepper) keepTables(ctx context.Context) (entries []query, err error) {
+	hasSecondPass := slices.ContainsFunc(s.Steps, func(step driver.Step) bool { return step.Reservation != wire.Reservation_UNRESERVED })
+	if !s.Pass.Guarded || !hasSecondPass { // see keepsRow
 		return nil, nil
 	}
 	for i := range s.Steps {
@@ -140,7 +140,9 @@ func (s *stepper) keepTables(ctx context.Context, rows []promisedRow) (entries [
 			continue
 		}
 		s.step = i
-		if rows[reserved].GuardUsable == nil {
+		if guarded, err := hasGuard(ctx, s.send); err != nil {
+			return nil, err
+		} else if !guarded {
 			return nil, misfitf("nothing would keep what %s has found while the deciding call is out"+runCheck, step.Call.Tool.Name)
 		}
 		ids, err := s.lockTablesOf(ctx, step)
@@ -204,9 +206,6 @@ func (d *Driver) missingKeepers(ctx context.Context, send sender, sql string) (s
 
 // checkKeptReads says nothing of a statement that cannot be described. Check reports that by itself, unless it is of documents whose table is yet to be made.
 func (d *Driver) checkKeptReads(ctx context.Context, c *catalog.Catalog) (mistakes []string) {
-	if !d.service.MakesPromises() {
-		return nil
-	}
 	reads := map[string]string{}
 	for name, tool := range c.Tools {
 		switch {

@@ -16,15 +16,8 @@ var _ driver.Promiser = (*Driver)(nil)
 // ReleaseOrphans implements driver.Promiser.
 func (d *Driver) ReleaseOrphans(ctx context.Context, deadline time.Time, cluster string, before uint64) driver.Answer {
 	params := texts(number(before), cluster)
-	return d.inPromisingTables(ctx, deadline, func(p *promising) (endings []query) {
-		if p.GuardUsable != nil {
-			endings = append(endings, query{sql: endOrphansSQL, params: params})
-		}
-		if p.PinsExist {
-			endings = append(endings, query{sql: p.sql.endOrphans, params: params})
-		}
-		return endings
-	})
+	endPins := func(p *promising) query { return query{sql: p.sql.endOrphans, params: params} }
+	return d.inGuardAndPins(ctx, deadline, query{sql: endOrphansSQL, params: params}, endPins)
 }
 
 // CountPromises implements driver.Promiser.
@@ -36,23 +29,25 @@ func (d *Driver) CountPromises(ctx context.Context, deadline time.Time, cluster 
 			onRow: func(_ []pgconn.FieldDescription, c [][]byte) { found[string(c[0])] = true },
 		}
 	}
-	answer := d.inPromisingTables(ctx, deadline, func(p *promising) (lists []query) {
-		if p.GuardUsable != nil {
-			lists = append(lists, list("sluice_guard.kept"))
-		}
-		if p.PinsExist {
-			lists = append(lists, list(p.Pins))
-		}
-		return lists
-	})
+	answer := d.inGuardAndPins(ctx, deadline, list("sluice_guard.kept"), func(p *promising) query { return list(p.Pins) })
 	return uint64(len(found)), answer
 }
 
-// inPromisingTables runs some queries for each collection whose rows can be reserved. It goes on after a failure.
-func (d *Driver) inPromisingTables(ctx context.Context, deadline time.Time, queriesFor func(*promising) []query) driver.Answer {
+// inGuardAndPins runs one query on the guard, if there is one, and another on each table of pins. It goes on after a failure.
+func (d *Driver) inGuardAndPins(ctx context.Context, deadline time.Time, onGuard query, onPins func(*promising) query) driver.Answer {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	answer := driver.Answer{Kind: driver.Done}
+	err := d.borrow(ctx, func(conn *pgconn.PgConn) error {
+		var usable string
+		if _, err := exchange(ctx, conn, query{sql: "SELECT " + guardUsableSQL, onRow: scan(&usable)}); err != nil || usable != "t" {
+			return err
+		}
+		return exchangeAndReset(ctx, conn, onGuard)
+	})
+	if err != nil {
+		answer = d.failed(driver.Retry, err)
+	}
 	for _, records := range d.service.Postgres.Collections {
 		if !records.Promising.Declared() {
 			continue
@@ -63,10 +58,10 @@ func (d *Driver) inPromisingTables(ctx context.Context, deadline time.Time, quer
 				return err
 			}
 			p, err := promisingOf(ctx, sendOn(conn), t)
-			if err != nil {
+			if err != nil || !p.PinsExist {
 				return err
 			}
-			return exchangeAndReset(ctx, conn, queriesFor(p)...)
+			return exchangeAndReset(ctx, conn, onPins(p))
 		})
 		if err != nil {
 			answer = d.failed(driver.Retry, err)

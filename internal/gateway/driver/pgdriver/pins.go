@@ -104,9 +104,8 @@ func (r *reservations) make(intent *driver.Intent, rows []promisedRow, pins []pi
 		if row.promising == nil {
 			continue
 		}
-		if pass.Guarded && row.GuardUsable != nil && intent.Steps[i].Reservation != wire.Reservation_UNRESERVED && r.lastOpened != pass {
-			r.lastOpened = pass
-			r.opened.promise(pass)
+		if pass.Guarded && row.GuardUsable != nil && intent.Steps[i].Reservation != wire.Reservation_UNRESERVED {
+			r.open(pass)
 		}
 		isOwn := r.lastOpened == pass && intent.Steps[i].Reservation == wire.Reservation_EXCLUSIVE
 		if isOwn && row.before == nil && i == row.firstStep {
@@ -154,10 +153,23 @@ func (a *arrays) promise(pass driver.Pass) {
 	a.integer(int64(pass.Promise))
 }
 
-func (r *reservations) end(p *promising, pass driver.Pass) {
-	if pass.Guarded && p.GuardUsable != nil && r.lastClosed != pass {
+func (r *reservations) open(pass driver.Pass) {
+	if r.lastOpened != pass {
+		r.lastOpened = pass
+		r.opened.promise(pass)
+	}
+}
+
+func (r *reservations) close(pass driver.Pass) {
+	if r.lastClosed != pass {
 		r.lastClosed = pass
 		r.closed.promise(pass)
+	}
+}
+
+func (r *reservations) end(p *promising, pass driver.Pass) {
+	if pass.Guarded && p.GuardUsable != nil {
+		r.close(pass)
 	}
 	if c := r.in(p); p.PinsExist && c.last != pass {
 		c.last, c.ended.next = pass, 0

@@ -189,7 +189,7 @@ func hasParent(key *pinnedKey, values [][]byte, steps []driver.Step, rows []prom
 	for i, r := range rows {
 		var own [][]byte
 		switch step := steps[i]; {
-		case step.Reservation == wire.Reservation_UNRESERVED || r.own.Parent != key.Parent:
+		case !step.ReservesRow() || r.own.Parent != key.Parent:
 		case step.Reservation == wire.Reservation_SHARED && slices.Equal(key.To, r.own.To):
 			own = r.segments
 		case r.before == nil && record.Writes(step.Op):

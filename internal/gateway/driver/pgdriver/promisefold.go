@@ -30,7 +30,7 @@ func leastFolded(intents []driver.Intent) int {
 // admitPass follows admit.
 func (f *fold) admitPass(ctx context.Context, in *foldedIntent) error {
 	for i, r := range in.rows {
-		t, reserved := r.in, in.Steps[i].Reservation != wire.Reservation_UNRESERVED
+		t, reserved := r.in, in.Steps[i].ReservesRow()
 		if t.part.driver.mindsLostPromises(in.Intent) && in.Steps[i].Records.Promising.Declared() {
 			return errUnfoldable
 		}

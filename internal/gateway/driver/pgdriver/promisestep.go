@@ -23,10 +23,13 @@ func (s *stepper) applyPass(ctx context.Context) error {
 		return s.applyAll(ctx)
 	}
 	s.step = -1
+	if s.onlyKeeps() && s.Pass.Kind != wire.Pass_PROMISE {
+		return s.endKeeping(ctx)
+	}
 	rows := make([]promisedRow, len(s.Steps))
 	var changes reservations
 	for i, u := range s.uses {
-		if s.Steps[i].Reservation == wire.Reservation_UNRESERVED && !keepsRow(&s.Intent, i) {
+		if !s.Steps[i].ReservesRow() && !keepsRow(&s.Intent, i) {
 			continue
 		}
 		p, err := promisingOf(ctx, s.send, u.table)
@@ -46,6 +49,22 @@ func (s *stepper) applyPass(ctx context.Context) error {
 	return s.applyPromised(ctx, changes.endings())
 }
 
+// onlyKeeps reports whether the promise reserves no row in this database, and has the guard keep what it has read.
+func (s *stepper) onlyKeeps() bool {
+	return slices.ContainsFunc(s.Steps, func(step driver.Step) bool { return step.Reservation == wire.Reservation_KEPT })
+}
+
+// endKeeping is the second pass of such a promise. A guard that has been dropped has taken its entries along.
+func (s *stepper) endKeeping(ctx context.Context) error {
+	if guarded, err := hasGuard(ctx, s.send); err != nil || !guarded {
+		return err
+	}
+	var changes reservations
+	changes.close(s.Pass)
+	_, err := s.send(ctx, changes.endings()...)
+	return err
+}
+
 // applyPromised is the second pass after a yes.
 func (s *stepper) applyPromised(ctx context.Context, endings []query) error {
 	if _, err := s.send(ctx, endings...); err != nil {
@@ -62,7 +81,7 @@ func (s *stepper) applyPromised(ctx context.Context, endings []query) error {
 // promise rehearses the steps, and leaves only their pins. To hold units changes their row, which a trigger
 // or a constraint can notice. So it then rehearses the whole of the second pass too.
 func (s *stepper) promise(ctx context.Context, rows []promisedRow, endings []query) error {
-	keptTables, err := s.keepTables(ctx, rows)
+	keptTables, err := s.keepTables(ctx)
 	if err != nil {
 		return err
 	}
@@ -78,6 +97,9 @@ func (s *stepper) promise(ctx context.Context, rows []promisedRow, endings []que
 		return err
 	}
 	var changes reservations
+	if s.onlyKeeps() { // and so may have no row
+		changes.open(s.Pass)
+	}
 	changes.make(&s.Intent, rows, pins)
 	holds := slices.DeleteFunc(pins, func(p pin) bool { return p.held == 0 })
 	before, held, after := make([]int64, len(holds)), make([]int64, len(holds)), make([]int64, len(holds))
