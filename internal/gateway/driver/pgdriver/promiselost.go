@@ -3,6 +3,7 @@ package pgdriver
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -23,33 +24,30 @@ func (d *Driver) mindsLostPromises(intent *driver.Intent) bool {
 	return isFirstPass && intent.Lost.MayBeIn(d.service.Name) && d.service.MakesPromises()
 }
 
-// checkLostPromises fails with errHeld if a step uses a row that a lost promise has to itself, or needs all of one that it shares.
+// checkLostPromises fails with errHeld if a lost promise stands in the way of a step.
 func (s *stepper) checkLostPromises(ctx context.Context) error {
 	if !s.driver.mindsLostPromises(&s.Intent) {
 		return nil
 	}
+	reserved := false
+	note := func(_ []pgconn.FieldDescription, c [][]byte) {
+		reserved = reserved || s.Lost.Has(s.driver.service.Name, string(c[0]), parseNumber(c[1]))
+	}
 	for i, u := range s.uses {
-		if u == nil || !u.records.Promising.Declared() {
-			continue
-		}
 		s.step = i
-		p, err := promisingOf(ctx, s.send, u.table)
+		var lists []query
+		var err error
+		if step := &s.Steps[i]; step.ReadsCommitted() {
+			lists, err = s.reserversOfTables(ctx, step)
+		} else if u != nil && u.records.Promising.Declared() {
+			lists, err = s.reserversOfRow(ctx, step, u)
+		}
 		if err != nil {
 			return err
 		}
-		var lists []string
-		if p.GuardUsable != nil && p.entersOwnRows(u.table) {
-			lists = append(lists, p.sql.owners)
-		}
-		if step := s.Steps[i]; p.PinsExist && (step.Exact || step.Op.Kind == wire.Op_PUT || step.Op.Max != nil) {
-			lists = append(lists, p.pinnersSQL(u.table))
-		}
-		reserved := false
-		note := func(_ []pgconn.FieldDescription, c [][]byte) {
-			reserved = reserved || s.Lost.Has(s.driver.service.Name, string(c[0]), parseNumber(c[1]))
-		}
-		for _, sql := range lists {
-			if _, err := s.send(ctx, query{sql: sql, params: u.segments, onRow: note}); err != nil {
+		for _, list := range lists {
+			list.onRow = note
+			if _, err := s.send(ctx, list); err != nil {
 				return err
 			}
 		}
@@ -59,6 +57,52 @@ func (s *stepper) checkLostPromises(ctx context.Context) error {
 	}
 	s.step = -1
 	return nil
+}
+
+// reserversOfRow returns queries that list the promises which have a step's row to themselves, or share one that it needs all of.
+func (s *stepper) reserversOfRow(ctx context.Context, step *driver.Step, u *usage) (lists []query, _ error) {
+	p, err := promisingOf(ctx, s.send, u.table)
+	if err != nil {
+		return nil, err
+	}
+	if p.GuardUsable != nil && p.entersOwnRows(u.table) {
+		lists = append(lists, query{sql: p.sql.owners, params: u.segments})
+	}
+	if p.PinsExist && (step.Exact || step.Op.Kind == wire.Op_PUT || step.Op.Max != nil) {
+		lists = append(lists, query{sql: p.pinnersSQL(u.table), params: u.segments})
+	}
+	return lists, nil
+}
+
+// reserversOfTables is reserversOfRow for a SQL read or a search, which names no row and so needs all of each table that it uses.
+// The guard has only the hashes of exclusive rows, so every promise counts in a table that can have those.
+func (s *stepper) reserversOfTables(ctx context.Context, read *driver.Step) (lists []query, _ error) {
+	used, err := s.tablesOfRead(ctx, read)
+	if err != nil {
+		return nil, err
+	}
+	for _, records := range s.driver.service.Postgres.Collections {
+		name := records.Table.Name[len(records.Table.Name)-1]
+		isOwn := func(u usedTable) bool { return u.Name == name || u.Name == quote(name) }
+		if !records.Promising.Declared() || !slices.ContainsFunc(used, isOwn) {
+			continue
+		}
+		t, err := s.driver.table(ctx, s.conn, records)
+		if err != nil {
+			return nil, err
+		}
+		p, err := promisingOf(ctx, s.send, t)
+		if err != nil {
+			return nil, err
+		}
+		if p.GuardUsable != nil && (p.SoleWriter || p.OwnKeys) {
+			lists = append(lists, query{sql: "SELECT cluster, promise FROM sluice_guard.kept WHERE what = 0"})
+		}
+		if p.PinsExist {
+			lists = append(lists, query{sql: "SELECT cluster, promise FROM " + p.Pins})
+		}
+	}
+	return lists, nil
 }
 
 // entersOwnRows reports whether the guard lists the rows that promises have to themselves. A table's triggers prove that its keys can be hashed, and a document's is text.

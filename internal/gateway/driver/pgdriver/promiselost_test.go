@@ -21,7 +21,8 @@ func TestALostPromisesRowsCannotBeRead(t *testing.T) {
 		"another promise is lost":   {&wire.LostPromises{First: 2, Before: 5}, "accepted"},
 	} {
 		checks[name] = func(l *lab) {
-			l.startPromising(shopSchema, shopConfig)
+			l.startPromising(shopSchema+"CREATE VIEW placed AS TABLE orders", shopConfig+statement("placed", "read", "TABLE placed", "")+
+				statement("total", "read", "SELECT sum(n) FROM stock", "")+statement("others", "read", "SELECT count(*) FROM customers, revenue", ""))
 			l.pass("accepted", wire.Pass_PROMISE, 5, exclusive(l.put("orders/o1", `{"n":1}`)), shared(l.add("stock/a", -1)))
 			decide := func(want string, step driver.Step) {
 				l.Helper()
@@ -31,6 +32,9 @@ func TestALostPromisesRowsCannotBeRead(t *testing.T) {
 			}
 			decide(c.want, l.get("orders/o1"))
 			decide(c.want, l.get("stock/a"))
+			decide(c.want, l.read("placed"))
+			decide(c.want, l.read("total"))
+			decide("accepted", l.read("others"))
 			decide("accepted", l.get("orders/o2"))
 			decide("accepted", l.get("stock/b"))
 			decide("accepted", l.add("stock/a", -1))
