@@ -8,4 +8,6 @@ A run reads 100 in a row. Another program moves it to an account, the run reads 
 
 No fix was built. [An earlier entry](changed-back-by-another-program.md) weighs three cures for a row that changes back, and shows that no runtime can keep the other program's order in general.
 
+One cure is left to try. A row that a run has read exactly must keep its value anyway, so a new `xmin` beside the same value is rare. Loads could return it as the row's version, and the row could then join the rule of `together.go` without starving a busy account. SQL reads and searches have no such version.
+
 **Test.** `TestNoRunCommitsOnMoneyThatItSawBothInARowAndInAnAccount` is expected to fail.

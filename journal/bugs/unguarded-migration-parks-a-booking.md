@@ -9,6 +9,17 @@
 **What failed.** A session held `ROW EXCLUSIVE` on the table, as it would while a promise is open. The `ALTER TABLE` waited, but the second pass's insert queued behind it. When the lock ended, the migration went first, and its check refused the insert.
 The holder could make the insert itself, but must then commit, which frees the table for all other promises. Its lock also dies with its gateway.
 
-No dependency keeps a check from being added. To refuse every promise without an event trigger would stop each shop that has no superuser.
+Three more obstacles that an open promise could leave were built in SQL, and not in the driver. The table's owner, who was no superuser, then ran five migrations against each on PostgreSQL 18.
+
+| obstacle | `ADD CHECK` | a unique index | a new trigger | `REVOKE INSERT` | a trigger's function is replaced |
+| --- | --- | --- | --- | --- | --- |
+| a view, and the promised row in a column of the table's type | passes | passes | passes | passes | passes |
+| a temporary table that inherits from the table | refused | passes | passes | passes | passes |
+| a prepared transaction that holds `ROW EXCLUSIVE`, and so outlives its gateway | waits | waits | waits | passes | passes |
+
+None stops the last two, and the lock leaves the second pass queued behind the migration, as before. Nor can Sluice wait for a safe moment.
+Until the call leaves, a history with a later migration is the same as one without, so it must send the call in both or in neither.
+
+To refuse every promise without an event trigger would stop each shop that has no superuser.
 
 **Test.** The script `admitted/unguarded-migration-parks-a-booking.py`, which CI expects to fail.
