@@ -425,6 +425,9 @@ func (m *Machine) enterNextLevel(erasing *wire.ErasingTools) {
 	if now == 4 {
 		m.log.WasAtLevel4 = true
 		m.tail.LeaveLevel4(m.intents.LaneStates())
+		if m.hasBeenAtLevel3() {
+			m.tail.RequireCounts(m.intents.LaneStates())
+		}
 		m.tail.FollowRenames(m.log.Settings, m.log.Settings, m.timelines)
 	}
 }

@@ -41,3 +41,28 @@ func TestALossOfLevel4StillBarsAfterARestoreAndIsReplayedInOrder(t *testing.T) {
 		t.Errorf("want a, and then b:\n%s", got)
 	}
 }
+
+func TestADatabaseThatLacksCommitsOfLevel3IsBarred(t *testing.T) {
+	for name, atLevel4 := range map[string][]string{
+		"a backup of level 3":       nil,
+		"a backup after an upgrade": {"raise-level"},
+		"with a commit of level 4":  {"c: add db/x 1", "c: seal", "verdicts"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.playSeam("start-at-level 3", "given db/x=0", "a: add db/x 1", "a: seal", "b: add db/x 1", "b: seal", "verdicts")
+			if atLevel4 != nil {
+				w.log(1, &wire.Command{ErasingTools: &wire.ErasingTools{}, Body: &wire.Command_RaiseLevel{RaiseLevel: 4}}, nil)
+				w.playSeam(atLevel4...)
+			}
+			w.restoreUpgraded()
+			if floor := w.machine.floorOf(database); len(floor.Reaches) != 1 || floor.Reaches[0].Number < 2 {
+				t.Errorf("the database need not show its commits: %v", floor)
+			}
+			w.wantStory("up to 1 earlier workflows", "lacks has=1")
+			if !w.machine.floorOf(database).Barred {
+				t.Error("the loss bars nothing")
+			}
+		})
+	}
+}

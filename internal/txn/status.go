@@ -72,7 +72,7 @@ func (m *Machine) summary() *api.Status {
 	s.Submissions, s.ParkedSubmissions = uint64(m.submissions.Len()), uint64(m.submissions.CountParked())
 	s.UnfitSubmissions = uint64(m.submissions.CountUnfit())
 	s.AsleepSubmissions, s.ShelfBytes = uint64(m.submissions.CountAsleep()), uint64(m.submissions.ShelfBytes())
-	s.HasBeenAtLevel3 = m.log.ErasingTools != nil
+	s.HasBeenAtLevel3 = m.hasBeenAtLevel3()
 	s.HasTokens = m.hasTokens()
 	s.Services = m.dispatch.Services()
 	m.rates.Describe(s.Services)

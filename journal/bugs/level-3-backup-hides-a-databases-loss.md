@@ -1,14 +1,19 @@
 # level-3-backup-hides-a-databases-loss: after a backup of 0.2.0 is restored, commits go on in a database that lacks confirmed ones
 
-**Open.** Found by a model that tried to break the fixes of lost commits from outside.
+**Fixed.** Found by a model that tried to break the fixes of lost commits from outside.
 
-The story is that of [old-backup-hides-a-databases-loss](old-backup-hides-a-databases-loss.md), with a backup of 0.2.0. The sale of the last pallet is called committed, nothing is parked or stopped, and the pallet is sold again. It shows with a home too.
-That entry admits that nothing can be named from such a backup. But the loss is not even noticed, though the backup's lane has decided more workflows than the database has.
+The story is that of [old-backup-hides-a-databases-loss](old-backup-hides-a-databases-loss.md), with a backup of 0.2.0. The sale of the last pallet was called committed, nothing was parked or stopped, and the pallet was sold again.
 
-**Promise.** D14e. The changelog says that a restore finishes the upgrade "so that older data gets every protection".
+**Promise.** D14e.
 
-**Cause.** `Tail.LeaveLevel4` in `txn/losses/level4_floors.go` builds floors from the tail and from `LaneState.Written`, and level 3 has kept neither. The restore then starts a new lane, so no count is compared.
+**Cause.** The first floors came from the tail and from `LaneState.Written`, and level 3 has kept neither. The restore then started a new lane, so no count was compared.
+The same gap was in a cluster that had been upgraded in place. There a loss that reached back into level 3 had only its newer commits named, and their replay lifted the bar.
 
-**Proposed rule.** A lane with no `Written` gives its own database a floor from its count. The loss then bars that database, as one beyond the tail does.
+**Fix.** When such a cluster enters level 5, the numbers of each lane that precede the tail enter its database's floor, and count as forgotten (`txn/losses/level3_floors.go`). Their loss bars the database, as any loss beyond the tail does. An audit no longer skips a database because the tail is empty.
 
-That was not built. The count includes verdicts that stored nothing, which a sound database may lack, so it could bar one at an ordinary upgrade. It would have to apply only at a restore.
+**A wrong guess.** We had feared that this could bar a sound database, since the count includes verdicts that stored nothing. But a database records those too, and a lane has always stopped if its database lacks one.
+
+**Test.** `TestADatabaseThatLacksCommitsOfLevel3IsBarred`, and the script of this name.
+
+**Cost.** A backup of 0.2.0 does not name its cluster, so a copy that is made from one also expects its databases to have the backup's commits.
+The lost workflows are counted and not named, and a lost statement outside a lane is not noticed, since level 3 has stored nothing of either.

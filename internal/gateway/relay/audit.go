@@ -195,7 +195,7 @@ func (db databaseClient) auditAllNames(ctx context.Context) (lost int, err error
 	if err == nil { // and the timeline is checked next, so that it is at least that of all those commits
 		err = a.errorOf(a.checkTimeline(ctx))
 	}
-	if err != nil || reply.Last == 0 && len(reply.Contested) == 0 {
+	if err != nil || reply.Last == 0 && len(reply.Contested)+len(reply.Floor.GetReaches())+len(reply.Floor.GetFormer()) == 0 {
 		return 0, err
 	}
 	for _, former := range reply.Floor.GetFormer() {
