@@ -47,7 +47,6 @@ Their entries have the details. None has a test.
 
 | of | what remains |
 | --- | --- |
-| [old-id-runs-again](bugs/old-id-runs-again.md) | An upgraded cluster keeps the bug until `id_memory` is set, and any cluster has it after that time |
 | [renewed-token-parks-a-refusal](bugs/renewed-token-parks-a-refusal.md) | If a token ends between a proxy's two copies of a request, a later bare 400 hides the effect |
 | [committed-statement-starves-behind-readers](bugs/committed-statement-starves-behind-readers.md) | Overlapping calls of over a minute can still starve it |
 | [swapped-nulls-charge-twice](bugs/swapped-nulls-charge-twice.md) | By reading, catalog tools, MCP and TypeScript still make both calls |

@@ -423,7 +423,6 @@ func (m *Machine) enterNextLevel(erasing *wire.ErasingTools) {
 		m.submissions.LeaveLevel3()
 	}
 	if now == 4 {
-		m.log.WasAtLevel4 = true
 		m.tail.LeaveLevel4(m.intents.LaneStates())
 		if m.hasBeenAtLevel3() {
 			m.tail.RequireCounts(m.intents.LaneStates())

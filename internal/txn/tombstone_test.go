@@ -53,9 +53,9 @@ func TestATombstoneDoesNotHideWhichSignalCounted(t *testing.T) {
 	w.wantStory(before, "tick 2h", "signal a 1", "signal a 2")
 }
 
-func TestAnUpgradedClusterFreesItsIDsUnlessItSetsIDMemory(t *testing.T) {
+func TestAnUpgradedClusterKeepsItsIDsByDefault(t *testing.T) {
 	w := newWorld(t).withIDMemory(0)
-	w.wantStory("a.2: committed", "start-at-level 4", "raise-level", "a: seal", "tick 2h", "a.2: seal")
+	w.wantStory("a.2: FORGOTTEN", "start-at-level 4", "raise-level", "a: seal", "tick 2h", "a.2: seal")
 	w.withIDMemory(5*3600e6).wantStory("b.2: FORGOTTEN", "b: seal", "tick 2h", "b.2: seal")
 	w.wantStory("b.3: committed", "tick 4h", "b.3: seal")
 }

@@ -164,7 +164,6 @@ type ClusterRow struct {
 	Decisions             uint64                 `protobuf:"fixed64,700,opt,name=decisions,proto3" json:"decisions,omitempty"`                                                          // a running hash of them all
 	Digest                *Digest                `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                                                  // the latest
 	Unclaimed             *Unclaimed             `protobuf:"bytes,1370,opt,name=unclaimed,proto3" json:"unclaimed,omitempty"`
-	WasAtLevel4           bool                   `protobuf:"varint,8900,opt,name=was_at_level4,json=wasAtLevel4,proto3" json:"was_at_level4,omitempty"` // and has left it
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -386,13 +385,6 @@ func (x *ClusterRow) GetUnclaimed() *Unclaimed {
 		return x.Unclaimed
 	}
 	return nil
-}
-
-func (x *ClusterRow) GetWasAtLevel4() bool {
-	if x != nil {
-		return x.WasAtLevel4
-	}
-	return false
 }
 
 type WaitingListsRow struct {
@@ -6620,7 +6612,7 @@ var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a%internal/transport/wire/promise.proto\"\x99\t\n" +
+	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a%internal/transport/wire/promise.proto\"\xf4\b\n" +
 	"\n" +
 	"ClusterRow\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12!\n" +
@@ -6658,8 +6650,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\tdecisions\x18\xbc\x05 \x01(\x06R\tdecisions\x12,\n" +
 	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\x125\n" +
 	"\tunclaimed\x18\xda\n" +
-	" \x01(\v2\x16.sluice.wire.UnclaimedR\tunclaimed\x12#\n" +
-	"\rwas_at_level4\x18\xc4E \x01(\bR\vwasAtLevel4\"A\n" +
+	" \x01(\v2\x16.sluice.wire.UnclaimedR\tunclaimed\"A\n" +
 	"\x0fWaitingListsRow\x12.\n" +
 	"\x05lists\x18\x01 \x03(\v2\x18.sluice.wire.WaitingListR\x05lists\"e\n" +
 	"\vWaitingList\x12\x14\n" +

@@ -52,20 +52,6 @@ func (m *ClusterRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WasAtLevel4 {
-		i--
-		if m.WasAtLevel4 {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xac
-		i--
-		dAtA[i] = 0xa0
-	}
 	if m.HealthySinceMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HealthySinceMs))
 		i--
@@ -6294,9 +6280,6 @@ func (m *ClusterRow) SizeVT() (n int) {
 	if m.HealthySinceMs != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.HealthySinceMs))
 	}
-	if m.WasAtLevel4 {
-		n += 4
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9378,26 +9361,6 @@ func (m *ClusterRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 8900:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WasAtLevel4", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WasAtLevel4 = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
