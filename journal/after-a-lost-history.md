@@ -12,7 +12,7 @@ without the survivor and aborted that attempt. No program can tell them apart.
 | --- | --- |
 | keep the tail, and say nothing, as 0.3.0 did | commits a workflow that was refunded |
 | always drop the tail | always gives a true prefix of the history. But it throws away confirmed commits that are on the disk, and most recoveries follow a crash, not a partition |
-| keep it, and refuse its records until it is settled | needs a lock for embedded records and searches, and a way to take a commit back under later ones. Not built |
+| keep it, and refuse its records until it is settled | needs a lock for embedded records and searches, and a way to take a commit back under later ones. [It was added later](bugs/unconfirmed-commit-can-be-read.md) |
 | **keep it, name and park each commit, and let the operator drop the tail** | loses nothing by default. The dry run names the commits before anything is changed |
 
 That is bearable only if the tail is short. It was all since the last checkpoint, which is seconds of commits. Raft does not need its commit index on disk, and

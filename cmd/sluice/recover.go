@@ -106,7 +106,7 @@ func describeSalvage(out io.Writer, home uint32, found node.Salvage) {
   - %d effects were owed. They are parked, and none is sent until "sluice resolve" or "sluice resend" says so.
 `, found.End.Index, found.End.Term, when, found.Status.Committed, found.Status.Epoch, found.Status.Open, owed)
 	if len(found.Unconfirmed) > 0 {
-		fmt.Fprintf(out, `  - %d commits may never have reached a majority. They are kept, and each is parked with what it owes and has submitted.
+		fmt.Fprintf(out, `  - %d commits may never have reached a majority. Each is parked with what it owes and has submitted, and withheld until you resolve it.
     If the lost replicas went on without this one, they may have aborted these: leave them out with --drop-unconfirmed.
 `, len(found.Unconfirmed))
 	}

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/node"
 	"sluice/internal/replica"
 )
@@ -56,7 +55,7 @@ func TestACommitThatOnlyTheSurvivorHadIsNamedAndParkedOrDropped(t *testing.T) {
 				open.call("sit", "{'key':'2'}")
 				survivor := c.loseAllButALeaderWith(g, open)
 
-				recoverFrom, named, state := node.Recover, "[{tail [] [sit] [] []}]", "COMMITTED"
+				recoverFrom, named, state := node.Recover, "[{tail [] [sit] [] []}]", "OPEN"
 				if drop {
 					recoverFrom, named, state = node.RecoverConfirmed, "[]", "ABORTED"
 				}
@@ -95,9 +94,6 @@ func TestARecoveryIsDatedByItsCheckpointIfNoEntryFollows(t *testing.T) {
 
 // The lost replicas may have aborted that attempt, and told its caller so.
 func TestNoCallerIsToldOfAnUnconfirmedCommitBeforeAnOperatorHasLooked(t *testing.T) {
-	if knownbug.Open(t, "unconfirmed-commit-can-be-read", "is told of a commit that no majority had") {
-		return
-	}
 	onFakeClock(t, func(t *testing.T) {
 		c := prepare(t)
 		g := c.startWithHomes(0)[0]
@@ -107,9 +103,11 @@ func TestNoCallerIsToldOfAnUnconfirmedCommitBeforeAnOperatorHasLooked(t *testing
 		must(t, err)
 		g.powerOn(1, 2, 3)
 		c.restartGateways()
-		c.firstParked(1).has("workflow", "tail", "in_doubt", "true")
+		notice := c.firstParked(1).has("workflow", "tail", "in_doubt", "true")
 		if c.curl("GetOutcome", "{'workflow':'tail'}").Get("state").Str == "COMMITTED" {
 			t.Error("a caller is told of a commit that no majority had")
 		}
+		c.curl("Resolve", "{'effect':"+notice.Get("effect").Raw+",'round':1,'action':'DONE'}")
+		c.curl("GetOutcome", "{'workflow':'tail'}").has("state", "COMMITTED")
 	})
 }

@@ -129,6 +129,9 @@ func (m *Machine) find(id *wire.Attempt) (*attempts.Attempt, *wire.Reply) {
 	if m.submittedWithOtherInput(id) {
 		return nil, m.otherInput(id)
 	}
+	if m.unconfirmed.Get(id.Workflow) != nil {
+		return nil, withheld(id.Workflow)
+	}
 	return nil, m.dispatch.Ended(id)
 }
 

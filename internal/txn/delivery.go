@@ -189,6 +189,10 @@ func (m *Machine) resolve(r *api.ResolveRequest, timeoutsMs, lifetimesMs map[str
 		return cannotRetryLost(r.Effect) // its gateway makes any that is possible as a replay
 	case retry && len(e.Ops) > 0:
 		return cluster.Failure(api.Error_INVALID, "effect %d cannot be sent: make its write yourself and say DONE, or GIVE_UP", r.Effect)
+	case m.isNotice(e):
+		if err := m.resolveUnconfirmed(e.Workflow, r); err != nil {
+			return &wire.Reply{Error: err}
+		}
 	case e.Links.Proxy:
 		if givesUp(r.Action) {
 			m.noteGivenUp(e)

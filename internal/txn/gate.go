@@ -125,7 +125,7 @@ func (m *Machine) cannotCommit(t *attempts.Attempt, seal *wire.Seal) *api.Error 
 			return err
 		}
 	}
-	return cmp.Or(m.tooManyPurchases(t, seal), m.unsubmittable(seal), m.checkChosenIDs(t, seal))
+	return cmp.Or(m.restsOnUnconfirmed(t, seal), m.tooManyPurchases(t, seal), m.unsubmittable(seal), m.checkChosenIDs(t, seal))
 }
 
 // maxCopiedBytes keeps a job far below the size at which a gateway's connection would break on it.

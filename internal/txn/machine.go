@@ -24,6 +24,7 @@ import (
 	"sluice/internal/txn/submissions"
 	"sluice/internal/txn/table"
 	"sluice/internal/txn/traces"
+	"sluice/internal/txn/unconfirmed"
 	"sluice/internal/txn/waitinglists"
 )
 
@@ -59,7 +60,8 @@ type Machine struct {
 
 	recentWrites recentWrites
 	outdated     outdatedLeases
-	unconfirmed  []UnconfirmedCommit // nil except in a recovery
+	unconfirmed  *unconfirmed.Table
+	recovery     *recovery // nil except in a recovery
 
 	reply   func(gateway uint64, r *wire.Reply)
 	scratch scratch
@@ -120,6 +122,7 @@ func Load(store table.Store) *Machine {
 	})
 	m.tail, m.losses = losses.LoadTail(set, m.log), losses.Load(set, m.log)
 	m.timelines = losses.LoadTimelines(set, m.log)
+	m.unconfirmed = unconfirmed.Load(set)
 	m.approvals = approvals.Load(set, m.log, m.attempts, m.resources)
 	m.intents = intents.Load(set, m.log, owner{m}, intents.Parts{
 		Resources: m.resources, Attempts: m.attempts, Claims: m.claims, Accounts: m.accounts, Outbox: m.outbox,

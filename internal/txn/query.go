@@ -25,7 +25,9 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 	switch body := q.GetBody().(type) {
 	case *wire.Query_Peek:
 		r = m.peek(body.Peek)
-		r.Lookup = m.dispatch.RequiredLookup(m.log.OutcomeHorizon)
+		if m.unconfirmed.Get(body.Peek.GetWorkflow()) == nil { // or else its home's answer must not count
+			r.Lookup = m.dispatch.RequiredLookup(m.log.OutcomeHorizon)
+		}
 	case *wire.Query_OwedRoutes:
 		r.OwedRoutes = m.owedRoutes()
 	case *wire.Query_Probe:
@@ -101,6 +103,9 @@ func (m *Machine) peek(id *wire.Attempt) *wire.Reply {
 func (m *Machine) outcomeOf(workflow string) *api.Outcome {
 	if open := m.attempts.Branches(workflow); len(open) > 0 {
 		return &api.Outcome{State: api.Outcome_OPEN, Attempt: open[0].Id.Attempt}
+	}
+	if m.unconfirmed.Get(workflow) != nil {
+		return &api.Outcome{State: api.Outcome_OPEN}
 	}
 	if row := m.dispatch.LastOutcome(workflow); row != nil {
 		return row.Outcome

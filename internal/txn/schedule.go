@@ -34,7 +34,7 @@ func (m *Machine) tick(tick *wire.Tick) {
 // isKnown reports whether an id is submitted, or has ended lately.
 func (m *Machine) isKnown(workflow string) bool {
 	_, ended := m.find(&wire.Attempt{Workflow: workflow})
-	return ended.GetOutcome() != nil || m.submissions.Get(workflow) != nil
+	return ended.GetOutcome() != nil || m.submissions.Get(workflow) != nil || m.unconfirmed.Get(workflow) != nil
 }
 
 func (m *Machine) listSchedules() *api.ListSchedulesResponse {

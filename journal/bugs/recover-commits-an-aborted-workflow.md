@@ -10,6 +10,6 @@
 
 **Test.** `TestARecoveryParksEachUnconfirmedCommitWithAllThatItOwes`, `TestACommitThatOnlyTheSurvivorHadIsNamedAndParkedOrDropped`.
 
-**Cost.** A few bytes in each entry, and some notices after each recovery under load. By default the commit still stands until a person looks: its outcome and its embedded records can be read, and resolving the notice takes nothing back.
+**Cost.** A few bytes in each entry, and some notices after each recovery under load. This left [unconfirmed-commit-can-be-read](unconfirmed-commit-can-be-read.md).
 
 **The attempt to break it,** by a model that had not written it. Rolled every node from 0.3.0 to the new release, back and forward again under load, and recovered: none of 1,407 confirmed commits was lost, no effect doubled, and an idle cluster had nothing doubted. In a log that 0.3.0 wrote, all since the checkpoint is doubted, and --drop-unconfirmed dropped 8 confirmed commits of 47, which the dry run had named.

@@ -5511,6 +5511,67 @@ func (x *OutcomeRow) GetTombstoneNumber() uint64 {
 	return 0
 }
 
+// UnconfirmedRow is a commit that may never have reached a majority. See package txn/unconfirmed.
+type UnconfirmedRow struct {
+	state         protoimpl.MessageState  `protogen:"open.v1"`
+	Workflow      string                  `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Commit        *OutcomeRow             `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"` // only its digests and its name
+	Writes        []*UnconfirmedRow_Write `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnconfirmedRow) Reset() {
+	*x = UnconfirmedRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnconfirmedRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnconfirmedRow) ProtoMessage() {}
+
+func (x *UnconfirmedRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnconfirmedRow.ProtoReflect.Descriptor instead.
+func (*UnconfirmedRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *UnconfirmedRow) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *UnconfirmedRow) GetCommit() *OutcomeRow {
+	if x != nil {
+		return x.Commit
+	}
+	return nil
+}
+
+func (x *UnconfirmedRow) GetWrites() []*UnconfirmedRow_Write {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
 // Pointer names an effect: the last with an ordering key, one in a service's queue, or a parked one.
 type Pointer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5522,7 +5583,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5534,7 +5595,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5547,7 +5608,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Pointer) GetEffect() uint64 {
@@ -5585,7 +5646,7 @@ type ServiceRow struct {
 
 func (x *ServiceRow) Reset() {
 	*x = ServiceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5597,7 +5658,7 @@ func (x *ServiceRow) String() string {
 func (*ServiceRow) ProtoMessage() {}
 
 func (x *ServiceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5610,7 +5671,7 @@ func (x *ServiceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRow.ProtoReflect.Descriptor instead.
 func (*ServiceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ServiceRow) GetWithholding() bool {
@@ -5719,7 +5780,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5731,7 +5792,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5744,7 +5805,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *JobRow) GetEffect() uint64 {
@@ -5807,7 +5868,7 @@ type PostponedRow struct {
 
 func (x *PostponedRow) Reset() {
 	*x = PostponedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5819,7 +5880,7 @@ func (x *PostponedRow) String() string {
 func (*PostponedRow) ProtoMessage() {}
 
 func (x *PostponedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5832,7 +5893,7 @@ func (x *PostponedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostponedRow.ProtoReflect.Descriptor instead.
 func (*PostponedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *PostponedRow) GetEffect() uint64 {
@@ -5867,7 +5928,7 @@ type LingeringRow struct {
 
 func (x *LingeringRow) Reset() {
 	*x = LingeringRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5879,7 +5940,7 @@ func (x *LingeringRow) String() string {
 func (*LingeringRow) ProtoMessage() {}
 
 func (x *LingeringRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5892,7 +5953,7 @@ func (x *LingeringRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LingeringRow.ProtoReflect.Descriptor instead.
 func (*LingeringRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *LingeringRow) GetPurchase() *Effect {
@@ -5921,7 +5982,7 @@ type SpanRow struct {
 
 func (x *SpanRow) Reset() {
 	*x = SpanRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5933,7 +5994,7 @@ func (x *SpanRow) String() string {
 func (*SpanRow) ProtoMessage() {}
 
 func (x *SpanRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5946,7 +6007,7 @@ func (x *SpanRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRow.ProtoReflect.Descriptor instead.
 func (*SpanRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SpanRow) GetSpan() uint64 {
@@ -5985,7 +6046,7 @@ type RelayRow struct {
 
 func (x *RelayRow) Reset() {
 	*x = RelayRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5997,7 +6058,7 @@ func (x *RelayRow) String() string {
 func (*RelayRow) ProtoMessage() {}
 
 func (x *RelayRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6010,7 +6071,7 @@ func (x *RelayRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRow.ProtoReflect.Descriptor instead.
 func (*RelayRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RelayRow) GetGateway() uint64 {
@@ -6073,7 +6134,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6085,7 +6146,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6098,7 +6159,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Detour) GetService() string {
@@ -6128,7 +6189,7 @@ type GivenUpRow struct {
 
 func (x *GivenUpRow) Reset() {
 	*x = GivenUpRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6140,7 +6201,7 @@ func (x *GivenUpRow) String() string {
 func (*GivenUpRow) ProtoMessage() {}
 
 func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6153,7 +6214,7 @@ func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUpRow.ProtoReflect.Descriptor instead.
 func (*GivenUpRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *GivenUpRow) GetWorkflow() string {
@@ -6210,7 +6271,7 @@ type RateRow struct {
 
 func (x *RateRow) Reset() {
 	*x = RateRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6222,7 +6283,7 @@ func (x *RateRow) String() string {
 func (*RateRow) ProtoMessage() {}
 
 func (x *RateRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6235,7 +6296,7 @@ func (x *RateRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateRow.ProtoReflect.Descriptor instead.
 func (*RateRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RateRow) GetService() string {
@@ -6371,7 +6432,7 @@ type ShelfRow struct {
 
 func (x *ShelfRow) Reset() {
 	*x = ShelfRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6383,7 +6444,7 @@ func (x *ShelfRow) String() string {
 func (*ShelfRow) ProtoMessage() {}
 
 func (x *ShelfRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6396,7 +6457,7 @@ func (x *ShelfRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShelfRow.ProtoReflect.Descriptor instead.
 func (*ShelfRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ShelfRow) GetName() string {
@@ -6445,7 +6506,7 @@ type ShelfPlaceRow struct {
 
 func (x *ShelfPlaceRow) Reset() {
 	*x = ShelfPlaceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6457,7 +6518,7 @@ func (x *ShelfPlaceRow) String() string {
 func (*ShelfPlaceRow) ProtoMessage() {}
 
 func (x *ShelfPlaceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6470,7 +6531,7 @@ func (x *ShelfPlaceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShelfPlaceRow.ProtoReflect.Descriptor instead.
 func (*ShelfPlaceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ShelfPlaceRow) GetState() int32 {
@@ -6500,7 +6561,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6512,7 +6573,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6525,7 +6586,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Watermark) GetPosition() uint64 {
@@ -6566,7 +6627,7 @@ type PhaseRow_Use struct {
 
 func (x *PhaseRow_Use) Reset() {
 	*x = PhaseRow_Use{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6578,7 +6639,7 @@ func (x *PhaseRow_Use) String() string {
 func (*PhaseRow_Use) ProtoMessage() {}
 
 func (x *PhaseRow_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6606,6 +6667,67 @@ func (x *PhaseRow_Use) GetMode() uint32 {
 		return x.Mode
 	}
 	return 0
+}
+
+// Write is what the commit did to an embedded record. An empty value stands for no record.
+type UnconfirmedRow_Write struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
+	Before        []byte                 `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
+	After         []byte                 `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnconfirmedRow_Write) Reset() {
+	*x = UnconfirmedRow_Write{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnconfirmedRow_Write) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnconfirmedRow_Write) ProtoMessage() {}
+
+func (x *UnconfirmedRow_Write) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnconfirmedRow_Write.ProtoReflect.Descriptor instead.
+func (*UnconfirmedRow_Write) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{54, 0}
+}
+
+func (x *UnconfirmedRow_Write) GetResource() string {
+	if x != nil {
+		return x.Resource
+	}
+	return ""
+}
+
+func (x *UnconfirmedRow_Write) GetBefore() []byte {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *UnconfirmedRow_Write) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
 }
 
 var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
@@ -7205,7 +7327,15 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\x121\n" +
 	"\x14tombstone_expires_us\x18\xc4E \x01(\x03R\x12tombstoneExpiresUs\x121\n" +
 	"\x14tombstone_is_counted\x18\xc5E \x01(\bR\x12tombstoneIsCounted\x12*\n" +
-	"\x10tombstone_number\x18\xc6E \x01(\x04R\x0ftombstoneNumber\"5\n" +
+	"\x10tombstone_number\x18\xc6E \x01(\x04R\x0ftombstoneNumber\"\xeb\x01\n" +
+	"\x0eUnconfirmedRow\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12/\n" +
+	"\x06commit\x18\x02 \x01(\v2\x17.sluice.wire.OutcomeRowR\x06commit\x129\n" +
+	"\x06writes\x18\x03 \x03(\v2!.sluice.wire.UnconfirmedRow.WriteR\x06writes\x1aQ\n" +
+	"\x05Write\x12\x1a\n" +
+	"\bresource\x18\x01 \x01(\tR\bresource\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\fR\x06before\x12\x14\n" +
+	"\x05after\x18\x03 \x01(\fR\x05after\"5\n" +
 	"\aPointer\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\rR\x04home\"\xf4\x02\n" +
@@ -7314,7 +7444,7 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_internal_transport_wire_state_proto_goTypes = []any{
 	(Turn_Phase)(0),              // 0: sluice.wire.Turn.Phase
 	(Promise_Stage)(0),           // 1: sluice.wire.Promise.Stage
@@ -7372,127 +7502,131 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*Unchanged)(nil),            // 53: sluice.wire.Unchanged
 	(*Reading)(nil),              // 54: sluice.wire.Reading
 	(*OutcomeRow)(nil),           // 55: sluice.wire.OutcomeRow
-	(*Pointer)(nil),              // 56: sluice.wire.Pointer
-	(*ServiceRow)(nil),           // 57: sluice.wire.ServiceRow
-	(*JobRow)(nil),               // 58: sluice.wire.JobRow
-	(*PostponedRow)(nil),         // 59: sluice.wire.PostponedRow
-	(*LingeringRow)(nil),         // 60: sluice.wire.LingeringRow
-	(*SpanRow)(nil),              // 61: sluice.wire.SpanRow
-	(*RelayRow)(nil),             // 62: sluice.wire.RelayRow
-	(*Detour)(nil),               // 63: sluice.wire.Detour
-	(*GivenUpRow)(nil),           // 64: sluice.wire.GivenUpRow
-	(*RateRow)(nil),              // 65: sluice.wire.RateRow
-	(*ShelfRow)(nil),             // 66: sluice.wire.ShelfRow
-	(*ShelfPlaceRow)(nil),        // 67: sluice.wire.ShelfPlaceRow
-	(*Watermark)(nil),            // 68: sluice.wire.Watermark
-	(*PhaseRow_Use)(nil),         // 69: sluice.wire.PhaseRow.Use
-	(*Identity)(nil),             // 70: sluice.wire.Identity
-	(*Settings)(nil),             // 71: sluice.wire.Settings
-	(*Mark)(nil),                 // 72: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 73: sluice.v1.Resolution
-	(*LostPromises)(nil),         // 74: sluice.wire.LostPromises
-	(*ErasingTools)(nil),         // 75: sluice.wire.ErasingTools
-	(*Digest)(nil),               // 76: sluice.wire.Digest
-	(*Attempt)(nil),              // 77: sluice.wire.Attempt
-	(*Standing)(nil),             // 78: sluice.wire.Standing
-	(api.Priority)(0),            // 79: sluice.v1.Priority
-	(api.Submission_State)(0),    // 80: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 81: sluice.v1.Question
-	(api.After)(0),               // 82: sluice.v1.After
-	(*Signal)(nil),               // 83: sluice.wire.Signal
-	(*api.Offer)(nil),            // 84: sluice.v1.Offer
-	(*Told)(nil),                 // 85: sluice.wire.Told
-	(*BuriedRead)(nil),           // 86: sluice.wire.BuriedRead
-	(*api.Ending)(nil),           // 87: sluice.v1.Ending
-	(*api.ApprovalDecision)(nil), // 88: sluice.v1.ApprovalDecision
-	(*Payload)(nil),              // 89: sluice.wire.Payload
-	(*Base)(nil),                 // 90: sluice.wire.Base
-	(*Watched)(nil),              // 91: sluice.wire.Watched
-	(*api.Error)(nil),            // 92: sluice.v1.Error
-	(*Verdict)(nil),              // 93: sluice.wire.Verdict
-	(*ParticipantMark)(nil),      // 94: sluice.wire.ParticipantMark
-	(*Ask)(nil),                  // 95: sluice.wire.Ask
-	(*Op)(nil),                   // 96: sluice.wire.Op
-	(*Command)(nil),              // 97: sluice.wire.Command
-	(*api.Outcome)(nil),          // 98: sluice.v1.Outcome
-	(*Effect)(nil),               // 99: sluice.wire.Effect
-	(Result_Kind)(0),             // 100: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 101: sluice.wire.Offers
+	(*UnconfirmedRow)(nil),       // 56: sluice.wire.UnconfirmedRow
+	(*Pointer)(nil),              // 57: sluice.wire.Pointer
+	(*ServiceRow)(nil),           // 58: sluice.wire.ServiceRow
+	(*JobRow)(nil),               // 59: sluice.wire.JobRow
+	(*PostponedRow)(nil),         // 60: sluice.wire.PostponedRow
+	(*LingeringRow)(nil),         // 61: sluice.wire.LingeringRow
+	(*SpanRow)(nil),              // 62: sluice.wire.SpanRow
+	(*RelayRow)(nil),             // 63: sluice.wire.RelayRow
+	(*Detour)(nil),               // 64: sluice.wire.Detour
+	(*GivenUpRow)(nil),           // 65: sluice.wire.GivenUpRow
+	(*RateRow)(nil),              // 66: sluice.wire.RateRow
+	(*ShelfRow)(nil),             // 67: sluice.wire.ShelfRow
+	(*ShelfPlaceRow)(nil),        // 68: sluice.wire.ShelfPlaceRow
+	(*Watermark)(nil),            // 69: sluice.wire.Watermark
+	(*PhaseRow_Use)(nil),         // 70: sluice.wire.PhaseRow.Use
+	(*UnconfirmedRow_Write)(nil), // 71: sluice.wire.UnconfirmedRow.Write
+	(*Identity)(nil),             // 72: sluice.wire.Identity
+	(*Settings)(nil),             // 73: sluice.wire.Settings
+	(*Mark)(nil),                 // 74: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 75: sluice.v1.Resolution
+	(*LostPromises)(nil),         // 76: sluice.wire.LostPromises
+	(*ErasingTools)(nil),         // 77: sluice.wire.ErasingTools
+	(*Digest)(nil),               // 78: sluice.wire.Digest
+	(*Attempt)(nil),              // 79: sluice.wire.Attempt
+	(*Standing)(nil),             // 80: sluice.wire.Standing
+	(api.Priority)(0),            // 81: sluice.v1.Priority
+	(api.Submission_State)(0),    // 82: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 83: sluice.v1.Question
+	(api.After)(0),               // 84: sluice.v1.After
+	(*Signal)(nil),               // 85: sluice.wire.Signal
+	(*api.Offer)(nil),            // 86: sluice.v1.Offer
+	(*Told)(nil),                 // 87: sluice.wire.Told
+	(*BuriedRead)(nil),           // 88: sluice.wire.BuriedRead
+	(*api.Ending)(nil),           // 89: sluice.v1.Ending
+	(*api.ApprovalDecision)(nil), // 90: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 91: sluice.wire.Payload
+	(*Base)(nil),                 // 92: sluice.wire.Base
+	(*Watched)(nil),              // 93: sluice.wire.Watched
+	(*api.Error)(nil),            // 94: sluice.v1.Error
+	(*Verdict)(nil),              // 95: sluice.wire.Verdict
+	(*ParticipantMark)(nil),      // 96: sluice.wire.ParticipantMark
+	(*Ask)(nil),                  // 97: sluice.wire.Ask
+	(*Op)(nil),                   // 98: sluice.wire.Op
+	(*Command)(nil),              // 99: sluice.wire.Command
+	(*api.Outcome)(nil),          // 100: sluice.v1.Outcome
+	(*Effect)(nil),               // 101: sluice.wire.Effect
+	(Result_Kind)(0),             // 102: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 103: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	70,  // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	68,  // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
-	71,  // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	72,  // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	73,  // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	74,  // 5: sluice.wire.ClusterRow.lost_promises:type_name -> sluice.wire.LostPromises
-	75,  // 6: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
-	76,  // 7: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	72,  // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	69,  // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
+	73,  // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	74,  // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	75,  // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	76,  // 5: sluice.wire.ClusterRow.lost_promises:type_name -> sluice.wire.LostPromises
+	77,  // 6: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
+	78,  // 7: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
 	13,  // 8: sluice.wire.ClusterRow.unclaimed:type_name -> sluice.wire.Unclaimed
 	4,   // 9: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
 	5,   // 10: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	77,  // 11: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	79,  // 11: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
 	45,  // 12: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	78,  // 13: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	79,  // 14: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
-	80,  // 15: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	80,  // 13: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	81,  // 14: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
+	82,  // 15: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
 	32,  // 16: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
-	81,  // 17: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	83,  // 17: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
 	15,  // 18: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
 	11,  // 19: sluice.wire.SubmissionRow.stage:type_name -> sluice.wire.Stage
 	14,  // 20: sluice.wire.SubmissionRow.joins:type_name -> sluice.wire.Listener
-	82,  // 21: sluice.wire.Stage.after:type_name -> sluice.v1.After
-	83,  // 22: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
+	84,  // 21: sluice.wire.Stage.after:type_name -> sluice.v1.After
+	85,  // 22: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
 	15,  // 23: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	84,  // 24: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
-	85,  // 25: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	86,  // 24: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	87,  // 25: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
 	19,  // 26: sluice.wire.TraceRow.undone:type_name -> sluice.wire.UndoneCall
 	21,  // 27: sluice.wire.CoverRow.covers:type_name -> sluice.wire.Cover
 	21,  // 28: sluice.wire.CoverRow.changes:type_name -> sluice.wire.Cover
-	86,  // 29: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	87,  // 30: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
+	88,  // 29: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	89,  // 30: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
 	14,  // 31: sluice.wire.BlobRow.listener:type_name -> sluice.wire.Listener
 	44,  // 32: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
 	44,  // 33: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
 	53,  // 34: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
 	43,  // 35: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	88,  // 36: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	90,  // 36: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
 	53,  // 37: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
 	28,  // 38: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
 	31,  // 39: sluice.wire.ApprovalRow.unused:type_name -> sluice.wire.ExpiredRequest
 	0,   // 40: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
 	31,  // 41: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	88,  // 42: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	89,  // 43: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	88,  // 44: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	90,  // 42: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	91,  // 43: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	90,  // 44: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
 	54,  // 45: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	90,  // 46: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	91,  // 47: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	92,  // 48: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	92,  // 46: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	93,  // 47: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	94,  // 48: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
 	45,  // 49: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	93,  // 50: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	95,  // 50: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
 	37,  // 51: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
 	1,   // 52: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
-	93,  // 53: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
-	69,  // 54: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
+	95,  // 53: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
+	70,  // 54: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
 	41,  // 55: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	94,  // 56: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
-	95,  // 57: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	96,  // 58: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	97,  // 59: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	96,  // 56: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
+	97,  // 57: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	98,  // 58: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	99,  // 59: sluice.wire.Wait.command:type_name -> sluice.wire.Command
 	52,  // 60: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	98,  // 61: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	100, // 61: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
 	42,  // 62: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
 	18,  // 63: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	99,  // 64: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	100, // 65: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	101, // 66: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	63,  // 67: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	68,  // [68:68] is the sub-list for method output_type
-	68,  // [68:68] is the sub-list for method input_type
-	68,  // [68:68] is the sub-list for extension type_name
-	68,  // [68:68] is the sub-list for extension extendee
-	0,   // [0:68] is the sub-list for field type_name
+	55,  // 64: sluice.wire.UnconfirmedRow.commit:type_name -> sluice.wire.OutcomeRow
+	71,  // 65: sluice.wire.UnconfirmedRow.writes:type_name -> sluice.wire.UnconfirmedRow.Write
+	101, // 66: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	102, // 67: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	103, // 68: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	64,  // 69: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	70,  // [70:70] is the sub-list for method output_type
+	70,  // [70:70] is the sub-list for method input_type
+	70,  // [70:70] is the sub-list for extension type_name
+	70,  // [70:70] is the sub-list for extension extendee
+	0,   // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }
@@ -7510,7 +7644,7 @@ func file_internal_transport_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   68,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

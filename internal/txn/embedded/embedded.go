@@ -134,13 +134,18 @@ func (s *Store) Write(a *wire.Access) {
 	if !slices.ContainsFunc(a.Ops, record.Writes) {
 		return
 	}
-	collection, key, _ := strings.Cut(a.Base.Resource, "/")
 	before := s.Get(a.Base.Resource)
 	after, _ := record.Replay(before, a.Ops)
+	s.Replace(a.Base.Resource, before, after)
+}
+
+// Replace changes a record and its index entries. before must be its present value.
+func (s *Store) Replace(resource string, before, after []byte) {
+	collection, key, _ := strings.Cut(resource, "/")
 	if len(after) == 0 {
-		s.records.Delete(a.Base.Resource)
+		s.records.Delete(resource)
 	} else {
-		s.records.Put(a.Base.Resource, after)
+		s.records.Put(resource, after)
 	}
 	for _, field := range s.fields[collection] {
 		left, entered := search.TermOf(before, field), search.TermOf(after, field)

@@ -103,7 +103,8 @@ func Merge(a, b *wire.Reply) *wire.Reply {
 		}
 		return 0
 	}
-	if a == nil || rank(b) > rank(a) {
+	takesBack := Final(a.GetOutcome()) && Final(b.GetOutcome()) && b.Outcome.Epoch > a.Outcome.Epoch // see package unconfirmed
+	if a == nil || rank(b) > rank(a) || takesBack {
 		return b
 	}
 	return a

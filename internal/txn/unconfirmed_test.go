@@ -1,0 +1,75 @@
+package txn
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+
+	"sluice/api"
+	"sluice/internal/transport/wire"
+)
+
+// recoverAfter plays the lines that a lone survivor has beyond its last confirmed entry, and returns the notices by their workflows.
+func (w *world) recoverAfter(lines ...string) map[string]uint64 {
+	survivor := w.machine
+	certain := survivor.EndConfirmed()
+	w.playSeam(lines...)
+	survivor.Recover(certain, 2, 3)
+	rows := maps.Clone(w.twinStore)
+	checkpoint(survivor, rows)
+	w.machine, w.twin, w.twinStore, w.tainted = Load(maps.Clone(rows)), Load(rows), rows, true
+	w.playSeam("start-gateway 1")
+	notices := map[string]uint64{}
+	for _, e := range w.machine.outbox.ListParked(0, 100) {
+		notices[e.Workflow] = e.Id
+	}
+	return notices
+}
+
+func (w *world) wantState(workflow string, want api.Outcome_State) {
+	w.t.Helper()
+	if got := w.machine.outcomeOf(workflow); got.State != want {
+		w.t.Errorf("the outcome of %s is %v, want %v", workflow, got, want)
+	}
+}
+
+func TestAnUnconfirmedCommitIsWithheldUntilItsNoticeIsResolved(t *testing.T) {
+	w := newWorld(t)
+	w.playSeam("embed", "sure: put kept/1 10", "sure: seal")
+	notices := w.recoverAfter("tail: put kept/1 7", "tail: seal", "witness: get kept/1", "witness: seal")
+	w.wantState("sure", api.Outcome_COMMITTED)
+	w.wantState("tail", api.Outcome_OPEN)
+	w.wantState("witness", api.Outcome_OPEN)
+	w.wantStory("UNAVAILABLE", "tail.2: seal")
+	w.wantStory("UNAVAILABLE", "submit tail")
+	w.wantStory("reader: aborted, EXTERNAL_WRITE", "reader: get kept/1", "reader: seal")
+	w.wantStory("other: committed", "other: put kept/2 1", "other: seal")
+	if got := w.machine.unconfirmed.Beneath(&wire.Seal{Searches: []*wire.Search{{Collection: "kept"}}}); got != "tail" {
+		t.Errorf("a search rests on %q", got)
+	}
+
+	w.resolve(notices["tail"], api.ResolveRequest_DONE)
+	w.wantState("tail", api.Outcome_COMMITTED)
+	w.wantStory("reader.2: committed", "reader.2: get kept/1", "reader.2: seal")
+}
+
+func TestUnconfirmedCommitsAreTakenBackNewestFirst(t *testing.T) {
+	w := newWorld(t)
+	w.playSeam("embed", "sure: put kept/1 10", "sure: seal")
+	values := func() string {
+		return fmt.Sprintf("%q %q", w.machine.embedded.Get("kept/1"), w.machine.embedded.Get("kept/2"))
+	}
+	confirmed := values()
+	notices := w.recoverAfter("a: put kept/1 7", "a: seal", "b: put kept/1 6", "b: put kept/2 1", "b: seal")
+
+	w.resolve(notices["a"], api.ResolveRequest_GIVE_UP)
+	w.wantState("a", api.Outcome_OPEN)
+	for _, workflow := range []string{"b", "a"} {
+		w.resolve(notices[workflow], api.ResolveRequest_GIVE_UP)
+		w.wantState(workflow, api.Outcome_ABORTED)
+	}
+	if values() != confirmed {
+		t.Errorf("the records are %s, want %s", values(), confirmed)
+	}
+	w.wantStory("FAILED", "a.2: seal")
+}
