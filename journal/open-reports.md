@@ -4,14 +4,8 @@
 
 ## What a fix has left
 
-| of | what remains |
-| --- | --- |
-| [removed-tokens-workflows-stay-open](bugs/removed-tokens-workflows-stay-open.md) | An attempt is missed if its gateway has restarted first |
-| [replaced-token-aborts-a-moved-workflow](bugs/replaced-token-aborts-a-moved-workflow.md) | A workflow that has resumed on another gateway still aborts |
-
 The fixes of the bugs that the attempts to break the first fixes found have had no such attempt themselves. Nor has any fix whose entry records none.
 
-One thing was seen and not traced: `on_failure` once ran after an operator had aborted a raced workflow.
 One thing was seen and not traced. A `get` was twice repaired to an outdated value, just after a statement had changed its row.
 
 ## Not taken up yet

@@ -27,6 +27,7 @@ func registerCallers(ctx context.Context, g *gateway.Gateway, tokens *auth.Token
 	}
 	register := func() error {
 		if tokens != nil {
+			tokens.OnRemoval(ctx, func(c *auth.Caller) { logRemoval(ctx, g, c) })
 			return tokens.RegisterWith(ask)
 		}
 		_, err := ask(nil)
@@ -46,4 +47,11 @@ func registerCallers(ctx context.Context, g *gateway.Gateway, tokens *auth.Token
 		}
 	}()
 	return nil
+}
+
+// logRemoval ends a token's attempts, wherever they began: see txn/tokens.go.
+func logRemoval(ctx context.Context, g *gateway.Gateway, c *auth.Caller) {
+	if _, err := g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_TokenRemoved{TokenRemoved: c.Fingerprint()}}); err != nil {
+		slog.Warn("the workflows of a removed token could not be aborted", "name", c.Name, "error", err)
+	}
 }

@@ -37,6 +37,9 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 		m.inherit(t, command.GetBegin().GetScope())
 	}
 	t.Edit()
+	if lacksToken(t, command.Attempt.Token) {
+		t.Tokens = append(t.Tokens, command.Attempt.Token)
+	}
 	if m.deferCommand(t, gateway, command) {
 		return nil
 	}

@@ -241,6 +241,9 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 		return m.raiseLevel(body.RaiseLevel, command.ErasingTools)
 	case *wire.Command_Callers:
 		return m.admitCallers(body.Callers)
+	case *wire.Command_TokenRemoved:
+		m.removeToken(body.TokenRemoved)
+		return m.blank()
 	case *wire.Command_AddHome:
 		return m.dispatch.AddHome(body.AddHome)
 	case *wire.Command_PauseReturns:

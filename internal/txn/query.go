@@ -96,6 +96,7 @@ func (m *Machine) peek(id *wire.Attempt) *wire.Reply {
 	r.WorkflowName, r.FailedRead = m.submittedName(id), m.submissions.Obstacle(id).GetRead()
 	r.Races = m.submissions.Races(id)
 	r.HasCalls = t != nil && (len(t.PendingCalls) > 0 || t.Undoing > 0 || t.Standing != nil)
+	r.LacksToken = lacksToken(t, id.Token)
 	r.HasPlace = m.overflow.Has(id.Workflow)
 	return r
 }

@@ -6,10 +6,12 @@
 
 **Cause.** The gateway only forgot the token's attempts. Those of a stream end with its lease, but those of unary calls have none.
 
-**Fix.** The gateway aborts them at the removal, even if the token was narrowed before.
+**Fix.** The log keeps the tokens that have used each such attempt. A gateway logs a removal, and an attempt aborts with its last token (`txn/tokens.go`).
+A first fix had each gateway abort the attempts that it knew, which missed those from before its restart. That stays for attempts that began at level 4.
 
-**Test.** `TestARemovedTokensUnaryWorkflowAborts`.
+**Test.** `TestARemovedTokensUnaryWorkflowAborts` and `TestARemovedTokenEndsJustItsOwnWorkflowsOnAnyGateway`.
 
-**Cost.** An attempt whose gateway was restarted before the removal is not found, and still lasts until its deadline or its approval's.
+**Cost.** 11 bytes in each command of a unary attempt. A removal on one gateway also aborts the token's unary attempts on the others.
+A gateway that starts without a token logs no removal, since files may differ on purpose. So some gateway must be running when the token leaves its file.
 
 **The attempt to break it,** by a model that had not written it. Replaced a token as the guide says. A workflow that had moved to the new token aborts, which 0.3.0 committed: replaced-token-aborts-a-moved-workflow.

@@ -7,10 +7,10 @@ An operator adds a token of the same name, moves the clients over, and deletes t
 
 **Cause.** `endWithToken` aborts each attempt in the old token's session, though another token has taken it over since.
 
-**Fix.** The gateway spares an attempt that a listed token has begun there too.
+**Fix.** The log aborts an attempt only when every token that has used it is removed. A Begin under a new token is logged for that. A first fix looked only at the gateway's own sessions, and so still aborted an attempt that had moved to another gateway.
 
-**Test.** The script `operator/replaced_token_aborts_a_moved_workflow.py`.
+**Test.** The script `operator/replaced_token_aborts_a_moved_workflow.py`, and `TestARemovedTokenEndsJustItsOwnWorkflowsOnAnyGateway`.
 
-**Cost.** None measured. An attempt that the new token has resumed on another gateway is still aborted, since the log does not know which token began it.
+**Cost.** One logged command when an attempt moves.
 
 **The attempt to break it,** by a model that had not written it. Removed a replaced token with three HTTP workflows open. The one that had not moved was aborted and refunded, and the two that had moved were not, though one awaited approval.

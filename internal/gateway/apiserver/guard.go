@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/tap"
 
 	"sluice/api"
+	"sluice/internal/gateway/run"
 	"sluice/internal/transport/auth"
 	"sluice/internal/transport/httpjson"
 	"sluice/internal/transport/wire"
@@ -49,7 +50,7 @@ func (s *server) callerWith(token *auth.Caller) *caller {
 	}
 	life, end := context.WithCancel(s.life)
 	c := &caller{Caller: token, life: life, permits: token.Permits, memory: s.MemoryBytes, keptByAll: &s.kept}
-	c.unary = s.newSession(life, c)
+	c.unary = s.newSession(run.ForToken(life, token.Fingerprint()), c)
 	if known, raced := s.callers.LoadOrStore(token, c); raced {
 		end()
 		return known.(*caller)

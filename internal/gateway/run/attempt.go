@@ -106,6 +106,7 @@ func (rn *Runner) Begin(ctx context.Context, r *api.BeginRequest, permits func(t
 		return nil, nil, err
 	}
 	t.permits, t.adopted = permits, r.Adopts
+	t.id.Token = rn.tokenToLog(ctx)
 	if n := rn.LeaderClient.Backlog(); n > MaxLeaderClientBacklog && r.Incarnation == 0 {
 		return nil, nil, api.Errorf(api.Error_OVERLOADED, "%d commands are waiting for the leader", n)
 	}
@@ -128,7 +129,7 @@ func (rn *Runner) Begin(ctx context.Context, r *api.BeginRequest, permits func(t
 			t.reportRefusal(wire.OpenBound)
 		}
 		// With calls, its caller has started again, and must not read what it did through a lost gateway.
-		if reply.GetHasCalls() || reply.GetHasPlace() || reply.GetHasIntent() {
+		if reply.GetHasCalls() || reply.GetHasPlace() || reply.GetHasIntent() || reply.GetLacksToken() {
 			reply, err = t.log(ctx, &wire.Command{Body: &wire.Command_Begin{Begin: &wire.Begin{}}})
 		}
 	}

@@ -88,7 +88,6 @@ func (t *Tokens) RegisterWith(r Registrar) error {
 
 // register asks nobody about a file that only takes tokens away, so that a revocation needs no leader.
 func (t *Tokens) register(callers map[string]*Caller) error {
-	const fingerprintLength = 16
 	var entries []Entry
 	present, isNews := map[Entry]bool{}, t.registered == nil
 	for _, hash := range slices.Sorted(maps.Keys(callers)) {

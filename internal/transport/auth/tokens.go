@@ -222,6 +222,7 @@ type Tokens struct {
 	changing   sync.Mutex
 	registrar  Registrar
 	registered map[Entry]bool // what that has accepted last
+	onRemoval  sync.Map       // its keys are pointers to the functions of OnRemoval
 }
 
 type tokenFile struct {
@@ -307,6 +308,9 @@ func (t *Tokens) replace(next map[string]*Caller) {
 		if next[hash] != old {
 			old.standing.revoke()
 			slog.Info("a token was removed or narrowed, so its connections are closed", "name", old.Name, "sha256", hash[:8])
+		}
+		if next[hash] == nil {
+			t.tellRemoval(old)
 		}
 	}
 }

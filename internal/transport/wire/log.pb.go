@@ -685,6 +685,7 @@ type Command struct {
 	//	*Command_AddHome
 	//	*Command_RaiseLevel
 	//	*Command_Callers
+	//	*Command_TokenRemoved
 	//	*Command_PauseReturns
 	Body          isCommand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -1218,6 +1219,15 @@ func (x *Command) GetCallers() *Callers {
 	return nil
 }
 
+func (x *Command) GetTokenRemoved() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Command_TokenRemoved); ok {
+			return x.TokenRemoved
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetPauseReturns() *Pause {
 	if x != nil {
 		if x, ok := x.Body.(*Command_PauseReturns); ok {
@@ -1427,6 +1437,10 @@ type Command_Callers struct {
 	Callers *Callers `protobuf:"bytes,7900,opt,name=callers,proto3,oneof"` // from level 5
 }
 
+type Command_TokenRemoved struct {
+	TokenRemoved uint64 `protobuf:"fixed64,9700,opt,name=token_removed,json=tokenRemoved,proto3,oneof"` // from level 5; as in Attempt
+}
+
 type Command_PauseReturns struct {
 	PauseReturns *Pause `protobuf:"bytes,302,opt,name=pause_returns,json=pauseReturns,proto3,oneof"`
 }
@@ -1528,6 +1542,8 @@ func (*Command_AddHome) isCommand_Body() {}
 func (*Command_RaiseLevel) isCommand_Body() {}
 
 func (*Command_Callers) isCommand_Body() {}
+
+func (*Command_TokenRemoved) isCommand_Body() {}
 
 func (*Command_PauseReturns) isCommand_Body() {}
 
@@ -2111,6 +2127,7 @@ type Reply struct {
 	Standing             *Standing                    `protobuf:"bytes,2911,opt,name=standing,proto3" json:"standing,omitempty"`                                    // likewise
 	ApprovedAt           uint64                       `protobuf:"varint,412,opt,name=approved_at,json=approvedAt,proto3" json:"approved_at,omitempty"`              // the position of the attempt's latest yes
 	HasCalls             bool                         `protobuf:"varint,810,opt,name=has_calls,json=hasCalls,proto3" json:"has_calls,omitempty"`                    // to a peek: the attempt has pending calls or compensations, of which only a Begin tells
+	LacksToken           bool                         `protobuf:"varint,9700,opt,name=lacks_token,json=lacksToken,proto3" json:"lacks_token,omitempty"`             // to a peek: the attempt is open, and the log has not seen this token use it
 	HasIntent            bool                         `protobuf:"varint,7400,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`                // to a peek or a Begin: another attempt of the id has an intent, or a seal that may get one
 	HomeIsDown           bool                         `protobuf:"varint,7401,opt,name=home_is_down,json=homeIsDown,proto3" json:"home_is_down,omitempty"`           // from a gateway's router, with an error
 	HasPlace             bool                         `protobuf:"varint,1130,opt,name=has_place,json=hasPlace,proto3" json:"has_place,omitempty"`                   // to a peek: the id is in a queue's overflow, so its Begin must be logged
@@ -2335,6 +2352,13 @@ func (x *Reply) GetApprovedAt() uint64 {
 func (x *Reply) GetHasCalls() bool {
 	if x != nil {
 		return x.HasCalls
+	}
+	return false
+}
+
+func (x *Reply) GetLacksToken() bool {
+	if x != nil {
+		return x.LacksToken
 	}
 	return false
 }
@@ -3393,6 +3417,7 @@ type Attempt struct {
 	ForSubmission bool                   `protobuf:"varint,7400,opt,name=for_submission,json=forSubmission,proto3" json:"for_submission,omitempty"` // it is a snapshot, whose caller has a grant
 	ExactDigest   uint64                 `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"`      // from level 5, another of the input: see digest.go
 	ForSignal     bool                   `protobuf:"varint,8900,opt,name=for_signal,json=forSignal,proto3" json:"for_signal,omitempty"`             // it only names the id of a Signal, for which a tombstone does not hold
+	Token         uint64                 `protobuf:"fixed64,9700,opt,name=token,proto3" json:"token,omitempty"`                                     // from level 5, the fingerprint of a unary caller's token
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3502,6 +3527,13 @@ func (x *Attempt) GetForSignal() bool {
 		return x.ForSignal
 	}
 	return false
+}
+
+func (x *Attempt) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
 }
 
 // Begin claims a scope, if there is one, and replies with the attempt's pending calls.
@@ -12196,7 +12228,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tcommitted\x18\xb0; \x01(\x04R\tcommitted\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xc0\x17\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xe8\x17\n" +
 	"\aCommand\x12 \n" +
 	"\vstops_clock\x18\x94\n" +
 	" \x01(\bR\n" +
@@ -12267,7 +12299,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\badd_home\x18\xad\x02 \x01(\v2\x11.sluice.wire.HomeH\x00R\aaddHome\x12\"\n" +
 	"\vraise_level\x18\xbc\x05 \x01(\rH\x00R\n" +
 	"raiseLevel\x121\n" +
-	"\acallers\x18\xdc= \x01(\v2\x14.sluice.wire.CallersH\x00R\acallers\x12:\n" +
+	"\acallers\x18\xdc= \x01(\v2\x14.sluice.wire.CallersH\x00R\acallers\x12&\n" +
+	"\rtoken_removed\x18\xe4K \x01(\x06H\x00R\ftokenRemoved\x12:\n" +
 	"\rpause_returns\x18\xae\x02 \x01(\v2\x12.sluice.wire.PauseH\x00R\fpauseReturns\x1a=\n" +
 	"\x0fTimeoutsMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -12321,7 +12354,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xa7\x18\n" +
+	"\x04body\"\xc9\x18\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -12344,7 +12377,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12 \n" +
 	"\vapproved_at\x18\x9c\x03 \x01(\x04R\n" +
 	"approvedAt\x12\x1c\n" +
-	"\thas_calls\x18\xaa\x06 \x01(\bR\bhasCalls\x12\x1e\n" +
+	"\thas_calls\x18\xaa\x06 \x01(\bR\bhasCalls\x12 \n" +
+	"\vlacks_token\x18\xe4K \x01(\bR\n" +
+	"lacksToken\x12\x1e\n" +
 	"\n" +
 	"has_intent\x18\xe89 \x01(\bR\thasIntent\x12!\n" +
 	"\fhome_is_down\x18\xe99 \x01(\bR\n" +
@@ -12467,7 +12502,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\facknowledged\x18\x05 \x01(\v2\x13.sluice.wire.CursorR\facknowledged\x12\x18\n" +
 	"\atrouble\x18\x06 \x01(\tR\atrouble\x12\x1f\n" +
 	"\vrestored_at\x18\a \x01(\x04R\n" +
-	"restoredAt\"\xd0\x02\n" +
+	"restoredAt\"\xe7\x02\n" +
 	"\aAttempt\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\aR\aattempt\x12 \n" +
@@ -12481,7 +12516,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x0efor_submission\x18\xe89 \x01(\bR\rforSubmission\x12\"\n" +
 	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\x12\x1e\n" +
 	"\n" +
-	"for_signal\x18\xc4E \x01(\bR\tforSignal\"\x1d\n" +
+	"for_signal\x18\xc4E \x01(\bR\tforSignal\x12\x15\n" +
+	"\x05token\x18\xe4K \x01(\x06R\x05token\"\x1d\n" +
 	"\x05Begin\x12\x14\n" +
 	"\x05scope\x18\x01 \x03(\tR\x05scope\"\xed\x01\n" +
 	"\x04Base\x12\x1a\n" +
@@ -13905,6 +13941,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Command_AddHome)(nil),
 		(*Command_RaiseLevel)(nil),
 		(*Command_Callers)(nil),
+		(*Command_TokenRemoved)(nil),
 		(*Command_PauseReturns)(nil),
 	}
 	file_internal_transport_wire_log_proto_msgTypes[3].OneofWrappers = []any{

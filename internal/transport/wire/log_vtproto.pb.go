@@ -1353,6 +1353,23 @@ func (m *Command_Replicated) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_TokenRemoved) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_TokenRemoved) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TokenRemoved))
+	i--
+	dAtA[i] = 0x4
+	i--
+	dAtA[i] = 0xde
+	i--
+	dAtA[i] = 0xa1
+	return len(dAtA) - i, nil
+}
 func (m *Query) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2162,6 +2179,20 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksToken {
+		i--
+		if m.LacksToken {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xde
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.OwedRoutes) > 0 {
 		for iNdEx := len(m.OwedRoutes) - 1; iNdEx >= 0; iNdEx-- {
@@ -3766,6 +3797,16 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Token != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Token))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xde
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.ForSignal {
 		i--
@@ -13849,6 +13890,15 @@ func (m *Command_Replicated) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_TokenRemoved) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 11
+	return n
+}
 func (m *Query) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -14652,6 +14702,9 @@ func (m *Reply) SizeVT() (n int) {
 			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.LacksToken {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -14928,6 +14981,9 @@ func (m *Attempt) SizeVT() (n int) {
 	}
 	if m.ForSignal {
 		n += 4
+	}
+	if m.Token != 0 {
+		n += 11
 	}
 	n += len(m.unknownFields)
 	return n
@@ -21178,6 +21234,17 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Command_Replicated{Replicated: v}
 			}
 			iNdEx = postIndex
+		case 9700:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TokenRemoved", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Body = &Command_TokenRemoved{TokenRemoved: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24998,6 +25065,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OwedRoutes = append(m.OwedRoutes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 9700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksToken", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksToken = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26592,6 +26679,16 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ForSignal = bool(v != 0)
+		case 9700:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Token", wireType)
+			}
+			m.Token = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Token = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

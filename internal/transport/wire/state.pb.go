@@ -774,6 +774,7 @@ type AttemptRow struct {
 	RefusedGateway    uint64                 `protobuf:"fixed64,12,opt,name=refused_gateway,json=refusedGateway,proto3" json:"refused_gateway,omitempty"`              // the last LogCall that was turned down, by its gateway and
 	RefusedCommand    uint64                 `protobuf:"varint,13,opt,name=refused_command,json=refusedCommand,proto3" json:"refused_command,omitempty"`               // its id
 	BegunOn           uint64                 `protobuf:"fixed64,14,opt,name=begun_on,json=begunOn,proto3" json:"begun_on,omitempty"`                                   // the gateway of its last Begin at this incarnation, or 0
+	Tokens            []uint64               `protobuf:"fixed64,9700,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`                                           // as in Attempt: those that have used it, and have not been removed
 	MultiGateway      bool                   `protobuf:"varint,15,opt,name=multi_gateway,json=multiGateway,proto3" json:"multi_gateway,omitempty"`                     // another gateway has begun it at this incarnation too, so it is never absent
 	Absent            bool                   `protobuf:"varint,16,opt,name=absent,proto3" json:"absent,omitempty"`                                                     // as the last KeepAlive said
 	HasIntent         bool                   `protobuf:"varint,17,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`                              // from its intent until the verdict
@@ -915,6 +916,13 @@ func (x *AttemptRow) GetBegunOn() uint64 {
 		return x.BegunOn
 	}
 	return 0
+}
+
+func (x *AttemptRow) GetTokens() []uint64 {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
 }
 
 func (x *AttemptRow) GetMultiGateway() bool {
@@ -6799,7 +6807,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06worker\x18\x02 \x01(\tR\x06worker\x12\x1d\n" +
 	"\n" +
 	"expires_us\x18\x03 \x01(\x03R\texpiresUs\x12\x14\n" +
-	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xba\x06\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner\"\xd3\x06\n" +
 	"\n" +
 	"AttemptRow\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.sluice.wire.AttemptR\x02id\x12\x12\n" +
@@ -6816,7 +6824,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\tlast_undo\x18\v \x01(\x04R\blastUndo\x12'\n" +
 	"\x0frefused_gateway\x18\f \x01(\x06R\x0erefusedGateway\x12'\n" +
 	"\x0frefused_command\x18\r \x01(\x04R\x0erefusedCommand\x12\x19\n" +
-	"\bbegun_on\x18\x0e \x01(\x06R\abegunOn\x12#\n" +
+	"\bbegun_on\x18\x0e \x01(\x06R\abegunOn\x12\x17\n" +
+	"\x06tokens\x18\xe4K \x03(\x06R\x06tokens\x12#\n" +
 	"\rmulti_gateway\x18\x0f \x01(\bR\fmultiGateway\x12\x16\n" +
 	"\x06absent\x18\x10 \x01(\bR\x06absent\x12\x1d\n" +
 	"\n" +

@@ -1471,6 +1471,7 @@ func _(m *Reply) {
 		m.Standing,
 		m.ApprovedAt,
 		m.HasCalls,
+		m.LacksToken,
 		m.HasIntent,
 		m.HomeIsDown,
 		m.HasPlace,
@@ -1544,6 +1545,7 @@ func (m *Reply) Append(b []byte) []byte {
 		m.Standing != nil ||
 		m.ApprovedAt != 0 ||
 		m.HasCalls ||
+		m.LacksToken ||
 		m.HasIntent ||
 		m.HomeIsDown ||
 		m.HasPlace ||
