@@ -11,6 +11,6 @@ It is a race, which showed in one of two runs with one gateway, and in all three
 
 **Fix.** A gateway says that there are no standbys only once it has audited the present server.
 
-**Test.** The script of this name, which is slow and shows a race. CI has no test of it.
+**Test.** `TestTheTailKeepsWhatAStandbyLackedUntilThatHasBeenAudited`, and the script of this name, which is slow and shows a race.
 
 **Cost.** None.

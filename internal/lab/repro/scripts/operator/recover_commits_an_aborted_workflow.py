@@ -11,7 +11,7 @@ import socket
 import threading
 import time
 
-from _lab import NEW, Cluster, Node, Stub, begin, commit, main, parked, run, say, spawn, until, write
+from _lab import NEW, Cluster, Node, Stub, begin, main, parked, run, say, spawn, until, write
 from launch import CONTROL
 from ports import free_port
 
@@ -138,11 +138,13 @@ value = "value"
     for n in c.nodes:
         n.wait()
     after = c.post("GetOutcome", workflow="top-up")["state"]
-    wallet = commit(c, "look", ("get", {"key": "ada"}))[0]["answer"].get("value")
+    attempt, answers = begin(c, "look", ("get", {"key": "ada"}))
+    looked = c.post("Commit", workflow="look", attempt=attempt, calls=1)["outcome"]["state"]
+    wallet = answers[0]["answer"].get("value") if looked == "COMMITTED" else None
     listed = parked(c)
     return (
-        after != "COMMITTED" and wallet is None or bool(listed),
-        "the refunded workflow to stay aborted with no credit, or to be parked",
+        after != "COMMITTED" and wallet is None and (looked == "COMMITTED" or bool(listed)),
+        "the refunded workflow to stay aborted with no credit, or to be parked and withheld",
         f"{after}, a wallet of {wallet}, {[a['path'] for a in s.applied]} at the service, and {len(listed)} parked",
     )
 
