@@ -114,10 +114,10 @@ type KeptTable struct {
 	Held   string // its held column, or ""
 }
 
-// hash returns an expression that identifies a row, given the values of its key. It leaves room for the end of a range.
+// hash returns an expression that identifies a row, given the values of its key.
 func (k KeptTable) hash(values []string) string {
 	digest := sha256.Sum256([]byte(k.Table))
-	return fmt.Sprintf("hash_record_extended(ROW(%s), %d) >> 1", strings.Join(values, ", "), binary.BigEndian.Uint32(digest[:]))
+	return fmt.Sprintf("hash_record_extended(ROW(%s), %d)", strings.Join(values, ", "), binary.BigEndian.Uint32(digest[:]))
 }
 
 // version is the triggers' first argument, which shows whether they were made for this description.
@@ -166,7 +166,7 @@ func (p *promising) judgeGuard(t *table) {
 		k.Key, inputs, values = append(k.Key, c.quoted), append(inputs, fmt.Sprintf("k%d text", i)), append(values, fmt.Sprintf("u.k%d::%s", i, c.Base))
 	}
 	p.sql.keep = "INSERT INTO sluice_guard.kept SELECT u.cluster, u.promise, u.mask # sluice_guard.admit_entry(" + k.hash(values) + ") FROM " + unnest(inputs)
-	p.sql.owners = "SELECT cluster, promise FROM sluice_guard.kept WHERE int8range(what, what, '[]') @> (~(" + k.hash(params) + "))"
+	p.sql.owners = "SELECT cluster, promise FROM sluice_guard.kept WHERE what = (~(" + k.hash(params) + "))"
 	isOutdated := func(arguments string) bool { return !strings.HasPrefix(arguments, fmt.Sprintf("%x", k.version())) }
 	p.unkeptRemedy = "nothing keeps the rows that a promise has read; run: " + k.Statements()
 	if len(p.Keepers) < len(keptEvents) || slices.ContainsFunc(p.Keepers, isOutdated) {

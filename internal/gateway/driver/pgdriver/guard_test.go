@@ -86,6 +86,27 @@ func TestWhatAPromiseHasReadIsKept(t *testing.T) {
 	runAll(t, checks)
 }
 
+// Every promise has an entry whose `what` is 0, and a popular row has as many. Those that have ended stay in the indexes until a vacuum.
+func TestEndedPromisesDoNotSlowTheGuard(t *testing.T) {
+	runAll(t, map[string]func(*lab){"before a vacuum": func(l *lab) {
+		l.startPromising(shopSchema, shopConfig)
+		l.db.Run(l, "ALTER TABLE sluice_guard.kept SET (autovacuum_enabled = off)")
+		l.db.Run(l, `INSERT INTO sluice_guard.kept SELECT 'c', n, unnest(ARRAY[0, hashint8extended(n, 1), hashint8extended(n % 15, 2)]) FROM generate_series(1, 20000) n;
+			DELETE FROM sluice_guard.kept`)
+		var plans []struct {
+			Plan struct {
+				Hit  int `json:"Shared Hit Blocks"`
+				Read int `json:"Shared Read Blocks"`
+			}
+		}
+		const writes, ask = 1000, "SELECT sluice_guard.keeps_row(hashint8extended(n, 3)) FROM generate_series(1, $1) n"
+		l.must(l.db.QueryRow(l.Context(), "EXPLAIN (ANALYZE, BUFFERS, FORMAT JSON) "+ask, writes).Scan(&plans))
+		if pages := (plans[0].Plan.Hit + plans[0].Plan.Read) / writes; pages == 0 || pages > 10 {
+			l.Errorf("the guard reads %d pages for each write, want a few", pages)
+		}
+	}})
+}
+
 func TestAMigrationCannotBreakAPromise(t *testing.T) {
 	schema := `CREATE DOMAIN small AS int; CREATE TABLE t (k text PRIMARY KEY, n small, id serial); CREATE TABLE log (k text); CREATE TABLE other (n int);
 		CREATE TYPE size AS ENUM ('s'); ALTER TABLE t ADD size size; GRANT ALL ON t TO PUBLIC;` + trigger("audit", "AFTER INSERT ON t", "INSERT INTO log VALUES (new.k)")
