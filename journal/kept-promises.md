@@ -63,7 +63,8 @@ A committed statement, an undo and a second pass cannot abort. The guard refused
 
 A place in the queue lapses 15 s after its last refusal, so a dead gateway's holds nobody up for long.
 Work that meets a pin, held units or more than three entries holds every new promise back.
-The database cannot tell a parked promise from a slow one, so a place counts for one minute in every five. Overlapping calls that each take over a minute could still starve it.
+The database cannot tell a parked promise from a slow one, so a place counts for one minute in every five.
+If the promises that outlasted that minute have all ended, they were only slow, so the place starts again with twice the time. To double on a schedule would let one parked promise stop bookings for hours.
 
 ## What it costs
 

@@ -26,12 +26,15 @@ DO $$ DECLARE other text; BEGIN
     );
     CREATE INDEX ON sluice_guard.kept (what);
     -- Work that Sluice owes, and the entries that have been in its way: see guardqueue.go. A second pass has its promise.
+    -- It keeps new promises back for `seconds` from `since`, when the last entry had the id `newest`.
     CREATE TABLE sluice_guard.waiting (
         work    text PRIMARY KEY,
         promise bigint,
         behind  bigint[] NOT NULL,
         since   timestamptz NOT NULL,
-        until   timestamptz NOT NULL
+        until   timestamptz NOT NULL,
+        newest  bigint NOT NULL,
+        seconds bigint NOT NULL DEFAULT 60
     );
     -- The last turn that writers were given: see admit_writer. Unlike a row, it outlasts their rollback.
     CREATE SEQUENCE sluice_guard.turn;
@@ -90,10 +93,10 @@ CREATE OR REPLACE FUNCTION sluice_guard.refuse_writer(written name, what bigint)
 END $$;
 
 -- Returns an entry that a new promise may make, since no owed work waits for its end. Work that has met many entries keeps every promise back,
--- or it would have to learn of them one by one. It does so for one minute in five, since the promise in its way may be parked.
+-- or it would have to learn of them one by one. It does so for a fifth of the time, since the promise in its way may be parked.
 CREATE OR REPLACE FUNCTION sluice_guard.admit_entry(entry bigint) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
     IF EXISTS (SELECT FROM sluice_guard.waiting w WHERE (entry = ANY (behind) OR cardinality(behind) > 3)
-        AND clock_timestamp() < until AND floor(extract(epoch FROM clock_timestamp() - since))::bigint % 300 < 60
+        AND clock_timestamp() < until AND floor(extract(epoch FROM clock_timestamp() - since))::bigint % (5 * seconds) < seconds
         AND (promise IS NULL OR EXISTS (SELECT FROM sluice_guard.kept WHERE promise = w.promise))) THEN
         RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', MESSAGE = 'committed work waits for the open promises';
     END IF;

@@ -39,6 +39,26 @@ func TestNewPromisesStayBehindWorkThatIsOwed(t *testing.T) {
 			l.pass("accepted", wire.Pass_APPLY, 1, check)
 			l.pass("accepted", wire.Pass_PROMISE, last, l.get("customers/bob"), credit)
 		},
+		"for longer and longer, behind overlapping calls of three minutes": func(l *lab) {
+			send, take := start(l, rename), shared(l.add("stock/a", -1))
+			promise := func(want string, id uint64) { l.pass(want, wire.Pass_PROMISE, id, l.get("customers/bob"), take) }
+			waitOneCall := func() {
+				send(driver.Retry)
+				l.db.Run(l, "UPDATE sluice_guard.waiting SET since = since - interval '3 minutes'")
+				send(driver.Retry)
+			}
+			promise("accepted", 1)
+			for _, open := range []uint64{1, 2} { // which outlast turns of one and two minutes
+				waitOneCall()
+				promise("accepted", open+1)
+				l.pass("accepted", wire.Pass_APPLY, open, take)
+			}
+			waitOneCall()
+			promise("busy", 4)
+			l.pass("accepted", wire.Pass_APPLY, 3, take)
+			send(driver.Done)
+			promise("accepted", 4)
+		},
 		"a delete of a pinned row, but not all the time that a promise is parked": func(l *lab) {
 			send := start(l, "DELETE FROM stock WHERE k = 'a'")
 			take := shared(l.add("stock/a", -1))
