@@ -94,4 +94,4 @@ So a lane can take little more than half as many promises as before. We keep the
 | p99 | 215, 134, 136 ms | 51, 8.5, 46 s |
 | log commands for each commit | 6.8, 6.7, 6.8 | 38.7, 8.1, 31.0 |
 
-This is the cost of all of level 5's fixes together. We had guessed from single statements that it would be a factor of two. The commands suggest that the overload also feeds itself.
+This is the cost of all of level 5's fixes together. We had guessed from single statements that it would be a factor of two. The rest was [an index that grew slower with each promise](bugs/refusing-carrier-collapses.md), which has since been replaced.

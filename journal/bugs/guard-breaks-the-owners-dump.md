@@ -12,4 +12,7 @@ A plain role's restore of the whole database still fails at the two event trigge
 **What failed.** `pg_dump` leaves out the members of an extension, so an event trigger was added to a trusted one. The owner's restore then succeeded. But a superuser's restore also had no event trigger, and said nothing.
 That would trade an error for [a booking that a migration can park](unguarded-migration-parks-a-booking.md).
 
+A second attempt, in plain SQL, added a materialized view that makes the event trigger when a restore refreshes it. The owner's restore succeeded, and a superuser's had its trigger.
+But a superuser could no longer restore a `--clean` dump over the database: "cannot drop function sluice_guard.keep_schema() because other objects depend on it". A dump does not drop what it leaves out.
+
 **Test.** `admitted/guard-breaks-the-owners-dump.py` is expected to fail.
