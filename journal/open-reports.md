@@ -17,8 +17,22 @@ One thing was seen and not traced. A `get` was twice repaired to an outdated val
 | seeds 50000000300238, 50000000301252, 50000000301752, 50000000304530, 50000000305294 and 50000000305744 | A replay parks a workflow because a tool that it only read with has changed |
 | [refusing-carrier-collapses](bugs/refusing-carrier-collapses.md) | Its fix has yet to be timed at 1,000 orders a second on a quiet machine |
 | real-day-collapses, peak-day-collapses | [A host that is short of CPU](bugs/overfull-database-collapses.md#what-is-not-shown) commits less when it is offered more. The peak day has not been run again |
-| real-day-collapses, peak-day-collapses | [A host that is short of CPU](bugs/overfull-database-collapses.md#what-is-not-shown) commits less when it is offered more. The peak day has not been run again |
 | result-collector-thrashes, sick-gateway-unexplained-stall | Starved nodes waste work, or stall |
+
+## Seen once and not traced
+
+Models that tested 79299325 from outside saw each of these once, on a busy host. The last comes from reading alone.
+
+| where | what is reported |
+| --- | --- |
+| the outside check's trial `stages`, seed 664322 | Two bookings took effect twice across a restore. The harness's operator may be at fault |
+| its trial `upgrade`, same seed | One workflow repeated its calls about 883 times and never drained. Five calls were never undone, two final values differed from the replay, and nothing explained 1,105 deadlines |
+| its trial `sick`, same seed | Four workflows never drained |
+| `sluice abort` (N114) | It refused delayed and running workflows that had no logged attempt, and they then committed |
+| a collection's approval (N80) | A worker can shorten it to 1 s |
+| [mcp-aborted-then-commits](bugs/mcp-aborted-then-commits.md) | When both attempts' commits wait, the first reply to an abort omits "may still commit" |
+| `retry_for` | With 16 s, parking took 27 to 30 s |
+| renamed databases | By reading, renaming a database onto a dropped one's name gives false losses |
 
 ## Checks that are still weak
 

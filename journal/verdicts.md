@@ -2,11 +2,11 @@
 
 Models that had not written the code tried these on real processes. B, R and D are [the outside check's promises](../internal/lab/outside/promises.md). N numbers the further promises that a model listed from the documents of ae0300e5.
 
-Of 405 promises, 51 were broken, 221 held and 133 are not tried. A verdict is of the commit beside it. "Held" says only that this trial found no violation, and [a bug's script](bugs) may still break that promise.
+Of 405 promises, 54 were broken, 285 held and 66 are not tried. A verdict is of the commit beside it. "Held" says only that this trial found no violation, and [a bug's script](bugs) may still break that promise.
 
 | promise | verdict | at | how it was tried |
 | --- | --- | --- | --- |
-| B1 | broken | ae0300e5 | scripts in record/; recover_commits_an_aborted_workflow.py, recovery_hides_a_databases_loss.py; purchase_waits_behind_a_writes_backlog, purchase_waits_behind_anothers_mail: the charge stands and the purchase is parked; final states matched the model in every load run |
+| B1 | broken | 79299325 | two-booked-checks-wait-for-each-other. It was broken at ae0300e5: scripts in record/; recover_commits_an_aborted_workflow.py, recovery_hides_a_databases_loss.py; purchase_waits_behind_a_writes_backlog, purchase_waits_behind_anothers_mail: the charge stands and the purchase is parked; final states matched the model in every load run |
 | B2 | broken | 341ee262 | generated-date-parks-a-read-back. It was broken at ae0300e5: scripts in record/; the same two scripts |
 | B3 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; load with Go and TypeScript workers under kills, pauses, cuts and restarts: effects on one key arrived in epoch order, and none without a commit |
 | B4 | not tried |  |  |
@@ -15,97 +15,97 @@ Of 405 promises, 51 were broken, 221 held and 133 are not tried. A verdict is of
 | B7 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; load/stalls.py: a SIGSTOPped worker's scope was free in 3.0 s; runs with paused and killed workers drained |
 | B8 | not tried |  |  |
 | B9 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; load with Go and TypeScript workers under kills, pauses, cuts and restarts, with lost and late answers: each committed effect stood once |
-| B10 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker. It was broken at ae0300e5: recover_commits_an_aborted_workflow.py |
-| B11 | broken | 341ee262 | mcp_ping_starves_its_call; Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker. It was broken at ae0300e5: scripts in record/; the two purchase_waits scripts: a committed purchase is parked though its venue is healthy; exactly once held in every load run |
-| B12 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker. It was broken at ae0300e5: sdk_refusal_disowns_a_booking.py: a booking stands after the abort, with nothing parked; recover_commits_an_aborted_workflow.py |
+| B10 | held | 79299325 | An earlier tester's checker found no violation in 1,631 workflows on two databases under kills, pauses and cuts. It was broken at ae0300e5: recover_commits_an_aborted_workflow.py |
+| B11 | broken | 79299325 | store-backlog-starts-over-after-each-503. An earlier tester's checker found no violation in 1,631 workflows on two databases under kills, pauses and cuts. It was broken at 341ee262: mcp_ping_starves_its_call; Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker. It was broken at ae0300e5: scripts in record/; the two purchase_waits scripts: a committed purchase is parked though its venue is healthy; exactly once held in every load run |
+| B12 | held | 79299325 | An earlier tester's checker found no violation in 1,631 workflows on two databases under kills, pauses and cuts. It was broken at ae0300e5: sdk_refusal_disowns_a_booking.py: a booking stands after the abort, with nothing parked; recover_commits_an_aborted_workflow.py |
 | B13 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; only as far as a record shows it: order of effects by epoch under load, and a scope in load/stalls.py |
-| B14 | broken | 341ee262 | snapshot-guard-misses-a-cascade, another-tables-row-clears-a-snapshot, snapshot-put-revives-a-deleted-row, read-back-splits-a-row-from-itself. It was broken at ae0300e5: scripts in record/; late_copy_of_a_call_loses_an_update.py and mcp_repair_forgets_a_failed_read.py; it held under load/run.py |
+| B14 | broken | 79299325 | put-trigger-overwrites-a-snapshots-read. It was broken at 341ee262: snapshot-guard-misses-a-cascade, another-tables-row-clears-a-snapshot, snapshot-put-revives-a-deleted-row, read-back-splits-a-row-from-itself. It was broken at ae0300e5: scripts in record/; late_copy_of_a_call_loses_an_update.py and mcp_repair_forgets_a_failed_read.py; it held under load/run.py |
 | B15 | held | ae0300e5 | load/stalls.py: SIGSTOP of a Python worker, freed in 3.0 s, once |
 | B16 | held | ae0300e5 | load/stalls.py: with both followers stopped, no outcome and no mail in 5 s, once |
-| B17 | not tried |  |  |
+| B17 | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
 | R1 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; 21 kills with disk faults under light HTTP load: 1,956 commits, with outcomes, mails and their order checked; every run with faults drained with no wrong answer; run d, which had no fault, did not drain in 70 s (rush_under_a_rate_churns_holds) |
 | R2 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; one replica at a time came back with an old log, an old checkpoint or an empty disk, under that load; runs c and q: replicas came back with empty and old disks, and caught up |
-| R3 | broken | ae0300e5 | recovery_hides_a_databases_loss.py |
+| R3 | broken | 79299325 | base-backup-exempts-a-standby. It was broken at ae0300e5: recovery_hides_a_databases_loss.py |
 | D1 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker |
-| D2 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker. It was broken at ae0300e5: raised_outcome_memory_forgets_early.py |
+| D2 | held | 79299325 | An earlier tester's checker found no violation in 1,631 workflows on two databases under kills, pauses and cuts. It was broken at ae0300e5: raised_outcome_memory_forgets_early.py |
 | D3 | broken | ae0300e5 | added_home_revives_an_expired_outcome.py, recover_commits_an_aborted_workflow.py |
 | D4 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker. It was broken at ae0300e5: damaged_members_file_stops_a_replica.py; it held for a damaged log, tables, options and marker, and for failing writes |
 | D5 | broken | ae0300e5 | scripts in record/ |
 | D5a | held | 341ee262 | a key was a UUID and the same in a resend, and a short one had 25 characters; no upgrade was tried |
 | D6 | held | ae0300e5 | load/run.py: keyless HTTP/2 calls (GOAWAY, REFUSED_STREAM) and mails at most once, and missing only where something was parked |
-| D7 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker |
+| D7 | held | 79299325 | An earlier tester's checker found no violation in 1,631 workflows on two databases under kills, pauses and cuts |
 | D8 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker. It was broken at ae0300e5: undo_is_refused_by_its_calls_validator.py, and sdk_refusal_disowns_a_booking.py --reversible |
 | D9 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; load/run.py: each mail had its own workflow's result; an MCP "Session not found" on a resumed stream was not taken for a refusal; mails that quote deciding calls, purchases and hosted calls got those results |
 | D10 | broken | ae0300e5 | restored_decider_lists_a_key_never_sent.py |
-| D10a | held | 341ee262 | the default in_doubt sign parked a call after one request, with a key and with a lookup; resolve was not tried |
-| D11 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; runs e and k: outages with 503 and 429 drained with nothing parked |
+| D10a | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
+| D11 | broken | 79299325 | store-backlog-starts-over-after-each-503 |
 | D11a | broken | ae0300e5 | keyed_rate_misses_loads: twice a key's rate; rates with no key held in runs c and d |
 | D11b | held | ae0300e5 | run e: spells of 429 parked nothing; the slowing was not measured |
-| D11c | held | 341ee262 | three services with a spent quota got about one request in 8 s for 145 s; the shares under a rate and busy keys were not tried |
+| D11c | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
 | D11d | held | ae0300e5 | load/run.py: the OAuth token was revoked every 7 s, over HTTP/2 behind a CONNECT proxy |
-| D12 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker |
+| D12 | held | 79299325 | An earlier tester's checker found no violation in 1,631 workflows on two databases under kills, pauses and cuts |
 | D13 | broken | ae0300e5 | the two purchase_waits scripts: a commit whose purchase gets no turn in the hold's lifetime; no purchase reached an expired hold in run k |
-| D13a | not tried |  |  |
+| D13a | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
 | D14 | broken | 341ee262 | batch-delete-never-gets-its-lock |
 | D14a | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker |
 | D14b | held | 341ee262 | One database was killed, and a joint workflow then waited; three on the other committed at once. No commit was in doubt |
 | D14c | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker |
 | D14d | broken | 341ee262 | restart-makes-a-standby-a-rival; four failovers held with the default privileges |
-| D14e | broken | 341ee262 | renamed-database-hides-a-loss, joint-commit-spoils-a-restore, old-backup-hides-a-databases-loss, replay-moves-now. It was broken at ae0300e5: scripts in record/; recovery_hides_a_databases_loss.py |
+| D14e | broken | 79299325 | new-url-forgets-a-former-name, second-service-takes-a-renamed-history. It was broken at 341ee262: renamed-database-hides-a-loss, joint-commit-spoils-a-restore, old-backup-hides-a-databases-loss, replay-moves-now. It was broken at ae0300e5: scripts in record/; recovery_hides_a_databases_loss.py |
 | D14f | held | ae0300e5 | run p, with 560 workflows open at once: each answer was the serial one; triggers' order was not checked |
 | D14g | held | 341ee262 | A row that stayed locked gave a retryable error that named it, after retry_timeout |
 | D14h | held | 341ee262 | tools check refused PgBouncer in transaction and statement mode, and accepted session mode; no gateway was started on it |
-| D14i | broken | ae0300e5 | scripts in record/ |
+| D14i | broken | 79299325 | two-booked-checks-wait-for-each-other. It was broken at ae0300e5: scripts in record/ |
 | D14j | held | 341ee262 | Taking held units, DELETE, a change of key, TRUNCATE and deleting a parent were all refused during a promise |
 | D14k | broken | ae0300e5 | scripts in record/ |
 | D14l | broken | 341ee262 | restore-frees-a-promised-row, restored-promise-cannot-be-settled (judged by the present guide, under which a restore keeps the rows reserved); A promise in doubt on two databases was parked, kept its units through restarts of a gateway and a database, and give-up released them. No restore |
 | D14m | held | 341ee262 | With the standby paused and its waits cancelled for 3 s, no commit, mail or snapshot came until it resumed |
 | D14n | held | 341ee262 | 30 workflows set a role, settings, a cursor and a temporary table; 30 concurrent ones saw none |
-| D14p | not tried |  |  |
+| D14p | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
 | D15 | broken | 341ee262 | commit-before-a-restores-triggers |
 | D16 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; another program's adds beside read-and-put, on the HTTP store (b, c) and PostgreSQL (q) |
-| D17 | broken | 341ee262 | lateral-values-miss-their-workflows-write. It was broken at ae0300e5: scripts in record/ |
+| D17 | held | 79299325 | An earlier tester's checker found no violation in 1,631 workflows on two databases under kills, pauses and cuts. It was broken at 341ee262: lateral-values-miss-their-workflows-write. It was broken at ae0300e5: scripts in record/ |
 | D17a | broken | ae0300e5 | mcp_repair_forgets_a_failed_read.py, over MCP and with --http |
-| D17b | not tried |  |  |
-| D18 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker |
+| D17b | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
+| D18 | held | 79299325 | An earlier tester's checker found no violation in 1,631 workflows on two databases under kills, pauses and cuts |
 | D19 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; debits, credits and balances on a ledger replayed in epoch order |
 | D19a | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
-| D20 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker. It was broken at ae0300e5: scripts in record/; decline_on_an_old_verdicts_value; the load's declines each saw one moment |
+| D20 | held | 79299325 | An earlier tester's checker found no violation in 1,631 workflows on two databases under kills, pauses and cuts. It was broken at ae0300e5: scripts in record/; decline_on_an_old_verdicts_value; the load's declines each saw one moment |
 | D21 | held | ae0300e5 | load/stalls.py: a scope went before a later writer through the loss of the leader and its gateway |
 | D22 | held | 341ee262 | Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker |
 | D23 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; run q: transactional functions that raise left no write, in Python |
 | D24 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
-| D24a | not tried |  |  |
+| D24a | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
 | D25 | not tried |  |  |
-| D25a | broken | 341ee262 | snapshot-of-a-replaced-function; it held under load and faults. It was broken at ae0300e5: scripts in record/ |
+| D25a | held | 79299325 | An earlier tester's checker found no violation in 1,631 workflows on two databases under kills, pauses and cuts. It was broken at 341ee262: snapshot-of-a-replaced-function; it held under load and faults. It was broken at ae0300e5: scripts in record/ |
 | D25b | broken | 341ee262 | snapshot-put-revives-a-deleted-row, where the snapshot read the record by SQL |
 | D26 | held | ae0300e5 | load/stalls.py: the woken worker got an error and sent no mail |
 | D27 | held | ae0300e5 | load/stalls.py: leader and gateway killed together; one run, one commit |
-| D27a | not tried |  |  |
+| D27a | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
 | D28 | held | ae0300e5 | load/stalls.py: a dead HTTP caller blocked for 20.1 s with idle = 20 s |
-| D29 | broken | 341ee262 | booked-check-starves-behind-readers. It was broken at ae0300e5: scripts in record/; review_repeats_a_stale_runs_read, review_rehearses_a_stale_runs_write, rush_under_a_rate_churns_holds |
+| D29 | broken | 79299325 | two-booked-checks-wait-for-each-other. It was broken at 341ee262: booked-check-starves-behind-readers. It was broken at ae0300e5: scripts in record/; review_repeats_a_stale_runs_read, review_rehearses_a_stale_runs_write, rush_under_a_rate_churns_holds |
 | D29a | held | 341ee262 | A writer committed in 0.1 s beside 20 slow snapshots |
 | D29b | not tried |  |  |
 | D30 | broken | ae0300e5 | arguably: in run d an overload of a rate refused no new work, and 122 of 195 begun workflows failed, nearly all at their deadline |
-| D30a | not tried |  |  |
-| D31 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; load/run.py: each committed or aborted that sluice mcp (the Go SDK) told matched GetOutcome; no direct run's error was followed by a commit; the checker's one alarm (run n) was an Await on a client that my worker had closed |
+| D30a | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
+| D31 | held | 79299325 | An earlier tester's checker found no violation in 1,631 workflows on two databases under kills, pauses and cuts |
 | D32 | held | ae0300e5 | TypeScript only: an overlap, an unmarked repeat and an unawaited call each aborted |
 | D32a | held | ae0300e5 | TypeScript: copies are read-only, and a nested member that the schema drops is refused; see D33 for values inside a named member |
-| D32b | held | 341ee262 | a repeated charge was made once in three Python adapters and over MCP; but calls that are no repeats are dropped, see reopening_with_a_mail_is_dropped |
+| D32b | broken | 79299325 | deposit-through-the-state-is-made-twice |
 | D32c | held | ae0300e5 | TypeScript: app.run inside a workflow was refused |
 | D33 | broken | ae0300e5 | go_any_rounds_some_ids.py and typescript_append_alters_other_elements.py |
 | D34 | held | ae0300e5 | a wrong count was refused, and a quarter of the load's numbered calls were repeated with no double change; a late copy of a read breaks B14 |
-| D35 | not tried |  |  |
+| D35 | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
 | D35a | held | 341ee262 | three Python adapters raised without the required tool, and wrote nothing |
-| D35b | not tried |  |  |
+| D35b | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
 | D36 | broken | 341ee262 | second_try_erases_the_winners_text |
 | D37 | held | ae0300e5 | load/run.py: commits, stale commits and aborts over stdio under faults; no wrong manifest or second server was tried |
 | D38 | broken | ae0300e5 | added_home_revives_an_expired_outcome.py |
-| D38a | not tried |  |  |
-| D38b | not tried |  |  |
-| D38c | not tried |  |  |
+| D38a | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
+| D38b | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
+| D38c | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
 | D39 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
-| D39a | not tried |  |  |
+| D39a | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
 | D40 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | D40a | held | 341ee262 | five shapes of outage with snapshots each made two charges in over 30 starts |
 | D41 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
@@ -113,10 +113,10 @@ Of 405 promises, 51 were broken, 221 held and 133 are not tried. A verdict is of
 | D43 | held | 341ee262 | in a Python repair, the step before the changed read was reused and those after it ran again |
 | D44 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | D44a | not tried |  |  |
-| D44b | not tried |  |  |
+| D44b | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
 | D44c | not tried |  |  |
-| D44d | not tried |  |  |
-| D45 | not tried |  |  |
+| D44d | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
+| D45 | held | 79299325 | In part: the outside check saw waiting workflows block nobody and outlive the nodes; repeated requests were not tried |
 | D45m | held | 341ee262 | ticks each second while each node was killed; no mail came twice |
 | D45n | held | 341ee262 | no run started before its tick; clocks were not stepped |
 | D45o | held | 341ee262 | a schedule ticked on after killed nodes and a restore |
@@ -133,7 +133,7 @@ Of 405 promises, 51 were broken, 221 held and 133 are not tried. A verdict is of
 | D45g | held | 341ee262 | no stage ran after one or two restores until it was retried, and each took its signal, also from a backup of 0.3.0 with a home |
 | D46 | broken | ae0300e5 | sdk_refusal_disowns_a_booking.py: a keyed call that took effect counts as refused; it held under load with workers killed and paused |
 | D47 | held | ae0300e5 | run n: keyless functions under SIGTERM of workers and nodes ran once; no SIGKILL |
-| D48 | broken | ae0300e5 | declared_function_meets_commuting_tool; versions were not tried |
+| D48 | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322). It was broken at ae0300e5: declared_function_meets_commuting_tool; versions were not tried |
 | D49 | broken | ae0300e5 | added_home_revives_an_expired_outcome.py |
 | D50 | held | 341ee262 | a home restored from an older backup stopped, and a Begin failed |
 | D51 | held | ae0300e5 | quiet backups, with a home and without, had the commits from before them |
@@ -142,15 +142,15 @@ Of 405 promises, 51 were broken, 221 held and 133 are not tried. A verdict is of
 | D54 | held | 341ee262 | one rolling upgrade from each of 0.2.0 (1,349 workflows) and 0.3.0 (1,111, with promises over two databases and stages), with a home, nodes put back and emptied disks |
 | D55 | held | ae0300e5 | approval was added while a workflow was open, and its commit then waited for a yes |
 | D56 | held | ae0300e5 | a second retry, recover beside a live replica, another cluster's name, and a second edit of one version were refused |
-| D57 | not tried |  |  |
-| D58 | not tried |  |  |
+| D57 | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322), on a build with an injected panic |
+| D58 | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
 | D59 | held | ae0300e5 | a worker could not use another tool, nor read or abort another name's workflow, and got 401 once removed (but see N230) |
 | D59a | held | 341ee262 | a signaller could not submit or signal outside its pattern, and another name's signal did not reach the stage |
-| D60 | held | 341ee262 | arguments with ?, #, & and / stayed in their place in a URL or were refused, and an echoed secret was hidden; SQL was not tried |
+| D60 | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
 | D61 | held | ae0300e5 | paging matched the commits after damage and homes' recoveries, and redact_text held at 200 cut lengths |
 | D62 | broken | ae0300e5 | why_misses_an_effect_with_two_homes.py |
 | N1 | not tried |  |  |
-| N2 | broken | 341ee262 | the programs in the documents and examples are unchanged since 0.3.0, and the tests of the tutorial, four quick starts and the Python and TypeScript guides pass; python.md was not run; woke-cannot-be-pickled |
+| N2 | broken | 79299325 | delete-fails-for-an-unrelated-get. It was broken at 341ee262: the programs in the documents and examples are unchanged since 0.3.0, and the tests of the tutorial, four quick starts and the Python and TypeScript guides pass; python.md was not run; woke-cannot-be-pickled |
 | N3 | broken | 341ee262 | old-backup-hides-a-databases-loss; disks of both releases, and 17 submissions in a backup of 0.3.0, opened whole |
 | N4 | held | 341ee262 | the upgrade from 0.2.0 under load reached level 5 with nothing lost or repeated |
 | N5 | held | 341ee262 | at level 3 stages, signals, schedules and limits were refused, and a key and priority dropped; on_failure and branches were not tried |
@@ -177,15 +177,15 @@ Of 405 promises, 51 were broken, 221 held and 133 are not tried. A verdict is of
 | N26 | held | 341ee262 | Python: each of timeout and give_up_after ended a slow run with DEADLINE |
 | N27 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | N28 | held | 341ee262 | after a repair, only the committing run's function was called |
-| N29 | not tried |  |  |
+| N29 | held | 79299325 | In Python, a committed id was run again: with begin_first the function did not start, and in 20 runs without it no call reached the service (none was seen to start ahead) |
 | N30 | not tried |  |  |
 | N31 | held | 341ee262 | tx.id was right in a direct and a submitted Python workflow |
 | N32 | held | 341ee262 | another name in Sluice-Cluster got 403, and one in SLUICE_CLUSTER did not connect; two clusters were not tried |
 | N33 | held | 341ee262 | 400 increments from four Python threads gave 400, through a proxy that cut every 0.15 s |
 | N34 | held | ae0300e5 | a local gateway was paused for 5 s: 40 workflows mailed once each, the slowest in 1.1 s |
 | N35 | held | 341ee262 | a workflow that slept for 7 s committed in its first attempt |
-| N36 | held | 341ee262 | eight held calls ran two at a time with slots=2; workflow_slots was not tried |
-| N37 | not tried |  |  |
+| N36 | broken | 79299325 | overdue-workflows-exceed-their-slots |
+| N37 | held | 79299325 | A worker whose workflow's body was only ... submitted beside a real worker and all results came, and a configured tool's default of None did not reach the service |
 | N38 | held | 341ee262 | a sleeping coroutine was cancelled at its timeout, and a plain function failed after its sleep |
 | N39 | held | 341ee262 | bytes, a Decimal and a time reached a function whole, and a tuple with no hint was a TypeError |
 | N40 | held | 341ee262 | an unfrozen class, an append to a record's list and an update of a missing record each raised as stated |
@@ -217,26 +217,26 @@ Of 405 promises, 51 were broken, 221 held and 133 are not tried. A verdict is of
 | N66 | held | ae0300e5 | load/run.py: a scripted model followed stale commits, and nothing happened twice |
 | N67 | held | 341ee262 | a commit that needed approval said waiting, and an abort then sent nothing |
 | N68 | held | 341ee262 | of 14 tools only commit was marked destructive |
-| N69 | held | 341ee262 | a tool named commit worked as tool_commit; the prefix sluice_ was not tried |
-| N70 | held | 341ee262 | a schema that is closed under $ref took the handle; oneOf was not tried |
-| N71 | not tried |  |  |
+| N69 | broken | 79299325 | mcp-handle-takes-an-arguments-name |
+| N70 | broken | 79299325 | mcp-offers-a-schema-that-nothing-fits |
+| N71 | held | 79299325 | Over HTTP, 64 tokens opened workflows and the 65th got a 503 until others closed; another token, even of the same name, could not abort a handle |
 | N72 | broken | ae0300e5 | mcp_cancelled_call_leaves_it_open.py |
 | N73 | held | 341ee262 | a charge and a commit that were sent twice took effect once |
 | N74 | broken | ae0300e5 | scripts in record/ |
 | N75 | held | 341ee262 | the gateway refused four bad keys and a null value |
 | N76 | not tried |  |  |
 | N77 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
-| N78 | not tried |  |  |
+| N78 | held | 79299325 | An index was added to 6,000 embedded records while others swapped values, and 20 searches all found the right count |
 | N79 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
-| N80 | not tried |  |  |
-| N81 | not tried |  |  |
-| N82 | not tried |  |  |
-| N83 | not tried |  |  |
+| N80 | held | 79299325 | Workers that declared a collection without its index or approval removed neither, though one could shorten the approval to a second |
+| N81 | held | 79299325 | The file's index and a worker's both worked, and the file's approval = false beat the worker's approval |
+| N82 | held | 79299325 | A put with a wrong, null or off-by-one 64-bit expect was refused, and one that spelled the value otherwise wrote |
+| N83 | held | 79299325 | 100 records with nested lists were renamed beside 100 updates with nothing lost, and a conflicting record was listed and left |
 | N84 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | N85 | not tried |  |  |
 | N86 | not tried |  |  |
 | N87 | held | 341ee262 | a key of 513 bytes, a value of 66,000 and a 257th call were refused, as was a snapshot of over 4 MiB |
-| N88 | not tried |  |  |
+| N88 | held | 79299325 | Five workflows read, thought and overwrote one queued record, and the step ran five times |
 | N89 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | N90 | not tried |  |  |
 | N91 | not tried |  |  |
@@ -245,66 +245,66 @@ Of 405 promises, 51 were broken, 221 held and 133 are not tried. A verdict is of
 | N94 | broken | ae0300e5 | undo_is_refused_by_its_calls_validator.py: the undo is not given its call's arguments |
 | N95 | held | 341ee262 | an irreversible function was refused without each of its refusal, dedupe and resources |
 | N96 | broken | ae0300e5 | sdk_refusal_disowns_a_booking.py: the workflow aborts on a refusal that the function never gave |
-| N97 | held | 341ee262 | a function that kept raising aborted its workflow, was run until it returned, and was undone; the half hour was not tried |
+| N97 | held | 79299325 | A keyed function aborted its workflow at the third raise, was run again under one key until it returned, and was undone; the parking after half an hour was not tried |
 | N98 | held | 341ee262 | reads saw all of eight slow held calls that had just committed |
 | N99 | held | 341ee262 | a read and a reversible call failed after a held call on their resource |
-| N100 | not tried |  |  |
+| N100 | held | 79299325 | A second worker changed code, description, repeat, undo_leaves_trace and may_refuse beside an open workflow, version 2 ran beside them, and a changed timeout was refused |
 | N101 | held | 341ee262 | config functions listed the declarations, and forget refused one that was offered |
 | N102 | held | 341ee262 | stop returned after a running held call had finished |
-| N103 | held | 341ee262 | a result of 262,000 bytes passed and one of 263,000 failed; the other limits were not tried |
+| N103 | held | 79299325 | A result of 256 KiB and 256 resources passed, and one more of each and a configured tool's name were refused; the limits on all declarations were not tried |
 | N104 | held | 341ee262 | NOT_FOUND for an unknown name, and ID_REUSED for another name |
-| N105 | not tried |  |  |
-| N106 | not tried |  |  |
-| N107 | not tried |  |  |
-| N108 | not tried |  |  |
-| N109 | not tried |  |  |
-| N110 | not tried |  |  |
+| N105 | held | 79299325 | A submitted workflow's result was read by id from another App through another gateway, and over HTTP |
+| N106 | held | 79299325 | status with a wait of 30 s returned 0.2 s after the start of a workflow that paused; parking and ending were not timed |
+| N107 | held | 79299325 | A worker with new code resumed a paused workflow, reused its step, read afresh and made its undone call anew; the limits on steps were not tried |
+| N108 | held | 79299325 | A paused workflow freed a worker's only slot, and asked again when its question had changed |
+| N109 | held | 79299325 | A paused workflow's reversible call was undone when another workflow needed its resource, and made again after the answer; the day's limit was not tried |
+| N110 | held | 79299325 | A workflow that always raised was tried at 0, 1, 11 and 111 s, was undone four times, and result raised ParkedError |
 | N111 | broken | 341ee262 | second-snapshot-keeps-a-caught-obstacle |
 | N112 | held | 341ee262 | retry and retry-all ran parked workflows, and a worker's retry was refused |
-| N113 | not tried |  |  |
+| N113 | held | 79299325 | The list showed paused, parked, sleeping and workerless submissions with their last errors, and --awake left out the sleeper |
 | N114 | not tried |  |  |
 | N115 | not tried |  |  |
 | N116 | not tried |  |  |
 | N117 | not tried |  |  |
-| N118 | held | 341ee262 | a no gave DENIED, and silence parked; a large preview was not tried |
-| N119 | not tried |  |  |
+| N118 | held | 79299325 | Silence gave DEADLINE and parked a submitted workflow by its shortest approval, and a preview of 300 kB was TOO_LARGE; a denial was not tried |
+| N119 | held | 79299325 | A purchase whose hold needed approval waited for a yes and then committed; the rule on runtime.timeout was not tried |
 | N120 | not tried |  |  |
 | N121 | held | 341ee262 | a wrong digest and a contrary answer failed, and a repeat changed nothing |
 | N122 | held | 341ee262 | approve waited for the commit, and outcome named the approver |
 | N123 | held | 341ee262 | stages of 0.3.0 ran after an upgrade and after a restore |
 | N124 | held | 341ee262 | the order of members made no other value, and no accepted signal was lost under faults |
 | N125 | held | 341ee262 | a signal to an ended plain workflow was LATE, and the status counted a waiting signal |
-| N126 | held | 341ee262 | the refused call was FAILED and its follower DROPPED; holds were not tried |
+| N126 | held | 79299325 | With a stage after EFFECTS a refused call was FAILED, a purchase after it was DROPPED, its hold was undone, and the parent's record stood |
 | N127 | held | 341ee262 | the stage saw PENDING, and the later refusal was parked |
 | N128 | held | 341ee262 | the handler ran once, with the input and the reason |
 | N129 | held | 341ee262 | a join saw a cancelled child as FAILED, and its handler did not run |
 | N130 | held | 341ee262 | a second parent with a used join's id was parked |
-| N131 | not tried |  |  |
+| N131 | held | 79299325 | A signal of 16,384 bytes was accepted and one more byte refused, a join had 255 children and 256 were refused, and a larger result was too_large; the 4 MiB bound was not tried |
 | N132 | held | 341ee262 | ids named their ticks, and six expressions had the right next run; only UTC |
-| N133 | not tried |  |  |
-| N134 | not tried |  |  |
+| N133 | held | 79299325 | A schedule ticked every 2 s for a 5 s job with concurrency 1: one run waited and the other ticks were counted as skipped; no outage was tried |
+| N134 | held | 79299325 | With made-up zones whose clocks changed by ten seconds, a skipped time ran once and later, a repeated one once, and an hourly one twice |
 | N135 | held | 341ee262 | it showed each schedule's next run; the last run was not checked |
 | N136 | held | 341ee262 | 60 of each priority on one slot ran in about that ratio |
-| N137 | held | 341ee262 | high was refused without the permission; keys of two names were not tried |
-| N138 | not tried |  |  |
-| N139 | not tried |  |  |
-| N140 | not tried |  |  |
-| N141 | not tried |  |  |
+| N137 | held | 79299325 | A token without --high-priority was refused the priority high, and one with it was not; keys of different tokens were not compared |
+| N138 | held | 79299325 | A child showed its parent's key and priority, and a second Submit with others changed neither |
+| N139 | held | 79299325 | A key of 256 bytes was accepted and one of 257 refused; the bound of 100,000 was not tried |
+| N140 | held | 79299325 | config apply refused an unknown key, a bad name, a negative bound and two missing keys; defaults were not checked |
+| N141 | held | 79299325 | Five calls that broke a schema in different ways failed, and the service saw no request |
 | N142 | broken | ae0300e5 | import_misdrafts_two_operations.py (OpenAPI only) |
-| N143 | not tried |  |  |
+| N143 | held | 79299325 | tools check sent no POST, GET or DELETE to a stub, reported mistakes, and named the tools that can leave a workflow half done |
 | N144 | held | 341ee262 | a 429 was asked again after its Retry-After of 1.5 s, a 422 was a refusal, and a 307 was not followed |
-| N145 | held | 341ee262 | 12 slow effects had at most 3 in flight with concurrency = 3 and two gateways; drain_rate was not tried |
+| N145 | held | 79299325 | With three gateways, two homes and concurrency 3, at most 2 of 40 deliveries were in flight; 160 effects with drain_rate 20 stayed within that rate plus the documented five seconds' burst |
 | N146 | held | 341ee262 | a long answer failed a read, and its effect was sent once and not parked |
 | N147 | held | 341ee262 | a GET said no-cache, an answer with Age was asked again, and an HTML 200 was not believed |
-| N148 | held | 341ee262 | a read failed on 404; the rest was not tried |
+| N148 | held | 79299325 | A done of 404 with no body was refused, and a read failed on 403, 404, 405 and 410 and was refused on 422 |
 | N149 | held | 341ee262 | a lost request was looked up one second after its deadline, and only then resent |
-| N150 | held | 341ee262 | a refused resend was parked in doubt; key_lifetime was not tried |
-| N151 | not tried |  |  |
+| N150 | held | 79299325 | A resend that got 400 after a 500 was parked, and an effect that got only 500s was parked in doubt with no request after its key_lifetime |
+| N151 | held | 79299325 | With retry_for 16 s, three gateways and other traffic, a failing effect was parked after 27 to 30 s in four runs; with retry_for 3 s and only 9 s of other traffic it was not parked |
 | N152 | held | 341ee262 | a second read under rate = 0.1 failed retryably and was not sent |
 | N153 | held | ae0300e5 | load/run.py: renewal after a 401 only |
 | N154 | held | ae0300e5 | load/run.py: ca_file and HTTPS_PROXY over HTTP/2; no client certificate |
 | N155 | held | 341ee262 | an error had [secret], a result had the mark, and a call with the mark failed |
-| N156 | not tried |  |  |
+| N156 | held | 79299325 | Five owed effects were delivered after their tool was retired; the one new call was refused for the backlog, so that half was not shown |
 | N157 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | N158 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | N159 | not tried |  |  |
@@ -320,14 +320,14 @@ Of 405 promises, 51 were broken, 221 held and 133 are not tried. A verdict is of
 | N169 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | N170 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
 | N171 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
-| N172 | not tried |  |  |
-| N173 | held | 341ee262 | tools check refused an unlogged table and a view; the rest was not tried |
+| N172 | held | 79299325 | A wrong type, a null and a missing column failed at the call; a put that would reset an existing row's column now fails, as today's docs say and unlike the promise's wording |
+| N173 | held | 79299325 | tools check refused an unlogged table, a view, a parent, a foreign table, another collection's table, and COMMIT, SET and END |
 | N174 | held | 341ee262 | 007 was refused for an integer key |
-| N175 | not tried |  |  |
-| N176 | not tried |  |  |
+| N175 | held | 79299325 | A role that is no superuser ran 60 workflows at once with connections = 4 and two hosts, and at most 8 sessions were seen on the primary |
+| N176 | held | 79299325 | While one workflow waited for another program's row lock, 60 others committed in 0.3 s |
 | N177 | broken | ae0300e5 | scripts in record/ |
 | N178 | held | 341ee262 | A writing statement failed beside a deciding call, and no transaction was open during a call |
-| N179 | not tried |  |  |
+| N179 | held | 79299325 | tools check said that a url with a standby loses no commit and that an unlogged table would; obstacles to promises were not tried |
 | N180 | held | 341ee262 | config apply refused to change an open promise's collection |
 | N181 | not tried |  |  |
 | N182 | not tried |  |  |
@@ -340,33 +340,33 @@ Of 405 promises, 51 were broken, 221 held and 133 are not tried. A verdict is of
 | N189 | not tried |  |  |
 | N190 | held | ae0300e5 | an HTTP body of over 4 MiB got TOO_LARGE (only this clause) |
 | N191 | not tried |  |  |
-| N192 | not tried |  |  |
-| N193 | not tried |  |  |
+| N192 | held | 79299325 | Three refused registrations, one with a permitted function beside a forbidden one, left the configuration's version unchanged |
+| N193 | held | 79299325 | A call and a resent commit were both SEALED while a commit awaited approval |
 | N194 | held | ae0300e5 | over HTTP: DEADLINE after timeout_ms, and more than max_timeout was refused |
-| N195 | not tried |  |  |
+| N195 | held | 79299325 | max_open, max_approvals and max_backlog each gave OVERLOADED with the count, though not the setting's name; the other two were not tried |
 | N196 | not tried |  |  |
 | N197 | not tried |  |  |
 | N198 | not tried |  |  |
-| N199 | not tried |  |  |
+| N199 | held | 79299325 | With two homes, history in pages of 7 equalled one page of 110, and parked effects paged one at a time; no list had over 1,000 |
 | N200 | held | ae0300e5 | found was refused on a founded cluster |
 | N201 | held | ae0300e5 | a gateway with another cluster's name was refused |
 | N202 | held | ae0300e5 | sluice replica failed for an empty replica that waited for recover |
-| N203 | not tried |  |  |
+| N203 | held | 79299325 | With two of three nodes paused /ready gave 503 and /health 200, and /ready came back afterwards |
 | N204 | held | 341ee262 | it refused a Begin, let an open workflow commit, and ended after --drain |
 | N205 | not tried |  |  |
 | N206 | not tried |  |  |
 | N207 | held | ae0300e5 | an empty replica at a new address joined through the @FILE, with no restart of the others |
 | N208 | held | 341ee262 | homes add moved a home's three addresses under load, and homes said why one had stopped |
-| N209 | held | 341ee262 | finish named old replicas and gateways, and an old node stopped after it; a down replica and an old worker were not tried |
+| N209 | held | 79299325 | From 0.2.0, upgrade finish named the old nodes and then a stopped replica, succeeded twice, and an old node then exited |
 | N210 | held | ae0300e5 | the second edit of one copy was refused |
 | N211 | held | ae0300e5 | a changed request was refused while its effect was parked |
-| N212 | held | 341ee262 | a new url got an owed effect; the repair was not tried |
+| N212 | held | 79299325 | Five effects that were owed to a failing url reached the new one within 3 s of config apply; the repair was not tried |
 | N213 | held | ae0300e5 | a gateway with an unknown --config was refused |
 | N214 | held | ae0300e5 | a password in a URL was refused |
 | N215 | held | ae0300e5 | restores, with a home and without, kept outcomes, submissions and the configuration |
 | N216 | broken | ae0300e5 | resend_sends_what_a_stage_gave_up.py, recovery_at_a_checkpoint_defeats_resend.py; it held for HTTP, a hosted function and a SQL statement |
 | N217 | held | ae0300e5 | recover without --accept-loss only reported, and that disk then started as before |
-| N218 | held | ae0300e5 | 12 recoveries of two homes under load lost no outcome; the run of 7 drained exactly once, and that of 5 was checked before it had drained. The refusal was not tried |
+| N218 | held | 79299325 | A home was recovered from one disk and all 20 commits' effects arrived once and in order; an outdated survivor of the orderer was refused |
 | N219 | held | ae0300e5 | one of two lost disks came back, and the commit was there |
 | N220 | not tried |  |  |
 | N221 | broken | ae0300e5 | retry_after_a_restore_reuses_a_key.py; it held with no restore |
@@ -374,21 +374,21 @@ Of 405 promises, 51 were broken, 221 held and 133 are not tried. A verdict is of
 | N223 | held | ae0300e5 | sluice resolved listed a retry and a give-up |
 | N224 | broken | 341ee262 | kept-call-hides-a-restores-doubt, done-is-refused-for-a-restored-tick, restored-promise-cannot-be-settled. It was broken at ae0300e5: runbook_cannot_resolve_a_follower.py, restored_decider_lists_a_key_never_sent.py, resend_sends_what_a_stage_gave_up.py |
 | N225 | held | ae0300e5 | seven methods with each of four roles, and a tool that a token lacks |
-| N226 | not tried |  |  |
-| N227 | not tried |  |  |
-| N228 | not tried |  |  |
+| N226 | held | 79299325 | A function outside --offers and a resource outside --resources were refused, and a permitted one registered |
+| N227 | broken | 79299325 | narrow-token-cannot-find |
+| N228 | held | 79299325 | A token with --max-open 3 was refused a fourth workflow; clients and memory were not tried |
 | N229 | held | ae0300e5 | an empty and an invalid file changed nothing, and an edited one was used |
 | N230 | broken | ae0300e5 | removed_tokens_workflows_stay_open.py |
 | N231 | held | ae0300e5 | an invalid certificate left the nodes serving, and a renewed one was taken with no restart |
 | N232 | not tried |  |  |
-| N233 | held | 341ee262 | it showed the leader, a backlog and the last error; rates were not tried |
-| N234 | not tried |  |  |
+| N233 | held | 79299325 | status showed the leader, a backlog and last errors, and the replicas when there was no leader; learned rates were not tried |
+| N234 | held | 79299325 | why followed a chain of four waits to a running workflow, and hot listed those resources |
 | N235 | not tried |  |  |
-| N236 | not tried |  |  |
-| N237 | not tried |  |  |
-| N238 | not tried |  |  |
-| N239 | not tried |  |  |
-| N240 | not tried |  |  |
+| N236 | held | 79299325 | With two homes, history gave the expected counts by prefix, state and tool, newest first, and --since narrowed it |
+| N237 | held | 79299325 | history show had a workflow's calls and its delivery; steps and repairs were not tried |
+| N238 | held | 79299325 | With a retention of 20 s, a workflow of 30 s before had no details; erasure and the size were not checked |
+| N239 | held | 79299325 | Three gateways gave the same commits, aborts and parked effects, and each metric in alerts.yml had a description |
+| N240 | held | 79299325 | Two sampled workflows' spans reached an OTLP stub without their arguments, except that a record's key shows in sluice.resource |
 | N241 | held | ae0300e5 | Python's fixture, started a dozen times |
 | N242 | held | ae0300e5 | a versioned reversible function and an SMTP tool were faked, and listed calls and undos |
 | N243 | held | ae0300e5 | a fake's Retry was retried, and its ZeroDivisionError failed the test |
@@ -396,10 +396,10 @@ Of 405 promises, 51 were broken, 221 held and 133 are not tried. A verdict is of
 | N245 | not tried |  |  |
 | N246 | held | ae0300e5 | settle waited for a submitted workflow and its twice-retried effect |
 | N247 | held | ae0300e5 | skipping 21 days ran a weekly chain three more times |
-| N248 | not tried |  |  |
-| N249 | not tried |  |  |
+| N248 | held | 79299325 | The tutorial's commands, with a wheel and outside the checkout, printed what is shown; no other page was run |
+| N249 | held | 79299325 | sluice demo took 23 s on three cores, and its last line was the verdict |
 | N250 | not tried |  |  |
-| N251 | not tried |  |  |
+| N251 | held | 79299325 | pip built a wheel from a git+file URL, which gave the SDK and the sluice command; a machine without Go was not tried |
 | N252 | not tried |  |  |
 | N253 | not tried |  |  |
 | N254 | not tried |  |  |

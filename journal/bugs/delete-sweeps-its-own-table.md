@@ -15,3 +15,5 @@ It happens with `ON DELETE CASCADE` if the snapshot's read is a `get` of the chi
 **Test.** The script of this name, which CI plays.
 
 **Cost.** If a table's delete trigger does more than log, a worker must repeat its snapshot's list before it deletes a row of it.
+
+**The attempt to break it,** by a model that had not written it. Tried a put whose trigger writes what the snapshot read, and deletes that cannot reach it. Found [put-trigger-overwrites-a-snapshots-read](put-trigger-overwrites-a-snapshots-read.md) and [delete-fails-for-an-unrelated-get](delete-fails-for-an-unrelated-get.md).

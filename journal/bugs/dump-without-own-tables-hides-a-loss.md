@@ -14,3 +14,5 @@ An idle gateway must not take every missing table for a loss, or each sound rest
 **Test.** `TestADatabaseThatIsRestoredWithoutOurTablesIsBehind`, and the script `databases/dump_without_own_tables_hides_a_loss.py`.
 
 **Cost.** In a database with no index at all, the loss is named only at its next use. A sound restore that leaves Sluice's tables missing for over a second, beside indexed tables that are not in its dump, now needs a replay.
+
+**The attempt to break it,** by a model that had not written it. Dropped the schema beside another indexed one and restored a sound dump seconds later, with and without a commit in between, and then left only the user's tables. Every loss was named, and the replay repeated nothing.

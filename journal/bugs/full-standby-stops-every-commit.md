@@ -15,3 +15,5 @@ Keeping it after every failure would be simpler, but a proxy that has moved to a
 **Test.** `TestAStandbyThatAdmitsNobodyNewStillConfirmsCommits`, and the script `databases/full_standby_stops_every_commit.py`. No test has an outage of DNS, or a full PgBouncer.
 
 **Cost.** If a proxy moves to a full standby and keeps its old connections, the gateway notices only once it gets a connection there. A gateway that starts while a standby is full still waits for one.
+
+**The attempt to break it,** by a model that had not written it. Commits went on while the role was NOLOGIN, over its connection limit, rejected by the standby's pg_hba.conf or asked for a password there, and waited once that standby stopped replicating. Nothing found; DNS and PgBouncer were not tried.

@@ -15,3 +15,5 @@ To pass everything that a hold's trigger writes would let it change a column tha
 **Test.** `TestNewPromisesStayBehindWorkThatIsOwed`, and `admitted/holds-trigger-starves-behind-readers.py`.
 
 **Cost.** Bookings that read the product pause for about one call.
+
+**The attempt to break it,** by a model that had not written it. Ran 12 bookings at once that each check the stock and also get the product that its trigger touches. Accepted bookings got no order in 40 s: [two-booked-checks-wait-for-each-other](two-booked-checks-wait-for-each-other.md).

@@ -11,3 +11,5 @@
 **Test.** `TestAtLevel3AReportOutOfTurnStopsNoReplica`.
 
 **Cost.** A look-up for each follower of an effect that was inherited, parked or retried.
+
+**The attempt to break it,** by a model that had not written it. Restored five ordered effects with 0.2.0, upgraded the nodes and resolved the effects at level 3; no replica stopped. No report came out of turn, so the trigger itself was not played.

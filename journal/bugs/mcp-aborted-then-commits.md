@@ -26,6 +26,8 @@ One query for each abort. If the cluster does not answer it in 10 s, the model i
 
 It was read for the ways in which an attempt can end. The cluster reports an id as open while any of its attempts is, so a later abort cannot hide a commit that waits. Both added tests were seen to fail with the fix taken out.
 
+A model that had not written it then tried it from outside. Aborted under a second token of the same name, in five ways, beside a commit that awaited approval. No reply said aborted, but when both attempts' commits were waiting the first reply lacked the warning that the other may still commit.
+
 ## Who found it
 
 A reviewer of the operator's tools and the MCP server found it at 1ecd375.

@@ -14,3 +14,5 @@ The table has only an `AFTER INSERT` trigger that calls `pg_notify`. A foreign k
 **Test.** The script of this name, which CI plays.
 
 **Cost.** None.
+
+**The attempt to break it,** by a model that had not written it. Put the NOTIFY on DELETE, with a snapshot's get of another table. The delete fails: [delete-fails-for-an-unrelated-get](delete-fails-for-an-unrelated-get.md).

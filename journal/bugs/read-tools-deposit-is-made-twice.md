@@ -26,3 +26,7 @@ The SDKs do not know a tool's key. A function that reads one record with a tool,
 
 The rows with `top_up` and `copy` in sdk/scenarios/testdata/repeats.json, which all four adapters play.
 The script is internal/lab/repro/scripts/clients/read_tools_deposit_is_made_twice.py.
+
+## The attempt to break it
+
+By a model that had not written it. Had the deposit read its balance from the agent's state instead of a tool. It is made twice: [deposit-through-the-state-is-made-twice](deposit-through-the-state-is-made-twice.md).

@@ -14,3 +14,5 @@ The operator gives those up. When a dump of the ledger is restored, only the com
 **Test.** `TestARenameThatAHistoryCannotFollowIsRefused`, and the script of this name.
 
 **Cost.** A former name cannot be used again while its database is in the configuration.
+
+**The attempt to break it,** by a model that had not written it. Changed the url after a rename, and added a second service with the same url. Both break the following of renames: [new-url-forgets-a-former-name](new-url-forgets-a-former-name.md) and [second-service-takes-a-renamed-history](second-service-takes-a-renamed-history.md).

@@ -12,3 +12,5 @@ Using only the table in the program would have kept the disagreement between two
 **Test.** `TestGatewaysWithDifferentTablesOfZonesRunEachTickOnce`.
 
 **Cost.** A few bytes for each schedule. While the tables differ, a job runs at either hour, and two of its ticks that are as far apart as the tables may fall together, as they do in spring.
+
+**The attempt to break it,** by a model that had not written it. Restarted all gateways before a tick with made-up tables that were eight seconds ahead and behind. Each schedule ticked once, and its next tick was on the next day.

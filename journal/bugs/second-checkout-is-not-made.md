@@ -23,3 +23,5 @@ A true repeat aborts too, if the workflow has touched its resources in between. 
 "a call is no repeat once a tool has changed its resources" in sdk/python/tests/test_agent_repeats.py and sdk/typescript/test/repeats.test.ts failed before the fix. `aRepeatThatMayBeMeantDoesNotCommit` has the case for MCP.
 
 **The attempt to break it,** by a model that had not written it. In three Python adapters a function read a service's cart and paid. Its repeat aborted after a change of the cart, and committed once after a mere read.
+
+**A second attempt,** by another model. Had checkout read in a refused inner function, in tx.all and by a snapshot tool. The first two abort as they should, and the third drops the call: [checkout-after-a-snapshot-read-is-dropped](checkout-after-a-snapshot-read-is-dropped.md).

@@ -13,3 +13,5 @@ For all 60 s of the script it gets requests of 128. One write is applied, and no
 **Test.** `TestABacklogOfWritesReachesAStoreThatLimitsItsRequests`, and the script `connectors/store_backlog_draws_503s_for_ever.py`.
 
 **Cost.** After an outage, a job that has failed often needs up to seven more requests to get back to whole batches.
+
+**The attempt to break it,** by a model that had not written it. Tried a store whose 503s limit requests, with no burst, instead of writes. The backlog sticks at 33 of 300, and at 129 before the fix: [store-backlog-starts-over-after-each-503](store-backlog-starts-over-after-each-503.md).

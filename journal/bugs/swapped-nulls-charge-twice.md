@@ -28,3 +28,7 @@ A tool with no declared defaults, such as one taken from the cluster's list, sti
 
 `test_calls_that_erase_other_members_are_no_repeats` in sdk/python/tests/test_agent_values.py, which asserted the exception and now asserts the abort, and `test_a_tool_that_declares_repeat_erases_each_member`.
 The script is internal/lab/repro/scripts/clients/swapped_nulls_charge_twice.py.
+
+## The attempt to break it
+
+By a model that had not written it. Tried pairs of calls with long decimals, other scales, secrets, excluded fields, sets and serializers in the three Python adapters. A serializer that masks a field makes two different payments one: [masked-argument-drops-a-payment](masked-argument-drops-a-payment.md).
