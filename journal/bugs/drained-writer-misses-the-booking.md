@@ -1,19 +1,13 @@
-# drained-writer-misses-the-booking: a serializable writer that drains the promises does not see their writes
+# drained-writer-misses-the-booking: a writer that drains does not see what it has waited for
 
-**Open.** Found by a model that tested the core from outside.
+**Fixed.** Found by a model that tested the core from outside.
 
-## How it showed
+**How it showed.** During a deciding call, a SERIALIZABLE transaction drained the promises and closed an account that had no order. The account ended closed, with a booked order.
 
-During a deciding call, another program began a `SERIALIZABLE` transaction, called `drain_promises()`, and closed an account if it had no order. The account ended closed with a booked order. Without the drain, which the guard's own hint advises, the program is refused, retries and is right.
+**Cause.** Above READ COMMITTED, the `SELECT` of `drain_promises()` takes the snapshot before the wait. After it the guard has no entry to refuse the writer for.
 
-## Promise
+**Fix.** At those levels, a drain ends with a serialization failure if it has waited for a promise, or if its snapshot shows one.
 
-What the documents say of other programs' writes. No numbered promise covers it squarely.
+**Test.** `TestWhatAPromiseHasReadIsKept`, and the script of this name.
 
-## Cause
-
-Above `READ COMMITTED`, the `SELECT` that calls `drain_promises` fixes the snapshot before the wait. The function, in pgdriver/guard.sql, does not refuse such a transaction.
-
-## Tests
-
-The script is internal/lab/repro/scripts/record/drained_writer_misses_the_booking.py.
+**Cost.** Under steady load such a writer may fail on every try. The error's hint names READ COMMITTED, where it does not.

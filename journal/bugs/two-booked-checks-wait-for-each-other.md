@@ -1,19 +1,13 @@
-# two-booked-checks-wait-for-each-other: booked workflows wait for each other, and their orders do not come
+# two-booked-checks-wait-for-each-other: booked workflows wait for each other's reads
 
-**Open.** Found by a model that tested the core from outside.
+**Fixed.** Found by a model that tested the core from outside.
 
-## How it showed
+**How it showed.** A trigger on the stock set its product's `updated_at = now()`. Twelve workflows got the product, checked the stock and booked. Several were booked, and their orders never came.
 
-A trigger on the stock set its product's `updated_at = now()`. With no fault, 12 workflows at once got the product, checked the stock, put an order and booked. After 40 s one run had 3 bookings and no order, and another 7 bookings and 5 orders. Nothing was parked, and the other workflows waited too.
+**Cause.** First passes that share a transaction have one `now()`, and the guard lets through an update that changes nothing. So all were promised, and each second pass was refused for the others' reads.
 
-## Promise
+**Fix.** While a promise is rehearsed, a trigger's update counts as a write even if it changes nothing. So the second workflow waits before its call.
 
-B1, D14i and D29.
+**Test.** `TestWhatAPromiseHasReadIsKept`, and the script of this name.
 
-## Cause
-
-By reading: first passes that share a transaction have one `now()`, so `passUnchanged` in pgdriver/guard.go lets each through. Each second pass is then refused for the other promise's entry, and `queueSecondPass` breaks no cycle.
-
-## Tests
-
-The script is internal/lab/repro/scripts/record/two_booked_checks_wait_for_each_other.py.
+**Cost.** Promises whose triggers update a row that they all read run one at a time, even if the update never changes it. A trigger that makes no update in the rehearsal, and one in the second pass, is not foreseen.

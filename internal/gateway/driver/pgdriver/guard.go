@@ -84,10 +84,19 @@ func keeperFunction(signature, result, body string) string {
 		"$$ BEGIN IF to_regnamespace('sluice_guard') IS NOT NULL THEN %[3]s END IF; RETURN NULL; END $$; GRANT EXECUTE ON FUNCTION %[1]s TO PUBLIC;", signature, result, body)
 }
 
+// A trigger's update that changes nothing while a promise is rehearsed may change its row in the second pass, so it counts as a write. Otherwise:
+//
+//	a promise reads a product, and its trigger stamps that with now()     another does so in the same transaction, which changes nothing
+//	its second pass waits for the other's read                            and so does the other's
+const (
+	markPromiseSQL       = `SET LOCAL sluice_guard.promising = on` // until the rehearsal is rolled back
+	inPromisedTriggerSQL = `pg_trigger_depth() > 1 AND current_setting('sluice_guard.promising', true) = 'on'`
+)
+
 // passUnchanged starts a trigger's code. It returns from an update that changes nothing, and from one of the held column, which no workflow reads.
 // That update is Sluice's own, whatever a trigger adds to it. Rows are compared as they are stored, which works for every value of every type.
 func passUnchanged(held string) string {
-	code := "IF tg_op = 'UPDATE' THEN IF old OPERATOR(pg_catalog.*=) new THEN RETURN NULL; END IF; "
+	code := "IF tg_op = 'UPDATE' THEN IF old OPERATOR(pg_catalog.*=) new AND (" + inPromisedTriggerSQL + ") IS NOT TRUE THEN RETURN NULL; END IF; "
 	if held != "" { // the column may have yet to be added, or have been dropped
 		code += fmt.Sprintf("IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = tg_relid AND attname = tg_argv[1]::name) "+
 			"THEN IF old.%[1]s IS DISTINCT FROM new.%[1]s THEN RETURN NULL; END IF; END IF; ", quote(held))

@@ -177,11 +177,20 @@ BEGIN
 END $$;
 
 -- Waits until no promise is open, and keeps new ones waiting until the transaction ends.
-CREATE OR REPLACE FUNCTION sluice_guard.drain_promises() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+-- Above READ COMMITTED the snapshot is older than the wait, and lacks the writes of each promise that was open then or since.
+CREATE OR REPLACE FUNCTION sluice_guard.drain_promises() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+    met_promise boolean := EXISTS (SELECT FROM sluice_guard.kept);
+BEGIN
     PERFORM pg_advisory_xact_lock(hashtext('sluice_guard'), 0);
     WHILE sluice_guard.is_kept(0) LOOP
+        met_promise := true;
         PERFORM pg_sleep(0.05);
     END LOOP;
+    IF met_promise AND current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
+        RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', MESSAGE = 'this transaction cannot see the writes of the promises that it has waited for',
+            HINT = 'Try again, or start with BEGIN ISOLATION LEVEL READ COMMITTED.';
+    END IF;
 END $$;
 
 -- Ends the reservations of a promise that a restore has cut off, so that an operator can make its writes in the same transaction.

@@ -37,6 +37,25 @@ func TestWhatAPromiseHasReadIsKept(t *testing.T) {
 			l.wantIn(first(changes[0]), "awaits the answer")
 			l.wantIn(second("UPDATE customers SET name = 'x' WHERE k = 'ann'"), "<nil>")
 		},
+		"from a program that drains with an older snapshot": func(l *lab) {
+			const drain = "SELECT sluice_guard.drain_promises()"
+			l.startPromising(shopSchema, shopConfig)
+			l.pass("accepted", wire.Pass_PROMISE, 1, order(l)...)
+			during := l.olderSnapshot()
+			l.pass("accepted", wire.Pass_APPLY, 1, order(l)[3])
+			l.wantIn(during(drain), "40001")
+			l.wantIn(l.olderSnapshot()(drain), "<nil>")
+		},
+		"from a promise whose trigger changes nothing yet": func(l *lab) {
+			touch := trigger("touch", "AFTER UPDATE ON stock", "UPDATE customers SET name = name WHERE k = 'bob'")
+			l.startPromising(shopSchema+touch, strings.Replace(shopConfig, "held = {", vouched+"held = {", 1))
+			read, check := l.get("customers/bob"), shared(l.atLeast("stock/a", 1))
+			l.pass("accepted", wire.Pass_PROMISE, 1, read, check)
+			l.pass("busy", wire.Pass_PROMISE, 2, read, check)
+			l.db.Run(l, "UPDATE stock SET k = k")
+			l.pass("accepted", wire.Pass_APPLY, 1, check)
+			l.pass("accepted", wire.Pass_PROMISE, 2, read, check)
+		},
 		"but not from a hold on the row": func(l *lab) {
 			l.startPromising(shopSchema, shopConfig)
 			l.pass("accepted", wire.Pass_PROMISE, 1, order(l)...)

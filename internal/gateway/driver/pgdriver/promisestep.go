@@ -85,7 +85,7 @@ func (s *stepper) promise(ctx context.Context, rows []promisedRow, endings []que
 	if err != nil {
 		return err
 	}
-	if _, err := s.send(ctx, beginRehearsal); err != nil {
+	if _, err := s.send(ctx, beginRehearsal, query{sql: markPromiseSQL}); err != nil {
 		return err
 	}
 	if err := s.applyAll(ctx); err != nil {
@@ -116,7 +116,7 @@ func (s *stepper) promise(ctx context.Context, rows []promisedRow, endings []que
 	if err != nil || len(holds) == 0 {
 		return err
 	}
-	if err := s.secondPass().applyPromised(ctx, slices.Concat([]query{beginRehearsal}, endings, readHeld(after))); errors.Is(err, errStale) {
+	if err := s.secondPass().applyPromised(ctx, slices.Concat([]query{beginRehearsal, {sql: markPromiseSQL}}, endings, readHeld(after))); errors.Is(err, errStale) {
 		return misfitf("a trigger on the held column changes a row that the workflow has read; have it ignore that column")
 	} else if err != nil {
 		return err
