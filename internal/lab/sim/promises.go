@@ -373,9 +373,9 @@ func (p *promises) written(leaf int, r record) {
 // settled makes the checks that wait until nothing is owed.
 func (p *promises) settled() {
 	w := p.world
-	p.settleStages()
+	excused := p.settleStages()
 	for _, c := range p.commits {
-		if owed := p.owed[c.run]; len(owed) > 0 {
+		if owed := p.owed[c.run]; len(owed) > 0 && !excused[c.run] {
 			w.fail("%s %+v of %v never took effect", owed[0].tool.name, *owed[0], c.run)
 		}
 		p.checkRemembered(c)

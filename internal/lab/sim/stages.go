@@ -227,9 +227,9 @@ func (flow *workflow) isJoined() bool {
 	return s != nil && s.parent != nil && s.parent.join != nil && s.parent.child == flow
 }
 
-// settleStages is W19: what was told has come true, and what was not made was told. It then excuses those effects.
-func (p *promises) settleStages() {
-	w := p.world
+// settleStages is W19: what was told has come true, and what was not made was told. It returns the runs whose unmade effects that excuses.
+func (p *promises) settleStages() map[*run]bool {
+	w, excused := p.world, map[*run]bool{}
 	if w.plan.Stages.Effects {
 		p.leaveOutUnmade()
 	}
@@ -250,10 +250,11 @@ func (p *promises) settleStages() {
 				w.fail("%s was told that %s is %v", flow.id, e.Workflow, e.State)
 			}
 		}
-		if s.stage.after == api.After_EFFECTS {
-			p.settleEffects(flow)
+		if s.stage.after == api.After_EFFECTS && p.settleEffects(flow) {
+			excused[s.parent.committed] = true
 		}
 	}
+	return excused
 }
 
 // leaveOutUnmade has the serial run end without the bookings and mails that were never made. The rest must still be in epoch order.
@@ -269,7 +270,8 @@ func (p *promises) leaveOutUnmade() {
 	last.booked, last.mail = s.booked, s.mail
 }
 
-func (p *promises) settleEffects(flow *workflow) {
+// settleEffects reports whether a stage accounts for its parent's unmade effects.
+func (p *promises) settleEffects(flow *workflow) bool {
 	parent, woke := flow.submitted.parent, flow.submitted.stage.woke
 	for _, e := range woke.GetEffects() {
 		if p.countOwed(parent, e.Name) < countEndings(woke, e.Name, api.Ending_FAILED, api.Ending_DROPPED) {
@@ -280,7 +282,6 @@ func (p *promises) settleEffects(flow *workflow) {
 	if heard && !flow.readsRefusals() && (flow.committed != nil || flow.submitted.cancelAt == 0 && !flow.submitted.givenUp) {
 		p.world.fail("%s has ended without reading of a refusal, and nobody was told", flow.id)
 	}
-	if cancelled := woke == nil && flow.submitted.cancelAt != 0; heard || cancelled {
-		delete(p.owed, parent.committed)
-	}
+	cancelled := woke == nil && flow.submitted.cancelAt != 0
+	return heard || cancelled
 }
