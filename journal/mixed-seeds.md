@@ -27,11 +27,4 @@ Some pairs still do not meet, because the model cannot judge them: a failover wi
 
 A mixed seed takes about a second of one core.
 
-## Two more mistakes of the model
-
-Seven of 6,000 later seeds failed where Sluice was right.
-
-| seed | the checker's mistake |
-| --- | --- |
-| 50000000301252, and five more | A replay stopped because the collection that a lost commit had searched was changed. The checker asked whether `find` had changed. But the database is sent a `scan`, and only that tool's terms cover the collection |
-| 50000000301450 | A seed with a restore is judged twice. The first judgement erased the refused ticket from what was owed, so the second took it for made. Both now see the same record |
+Seed 50000000301450 was one more mistake of the model. A seed with a restore is judged twice. The first judgement erased a refused ticket from what was owed, so the second took it for made. Both now see the same record.

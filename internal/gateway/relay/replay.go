@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sluice/api"
+	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 )
@@ -242,11 +243,19 @@ func (db databaseClient) bindLost(c *wire.Confirmed) ([]driver.Step, error) {
 		return db.bind(slices.DeleteFunc(steps, func(step *wire.Step) bool { return step.Reservation == wire.Reservation_UNRESERVED }))
 	}
 	for _, step := range steps {
-		if tools := db.config.Catalog; c.ConfigurationVersion < tools.Version && !tools.Honors(step.Route(), c.ConfigurationVersion) {
+		if tools := db.config.Catalog; c.ConfigurationVersion < tools.Version && !tools.Honors(step.Route(), c.ConfigurationVersion) && !isStillARead(step, tools) {
 			return nil, fmt.Errorf("%s has been dropped or changed in the configuration", step.Route())
 		}
 	}
 	return db.bind(steps)
+}
+
+// isStillARead reports whether a step was a tool's read, and that tool still only reads. The log keeps no terms for such a tool.
+// It needs none, since the replay stops unless the read gets the answer that it had.
+func isStillARead(step *wire.Step, tools *catalog.Catalog) bool {
+	name, isTool := strings.CutPrefix(step.Route(), wire.ToolRoute(""))
+	tool := tools.Tools[name]
+	return isTool && step.Result != nil && tool != nil && tool.Tier == catalog.Read
 }
 
 // nameOfStep names the record or the tool of a step, which is counted from 1, or returns "".
