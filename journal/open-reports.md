@@ -57,3 +57,10 @@ Their entries have the details. None has a test.
 | [swapped-nulls-charge-twice](bugs/swapped-nulls-charge-twice.md) | By reading, catalog tools, MCP and TypeScript still make both calls |
 | [purchase-waits-behind-its-own-writes](bugs/purchase-waits-behind-its-own-writes.md) | Fourteen quick writes before a purchase are refused, which 0.3.0 committed |
 | the simulator | Second readers found two checks weaker: consent and claims after a lost attempt |
+
+## Seen at 1bd6e8ae
+
+| of | what remains |
+| --- | --- |
+| [two-booked-checks-wait-for-each-other](bugs/two-booked-checks-wait-for-each-other.md) | By reading, a trigger that updates a row only in the second pass can cause the same wait |
+| `TestAllThatAListedStandbyLacksIsNamedHoweverFarItLags` | On a crowded host its replay of 545 commits once outlasted the client's time-out |

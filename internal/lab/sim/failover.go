@@ -477,7 +477,10 @@ func (c replicatedCaller) decideOrRecall(batch *driver.Batch, intent driver.Inte
 	return v
 }
 
-func isScan(step driver.Step) bool { return step.Call != nil && step.Call.Tool.Name == "scan" }
+// isScan reports whether a step is a scan that must get its answer again. A second pass's scan has no answer.
+func isScan(step driver.Step) bool {
+	return step.Call != nil && step.Call.Tool.Name == "scan" && step.Result != nil
+}
 
 func scanOf(step driver.Step) string {
 	return fmt.Sprint(step.Call.Arguments, step.Result.Kind, step.Result.Value)
