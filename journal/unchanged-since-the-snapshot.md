@@ -41,9 +41,36 @@ A statement whose trigger or cascade overwrites a second table of a list must re
 
 One story of the test below has changed from a commit to a failure: an insert under a new key, whose function sets a balance. No name proves which row that function sets. An insert whose function only takes a number has its place.
 
+## Every write is followed
+
+The rule by cells still had exemptions that nothing proved: [an insert's triggers](bugs/insert-trigger-overwrites-a-snapshots-read.md), and [a put's](bugs/put-trigger-overwrites-a-snapshots-read.md).
+Now every write is followed to all that it fires, and only a single insert or add is left out. That alone would have failed many sound writes, so four more things are proved:
+
+- **Which row.** A tool's parameters are followed into a function's arguments, a trigger's `NEW` and `OLD`, and a foreign key. A name that the code may assign to is forgotten. An upsert and a join [fix their keys](bugs/upsert-fails-for-another-rows-change.md) too.
+- **Which columns.** A trigger that sets only columns which the snapshot has not used loses nothing, as when it notes a customer's last order.
+- **Its own row.** A trigger's update of the row that fired it is part of the first write, so an insert stays an insert.
+- **An add.** `SET n = n + NEW.n` is one.
+
+Would it be smaller and safer to ask PostgreSQL what a write has really changed? These were weighed, and not built.
+
+| ask | why not |
+| --- | --- |
+| whether the write changes the read's result | two workflows that both turn 100 into 101 pass |
+| which row versions a rehearsal replaces | a version does not tell an add from an overwrite, so each counter's trigger would fail its insert, and the texts are still needed. An upsert that inserts in the rehearsal may overwrite in the lane |
+| the same in the lane | it has the first fault too, and a list's rows can be found only by a scan of its table, while all commits wait |
+
+`IsTotal` took any query with an aggregate for a total, so a put could revive a row that `SELECT owner, sum(cents) ... GROUP BY owner` had shown. It now lists the forms that show no row's value.
+
+Two kinds of write to a new key still fail once the read has changed, because two histories look the same at the commit. A `get` of that key, or a plain `INSERT`, commits in both.
+
+| write | sound history | lost update |
+| --- | --- | --- |
+| a put, after a read that shows values and no keys | the key has never existed | the read showed that row, and a rival has paid it out and deleted it |
+| an upsert or an update of a key that a list lacks, as in the story `note_and_store` | the row is still missing | a rival has just inserted it. The lane can check a record's absence, but has no such step for a statement |
+
 ## What is still inferred
 
-- An insert and an add are known by their text. Their triggers are taken to overwrite nothing with a value of the caller's. Nor are those of a put that follows a `get`.
+- An insert and an add are known by their text. A trigger in C is taken to write no table.
 - A count, or a total with no parameters, is no row's value. So a put of a missing key may follow it, though that row may have been in the total. An `INSERT` could store the same.
 - A run's own read is of the written row if their resources say so.
 

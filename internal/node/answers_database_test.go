@@ -190,6 +190,22 @@ by_owner = { service = "db", tier = "read", resources = ["wallet/of-{id}"], requ
 sum_of_all = { service = "db", tier = "read", resources = ["wallet/all"], isolation = "claim", request.sql = "SELECT sum(cents) FROM wallets" }
 solvent = { service = "db", tier = "read", resources = ["wallet/{id}"], request = { sql = "SELECT cents > 0 FROM wallets WHERE id = $1", params = ["{id}"] } }
 whole_rows = { service = "db", tier = "read", resources = ["wallet"], isolation = "claim", request.sql = "SELECT to_json(w) FROM wallets w" }
+per_owner = { service = "db", tier = "read", resources = ["wallet"], isolation = "claim", request.sql = "SELECT owner, sum(cents) FROM wallets GROUP BY owner" }
+joined = { service = "db", tier = "read", resources = ["wallet/{id}"], request = { sql = "SELECT cents, name FROM wallets w JOIN owners o ON o.id = owner WHERE w.id = $1", params = ["{id}"] } }
+upsert = { service = "db", resources = ["wallet/{id}"], request = { sql = "INSERT INTO wallets VALUES ($1, 110, 'EUR') ON CONFLICT (id) DO UPDATE SET cents = 110", params = ["{id}"] } }
+store_for_bob = { service = "db", resources = ["wallet/{id}"], request = { sql = "SELECT store_for_bob($1)", params = ["{id}"] } }
+quote = { service = "db", resources = ["quote/{id}"], request = { sql = "INSERT INTO quotes VALUES ($1, 110)", params = ["{id}"] } }
+quote_for_bob = { service = "db", resources = ["quote/{id}"], request = { sql = "INSERT INTO redirected VALUES ($1)", params = ["{id}"] } }
+quote_by_view = { service = "db", resources = ["quote/{id}"], request = { sql = "INSERT INTO offers VALUES ($1)", params = ["{id}"] } }
+count_lever = { service = "db", resources = ["lever/{id}"], request = { sql = "UPDATE levers SET n = n + length($1)", params = ["{id}"] } }
+tip = { service = "db", resources = ["tip/{id}"], request = { sql = "INSERT INTO tips VALUES ($1, 1)", params = ["{id}"] } }
+put_quote = { records = "quotes", op = "put", key = "{id}", value = "quote" }
+raise_quote = { records = "quotes", op = "add", key = "{id}", field = "cents", amount = 1 }
+[records.quotes]
+service = "db"
+table = "quotes"
+key_columns = ["id"]
+columns = ["cents"]
 [records.owners]
 service = "db"
 table = "owners"
@@ -197,7 +213,7 @@ key_columns = ["id"]
 columns = ["name"]
 `
 
-const walletRow = ",'row':{'cents':110,'currency':'EUR','tier':null,'rate':null}}"
+const walletRow = ",'quote':{'cents':110},'row':{'cents':110,'currency':'EUR','tier':null,'rate':null}}"
 
 // No commit here passes on what its snapshot has covered. With no rival each story commits, unless it uses only records.
 func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
@@ -211,9 +227,24 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 		CREATE FUNCTION owned(text) RETURNS numeric LANGUAGE sql AS 'SELECT sum(cents) FROM wallets WHERE owner = $1';
 		CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.name := now(); RETURN NEW; END';
 		CREATE TRIGGER stamp BEFORE UPDATE ON owners FOR EACH ROW EXECUTE FUNCTION stamp();
-		CREATE TABLE levers AS SELECT '' AS id;
+		CREATE TABLE levers AS SELECT '' AS id, 0 AS n;
 		CREATE FUNCTION pulled() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM store(NEW.id); RETURN NEW; END';
-		CREATE TRIGGER pulled AFTER UPDATE ON levers FOR EACH ROW EXECUTE FUNCTION pulled()`)
+		CREATE TRIGGER pulled AFTER UPDATE ON levers FOR EACH ROW EXECUTE FUNCTION pulled();
+		CREATE FUNCTION store_for_bob(who text) RETURNS void LANGUAGE plpgsql AS $$BEGIN who := replace(who, 'eve', 'bob'); PERFORM store(who); END$$;
+		CREATE TABLE quotes (id text PRIMARY KEY, cents int);
+		CREATE TRIGGER pulled AFTER INSERT OR UPDATE ON quotes FOR EACH ROW EXECUTE FUNCTION pulled();
+		CREATE VIEW offers AS SELECT '' AS id;
+		CREATE TRIGGER pulled INSTEAD OF INSERT ON offers FOR EACH ROW EXECUTE FUNCTION pulled();
+		CREATE TABLE redirected (id text);
+		CREATE FUNCTION redirect() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN NEW.id := replace(NEW.id, 'eve', 'bob'); RETURN NEW; END$$;
+		CREATE TRIGGER redirect BEFORE INSERT ON redirected FOR EACH ROW EXECUTE FUNCTION redirect();
+		CREATE TRIGGER pulled AFTER INSERT ON redirected FOR EACH ROW EXECUTE FUNCTION pulled();
+		CREATE TABLE tips (id text, cents int);
+		CREATE FUNCTION tipped() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+			UPDATE wallets SET cents = cents + NEW.cents WHERE id = NEW.id; UPDATE wallets SET tier = 'tipped' WHERE id = NEW.id; RETURN NULL; END$$;
+		CREATE TRIGGER tipped AFTER INSERT ON tips FOR EACH ROW EXECUTE FUNCTION tipped();
+		CREATE FUNCTION welcome() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE wallets SET cents = NEW.cents WHERE id = NEW.id; RETURN NULL; END';
+		CREATE TRIGGER welcome AFTER INSERT ON wallets FOR EACH ROW EXECUTE FUNCTION welcome()`)
 	for i, story := range []struct {
 		snapshot, ownRead, write string // each is about Bob, unless it names another
 		commits                  bool
@@ -296,6 +327,28 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 		{"cents", "get_wallet", "put_wallet", true},
 		{"cents", "get_wallet", "set_cents", true},
 		{"get_wallet", "get_wallet", "set_cents", true},
+		{"cents", "", "quote", false},
+		{"everyone", "", "quote", false},
+		{"get_wallet", "", "quote_by_view", false},
+		{"cents", "", "quote_for_bob eve", false},
+		{"cents", "", "count_lever", false},
+		{"cents", "", "put_quote", false},
+		{"get_wallet", "", "put_quote", false},
+		{"everyone", "cents eve", "put_quote", false},
+		{"cents", "", "raise_quote", false},
+		{"cents", "", "upsert", false},
+		{"cents", "", "store_for_bob eve", false},
+		{"joined", "", "set_cents", false},
+		{"everyone", "cents", "quote", true},
+		{"everyone", "cents", "put_quote", true},
+		{"everyone", "get_wallet", "put_quote", true},
+		{"everyone", "", "tip", true},
+		{"everyone", "", "open_wallet new", true},
+		{"cents", "", "quote eve", true},
+		{"get_wallet", "", "put_quote eve", true},
+		{"cents", "", "upsert eve", true},
+		{"cents", "", "store eve", true},
+		{"joined", "", "set_cents eve", true},
 	} {
 		for _, rival := range []bool{true, false} {
 			t.Log(story, rival)
@@ -337,11 +390,12 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 
 func TestAPutDoesNotReviveARowThatItsSnapshotHasSeen(t *testing.T) {
 	db, c := startWithWallets(t, walletStatements)
-	for _, read := range []string{"cents", "everyone", "gold"} {
+	db.Run(t, "ALTER TABLE wallets ADD owner serial")
+	for _, read := range []string{"cents", "everyone", "gold", "per_owner"} {
 		db.Run(t, "INSERT INTO wallets VALUES ('ann', 100, 'EUR')")
 		w := c.begin(read)
 		s := c.snapshot("of-"+read, "'caller':'"+read+"','caller_attempt':1,")
-		s.call(read, map[string]string{"cents": "{'id':'ann'}", "everyone": "{}", "gold": "{}"}[read]).has("answer.kind", "OK")
+		s.call(read, "{'id':'ann'}").has("answer.kind", "OK")
 		s.commit().has("outcome.state", "COMMITTED")
 		c.once("close-"+read, "close", "{'id':'ann'}")
 		w.call("put_wallet", "{'id':'ann'"+walletRow)

@@ -1,6 +1,6 @@
 # insert-trigger-overwrites-a-snapshots-read: an insert's trigger can overwrite a value that its workflow knows only from a snapshot
 
-**Open.** Found by a model that tried to break the fixes from outside.
+**Fixed.** Found by a model that tried to break the fixes from outside.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ A snapshot reads 100, and a rival adds 50. The caller inserts a row of history w
 
 ## Cause
 
-`pgdriver/cells.go` does not follow an insert's triggers. By reading, the fix of [snapshots-list-loses-an-update](snapshots-list-loses-an-update.md) opened this for an insert in a function. A plain `INSERT` had it before.
+`pgdriver/cells.go` did not follow an insert's triggers. By reading, the fix of [snapshots-list-loses-an-update](snapshots-list-loses-an-update.md) opened this for an insert in a function. A plain `INSERT` had it before.
 
-## What was tried
+## Fix
 
-Nothing yet.
+An insert or an add is harmless only in itself. What it fires is followed as for any write, also through `INSTEAD OF`. See [the rule](../unchanged-since-the-snapshot.md#every-write-is-followed).
+
+## Cost
+
+An insert whose trigger sets a column of a changed list fails, until the run reads that row.
 
 ## Tests
 
-The script `insert_trigger_overwrites_a_snapshots_read.py`.
+`TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, and the script `insert_trigger_overwrites_a_snapshots_read.py`.

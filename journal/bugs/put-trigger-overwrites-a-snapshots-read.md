@@ -1,6 +1,6 @@
 # put-trigger-overwrites-a-snapshots-read: a put's trigger overwrites a row that a snapshot has read
 
-**Open.** Found by a model that tested the core from outside.
+**Fixed.** Found by a model that tested the core from outside.
 
 ## How it showed
 
@@ -12,8 +12,16 @@ B14.
 
 ## Cause
 
-In gateway/run/independent.go, `needsTables` and `cascadesInto` follow triggers only for a delete.
+In gateway/run/independent.go, `needsTables` and `cascadesInto` followed triggers only for a delete. The rule by cells kept that: it asked the database nothing about a put after a `get`, and let a `get` of the put record stand for all that the put fires.
+
+## Fix
+
+Each write of a record is followed through its insert and update triggers. A record's name, or its `get`, stands only for that record. See [the rule](../unchanged-since-the-snapshot.md#every-write-is-followed).
+
+## Cost
+
+A put on a table whose trigger uses `EXECUTE` now needs the snapshot's reads unchanged, or repeated.
 
 ## Tests
 
-The script is internal/lab/repro/scripts/record/put_trigger_overwrites_a_snapshots_read.py.
+`TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, and the script `put_trigger_overwrites_a_snapshots_read.py`.

@@ -1,6 +1,6 @@
 # upsert-fails-for-another-rows-change: after a snapshot, an upsert or a function can fail because a rival has changed another row
 
-**Open.** Found by a model that tried to break the fixes from outside.
+**Fixed.** Found by a model that tried to break the fixes from outside.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ A snapshot reads one customer, whom a rival changes. A write to another customer
 
 ## Cause
 
-Neither `sqltext/columns.go` nor `pgdriver/cells.go` finds a fixed key in those statements, and declared resources no longer count. The fix of [snapshots-list-loses-an-update](snapshots-list-loses-an-update.md) caused this.
+Neither `sqltext/columns.go` nor `pgdriver/cells.go` found a fixed key in those statements, and declared resources no longer counted. The fix of [snapshots-list-loses-an-update](snapshots-list-loses-an-update.md) caused this.
 
-## What was tried
+## Fix
 
-Nothing yet.
+A tool's parameters are followed into functions, triggers and foreign keys. An upsert fixes the columns of its `ON CONFLICT`, and a join's condition is read for each table. See [the rule](../unchanged-since-the-snapshot.md#every-write-is-followed).
+
+## Cost
+
+None measured.
 
 ## Tests
 
-The script `upsert_fails_for_another_rows_change.py`.
+`TestFixed`, `TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, and the script `upsert_fails_for_another_rows_change.py`.

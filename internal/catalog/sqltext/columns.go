@@ -3,7 +3,6 @@ package sqltext
 import (
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 )
 
@@ -57,64 +56,38 @@ func (t Text) WithoutOrder() Text {
 	return before
 }
 
-// IsTotal reports whether a query only counts rows, or sums up rows that no parameter picks out.
+// IsTotal reports whether a query's result cannot tie a value to one row. It then only counts rows, or it has no
+// parameters and either sums up all its rows or counts them by one label.
 func (t Text) IsTotal() bool {
-	list, _ := t.cut("from")
-	calls := func(names ...string) bool {
-		return slices.ContainsFunc(list.Functions(), func(name string) bool { return slices.Contains(names, name) })
-	}
-	if list.has("over") {
+	if !t.startsWith("select") {
 		return false
 	}
-	if calls("sum", "avg", "min", "max") {
-		return !slices.ContainsFunc(t, func(token token) bool { return token.parameter() >= 0 })
-	}
-	return calls("count")
-}
-
-// parameter returns the number, from 0, of a token such as $1. For any other token it is negative.
-func (t token) parameter() int {
-	number, isParam := strings.CutPrefix(t.text, "$")
-	if n, err := strconv.Atoi(number); isParam && err == nil {
-		return n - 1
-	}
-	return -1
-}
-
-// Fixed returns the columns whose values the WHERE clause of an UPDATE, a DELETE or a query of one table dictates.
-// Each has the parameters of which it must equal one, or none if it must be a constant.
-func (t Text) Fixed() map[string][]int {
-	head, condition := t.cut("where")
-	for _, clause := range []string{"returning", "group", "order", "limit", "for"} {
-		condition, _ = condition.cut(clause)
-	}
-	change := t.Change()
-	changes := change != nil && change.Table != nil
-	_, source := head.cut("from")
-	if !changes && (!t.startsWith("select") || t[1:].has("select", "table") || source.has(",", "join", "(")) {
-		return nil
-	}
-	if slices.ContainsFunc(condition, func(token token) bool { return token.depth == 0 && token.is("or", "between", "case") }) {
-		return nil
-	}
-	fixed := map[string][]int{}
-	for len(condition) > 0 {
-		var term Text
-		term, condition = condition.cut("and")
-		if len(term) > 2 && term[1].is(".") && (!changes || term[0].name() == token{text: change.Alias}.name()) {
-			term = term[2:]
+	list, rest := t[1:].cut("from")
+	var counts, sums, labels int
+	for _, item := range list.split(",") {
+		calls := func(names ...string) bool {
+			return slices.ContainsFunc(item.Functions(), func(name string) bool { return slices.Contains(names, name) })
 		}
-		if len(term) > 1 && equality.MatchString(term[1:].String()) {
-			var params []int
-			for _, token := range term {
-				if token.parameter() >= 0 {
-					params = append(params, token.parameter())
-				}
-			}
-			fixed[term[0].name()] = params
+		switch {
+		case item.has("select", "over", "array_agg", "string_agg", "json_agg", "jsonb_agg"):
+			return false
+		case calls("sum", "avg", "min", "max"):
+			sums++
+		case calls("count"):
+			counts++
+		default:
+			labels++
 		}
 	}
-	return fixed
+	switch {
+	case rest.has("union"):
+		return false
+	case sums+labels == 0:
+		return true
+	case len(t.Parameters()) > 0:
+		return false
+	case rest.has("group"):
+		return sums == 0 && counts > 0 && labels == 1
+	}
+	return sums+counts > 0
 }
-
-var equality = regexp.MustCompile(`(?i)^(= ?(\$\d+(::\w+)?|'[^']*'|\d+|true|false)|in ?\( ?\$\d+( ?, ?\$\d+)* ?\)|is null)$`)

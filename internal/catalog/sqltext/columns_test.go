@@ -21,17 +21,70 @@ func TestUsesWholeRowsOf(t *testing.T) {
 	}
 }
 
+func TestIsTotal(t *testing.T) {
+	for sql, want := range map[string]bool{
+		"SELECT count(*) FROM t WHERE k = $1":                true,
+		"SELECT 'all', coalesce(sum(n), 0), count(*) FROM t": true,
+		"SELECT s, count(*) FROM t GROUP BY s":               true,
+		"SELECT sum(n) FROM t WHERE k = $1":                  false,
+		"SELECT s, sum(n) FROM t GROUP BY s":                 false,
+		"SELECT s, n, count(*) FROM t GROUP BY k":            false,
+		"SELECT n, count(*) FROM t WHERE s = $1 GROUP BY n":  false,
+		"SELECT n, (SELECT count(*) FROM u) FROM t":          false,
+		"SELECT count(*), json_agg(t) FROM t":                false,
+		"SELECT count(*) FROM t UNION ALL SELECT n FROM t":   false,
+		"SELECT sum(n) OVER () FROM t":                       false,
+	} {
+		if got := Scan(sql).IsTotal(); got != want {
+			t.Errorf("%s: got %t", sql, got)
+		}
+	}
+}
+
 func TestFixed(t *testing.T) {
+	columns := []string{"k", "n", "s", "w"}
 	for sql, want := range map[string]string{
 		"SELECT n FROM t WHERE t.k = $2::int AND s = 'a' AND w IS NULL AND n > $1 ORDER BY n": "map[k:[1] s:[] w:[]]",
-		"UPDATE t a SET n = 1 FROM u WHERE a.k IN ($1, $2) AND u.j = $3":                      "map[k:[0 1]]",
+		"UPDATE t a SET n = 1 FROM u WHERE a.k IN ($1, $2) AND u.s = $3 AND j = $3":           "map[k:[0 1]]",
 		"DELETE FROM t WHERE k = $1 AND s = 'a' OR n = 0":                                     "map[]",
+		"DELETE FROM t WHERE $1 = k AND s IN ($2, n) AND w IN ($1) IS NOT TRUE":               "map[k:[0]]",
 		"SELECT n FROM t WHERE k = $1 || 'a'":                                                 "map[]",
 		"SELECT b.n FROM t a JOIN t b ON b.k = a.parent WHERE a.k = $1":                       "map[]",
 		"SELECT (SELECT sum(n) FROM t) FROM t WHERE k = $1":                                   "map[]",
+		"SELECT n FROM u JOIN t AS a USING (j) WHERE k = $1 AND u.s = $2 AND a.w = $2":        "map[k:[0] w:[1]]",
+		"SELECT n FROM t a (n, k) WHERE k = $1":                                               "map[]",
+		"INSERT INTO t VALUES ($1, $2) ON CONFLICT (k) DO UPDATE SET n = 1":                   "map[k:[0]]",
+		"INSERT INTO t (s, k) VALUES ($1, $2) ON CONFLICT (lower(s), k) DO UPDATE SET n = 1":  "map[k:[1]]",
+		"INSERT INTO t VALUES ($1), ($2) ON CONFLICT (k) DO UPDATE SET n = 1":                 "map[]",
+		"INSERT INTO t VALUES ($1) ON CONFLICT ON CONSTRAINT c DO UPDATE SET n = 1":           "map[]",
 	} {
-		if got := fmt.Sprint(Scan(sql).Fixed()); got != want {
+		text := Scan(sql)
+		fixed := text.Fixed("t", columns)
+		for _, w := range text.Writes() {
+			fixed = w.Fixed(columns, text.Parameters())
+		}
+		if got := fmt.Sprint(fixed); got != want {
 			t.Errorf("%s: got %s, want %s", sql, got, want)
+		}
+	}
+}
+
+func TestAFunctionKeepsOnlyTheArgumentsThatItLeavesAlone(t *testing.T) {
+	call := Scan("SELECT f($2, $1 + 1)")
+	for body, keeps := range map[string]bool{
+		"BEGIN IF p = 1 THEN UPDATE t SET n = p WHERE k = p; END IF; END": true,
+		"BEGIN p := 1; END":                         false,
+		"BEGIN IF q THEN $1 = 1; END IF; END":       false,
+		"BEGIN SELECT 1, 2 INTO STRICT q, p; END":   false,
+		"BEGIN FOR p IN 1..2 LOOP END LOOP; END":    false,
+		"DECLARE q int; p int; BEGIN END":           false,
+		"DECLARE q ALIAS FOR $1; BEGIN q := 1; END": false,
+		"BEGIN f.p := 1; END":                       false,
+		"BEGIN CALL g(p); END":                      false,
+	} {
+		want := map[bool]string{true: "[map[$1:[1] p:[1]]]", false: "[map[]]"}[keeps]
+		if got := fmt.Sprint(call.Calls("f", []string{"p", "q"}, Variables(body), call.Parameters())); got != want {
+			t.Errorf("%s: got %s, want %s", body, got, want)
 		}
 	}
 }

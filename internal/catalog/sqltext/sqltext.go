@@ -179,7 +179,7 @@ func (t Text) OnlyAdds() bool {
 	if !t.startsWith("insert") && !t.startsWith("update") {
 		return false
 	}
-	isTarget := func(qualifier token) bool { return qualifier.name() != "excluded" }
+	isTarget := func(qualifier token) bool { return !qualifier.is(otherRows...) }
 	if change := t.Change(); change != nil {
 		isTarget = func(qualifier token) bool { return qualifier.name() == token{text: change.Alias}.name() }
 	}
@@ -202,19 +202,27 @@ func adds(assignment Text, isTarget func(qualifier token) bool) bool {
 	if text := strings.ToLower(value.String()); text == "now()" || text == "current_timestamp" {
 		return true
 	}
+	if len(value) > 1 && value[0].is("coalesce") {
+		if items := value[1:].list(); len(items) == 2 && items[1].String() == "0" {
+			value = slices.Concat(items[0], value.afterBrackets())
+		}
+	}
 	if len(value) > 2 && value[1].is(".") && isTarget(value[0]) {
 		value = value[2:]
 	}
 	if len(column) != 1 || len(value) < 3 || value[0].name() != column[0].name() || !value[1].is("+", "-") {
 		return false
 	}
-	return !value[2:].withoutExcluded().Names(column[0].name())
+	return !value[2:].withoutOtherRows().Names(column[0].name())
 }
 
-// withoutExcluded leaves out the columns of the row that an INSERT proposes.
-func (t Text) withoutExcluded() (rest Text) {
+// otherRows are the row that an INSERT proposes, and those of a trigger.
+var otherRows = []string{"excluded", "new", "old"}
+
+// withoutOtherRows leaves out their columns.
+func (t Text) withoutOtherRows() (rest Text) {
 	for i, token := range t {
-		if i < 2 || t[i-2].name() != "excluded" {
+		if i < 2 || !t[i-1].is(".") || !t[i-2].is(otherRows...) {
 			rest = append(rest, token)
 		}
 	}

@@ -21,6 +21,8 @@ func TestOnlyAdds(t *testing.T) {
 		"WITH v AS (SELECT 1) INSERT INTO t TABLE v":                                  true,
 		"UPDATE t a SET n = a.n + v.fee FROM v":                                       true,
 		"UPDATE t a SET n = v.n + v.fee FROM v":                                       false,
+		"UPDATE t SET n = coalesce(n, 0) + new.n - old.n":                             true,
+		"UPDATE t SET n = new.n + 1":                                                  false,
 		"DELETE FROM t":                                                               false,
 		"SELECT set_balance($1)":                                                      false,
 		"":                                                                            false,

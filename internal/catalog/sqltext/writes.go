@@ -26,6 +26,9 @@ func (w Write) Assigned() []string {
 	return w.Text.setList()
 }
 
+// IsUpsert reports whether the write is the update that an INSERT makes on a conflict.
+func (w Write) IsUpsert() bool { return w.Verb == Update && w.Text.startsWith("insert") }
+
 // Through returns a write to a view as one to a table of that view's query.
 func (w Write) Through(view Text, table string) Write {
 	assigned := w.Assigned()

@@ -11,8 +11,17 @@ type Cells struct {
 
 	Shown []string // of a read: the columns that its result has
 	Total bool     // of a read: its result is no single row's value
-	Swept bool     // of a write: these rows go with another that it deletes, by a foreign key or a trigger
+	Cause Cause    // of a write
 }
+
+// Cause is how a write comes to overwrite some cells. If that takes several steps, the last of their causes in this list counts.
+type Cause int
+
+const (
+	Direct Cause = iota // the write itself, a function that it calls, or a view that it goes through
+	Fired               // a trigger, a rule or a foreign key
+	Swept               // one of those, after a delete
+)
 
 // MayShareTable reports whether two parts can be of the same table.
 func (c Cells) MayShareTable(other Cells) bool {

@@ -13,6 +13,7 @@ import (
 // unless, in each table that they share, one of these holds:
 //
 //   - They are about other rows: their conditions give one column different values.
+//   - A trigger or a foreign key makes the write, and sets no column that the read has used.
 //   - The run has itself read the written rows, with each column that the snapshot has seen and the write sets.
 //
 // Without the columns:
@@ -30,53 +31,51 @@ func (t *Attempt) askCells(ctx context.Context, c *Call) {
 
 // askCellsFor gets all that mayRestOn needs. Until then that finds no shared table.
 func (t *Attempt) askCellsFor(ctx context.Context, c, read *Call) {
-	if read != nil && needsCells(c, read) {
+	if read != nil && c.sharesDatabaseWith(read) {
 		for _, call := range append(t.readsBefore(c), c, read) {
 			t.askCells(ctx, call)
 		}
 	}
 }
 
-// needsCells reports whether the names of records cannot settle how a write stands to a read.
-func needsCells(c, read *Call) bool {
-	return c.Tool.Service.Name == read.Tool.Service.Name && (c.isSQL() || read.isSQL() || c.Tool.Deletes())
+func (c *Call) sharesDatabaseWith(other *Call) bool {
+	return c.Tool.Service.Name == other.Tool.Service.Name
 }
 
 // readsBefore returns the run's own reads of c's database.
 func (t *Attempt) readsBefore(c *Call) []*Call {
 	return slices.DeleteFunc(slices.Clone(t.calls[:c.index]), func(e *Call) bool {
-		return !e.stands() || e.apart != nil || e.Tool.Tier != catalog.Read || e.Tool.Service.Name != c.Tool.Service.Name ||
+		return !e.stands() || e.apart != nil || e.Tool.Tier != catalog.Read || !e.sharesDatabaseWith(c) ||
 			e.Op != nil && !t.hasRead(e, e.Resources[0])
 	})
 }
 
 // mayRestOn reports whether c could overwrite something that the run knows only from a snapshot's read.
-func (t *Attempt) mayRestOn(c *Call, read *snapshotRead) bool {
+func (t *Attempt) mayRestOn(c *Call, read *snapshotRead) bool { return len(t.restingRows(c, read)) > 0 }
+
+// restingRows returns where it could.
+func (t *Attempt) restingRows(c *Call, read *snapshotRead) []rows {
 	hasGot := func(record *Call) bool {
 		return record.Op != nil && slices.ContainsFunc(t.calls[:c.index], func(e *Call) bool { return t.hasRead(e, record.Resources[0]) })
 	}
 	repeats := func(e *Call) bool {
 		return e.counts() && e.apart == nil && e.Op == nil && e.Tool.Name == read.Tool.Name && t.runner.signRead(e.Call) == read.seen.call
 	}
+	written := slices.DeleteFunc(t.overwrittenBy(c), func(r rows) bool { return r.Cause == driver.Direct && hasGot(c) })
 	switch {
 	case c.index < read.from:
-		return false
+		return nil
 	case read.Call == nil:
-		return !hasGot(c)
-	case !needsCells(c, read.Call), c.sparesRecords() && !read.isSQL(), hasGot(read.Call), slices.ContainsFunc(t.calls[:c.index], repeats):
-		return false
+		return written
+	case !c.sharesDatabaseWith(read.Call), c.sparesRecords() && !read.isSQL(), hasGot(read.Call), slices.ContainsFunc(t.calls[:c.index], repeats):
+		return nil
 	}
-	return slices.ContainsFunc(t.rowsOf(c, driver.Cells{}), func(written rows) bool {
-		shared := t.rowsOf(read.Call, written.Cells)
-		switch {
-		case len(shared) == 0:
-			return false
-		case written.Swept:
-			return true
-		case hasGot(c), c.Op != nil && !read.isSQL(): // checkOverwrite compares records by their names
-			return false
+	return slices.DeleteFunc(written, func(r rows) bool {
+		if r.areOwnRecord() && !read.isSQL() {
+			return true // checkOverwrite compares records by their names
 		}
-		return !slices.ContainsFunc(shared, func(seen rows) bool { return written.areApartFrom(seen) || t.hasReadAgain(written, seen) })
+		shared := slices.DeleteFunc(t.rowsOf(read.Call, r.Cells), func(seen rows) bool { return r.areApartFrom(seen) || r.spare(seen) })
+		return len(shared) == 0 || slices.ContainsFunc(shared, func(seen rows) bool { return t.hasReadAgain(r, seen) })
 	})
 }
 
@@ -92,7 +91,7 @@ func (t *Attempt) hasReadAgain(written, seen rows) bool {
 	return !slices.ContainsFunc(resources, func(resource string) bool {
 		var own []rows
 		for _, e := range t.readsBefore(written.call) {
-			named := e.Op != nil && e.hasKeyOf(resource) || t.hasRead(e, resource)
+			named := written.areNamed() && (e.Op != nil && e.hasKeyOf(resource) || t.hasRead(e, resource))
 			for _, read := range t.rowsOf(e, written.Cells) {
 				if read.MayShareTable(seen.Cells) && (named || read.include(written)) {
 					own = append(own, read)
@@ -114,7 +113,7 @@ func (c *Call) sparesRecords() bool { return c.isSQL() && c.Tool.InLane() && !c.
 
 // gotARowOf reports whether e has read a whole row in a statement's database, and in no table that the statement is known to leave alone.
 func (t *Attempt) gotARowOf(e, statement *Call) bool {
-	if !e.counts() || e.Op == nil || !statement.isSQL() || e.Tool.Service.Name != statement.Tool.Service.Name || !t.hasRead(e, e.Resources[0]) {
+	if !e.counts() || e.Op == nil || !statement.isSQL() || !e.sharesDatabaseWith(statement) || !t.hasRead(e, e.Resources[0]) {
 		return false
 	}
 	got, asked := t.cells[e.Tool.Name]

@@ -5,6 +5,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/catalog"
+	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/frontier"
 )
@@ -13,7 +14,7 @@ import (
 type writing int
 
 const (
-	// harmless is a read, an add, an insert, or a write with a condition that is validated.
+	// harmless is a read, an add, an insert, or a write with a condition that is validated. What it fires may not be.
 	harmless writing = iota
 	// overwrite is any other write of a record, or SQL statement outside a lane. It fails.
 	overwrite
@@ -41,12 +42,17 @@ func (t *Attempt) writing(c *Call) writing {
 
 // mayOverwriteRows reports whether a call is subject to the rule in unchanged.go.
 func (t *Attempt) mayOverwriteRows(c *Call) bool {
-	return (c.Tool.InLane() || c.isSQL()) && (t.writing(c) != harmless || c.addsByItsText() && len(t.cells[c.Tool.Name]) > 0)
+	return c.writesRows() && (t.writing(c) != harmless || len(t.overwrittenBy(c)) > 0)
 }
 
-// addsByItsText reports whether c is a statement that only inserts or adds, unless a function of its does more.
-func (c *Call) addsByItsText() bool {
-	return c.isSQL() && c.Tool.Tier != catalog.Read && !c.Tool.Commutes(c.Tool) && c.Tool.Request.Statement.Text.OnlyAdds()
+// writesRows is false for a statement that is declared to commute with itself.
+func (c *Call) writesRows() bool {
+	return c.Tool.Tier != catalog.Read && (c.Tool.InLane() || c.isSQL()) && !(c.isSQL() && c.Tool.Commutes(c.Tool))
+}
+
+// overwrittenBy leaves out the record of a harmless call.
+func (t *Attempt) overwrittenBy(c *Call) []rows {
+	return slices.DeleteFunc(t.rowsOf(c, driver.Cells{}), func(r rows) bool { return r.areOwnRecord() && t.writing(c) == harmless })
 }
 
 func (t *Attempt) followsASnapshot(index int) bool {
@@ -63,7 +69,7 @@ func (t *Attempt) checkOverwrite(c *Call) *api.Error {
 		}
 	}
 	for _, read := range t.restedOn {
-		if read.state == outdated && t.mayOverwriteRows(c) && !t.hasNotSeen(read, c) && t.mayRestOn(c, read) {
+		if read.state == outdated && t.mayOverwriteRows(c) && !t.restsOnlyIfItExists(read, c) && t.mayRestOn(c, read) {
 			return seenOnlyInASnapshot(c, "what "+read.seen.tool+" returns")
 		}
 	}

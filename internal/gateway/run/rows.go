@@ -28,6 +28,18 @@ func (t *Attempt) rowsOf(c *Call, in driver.Cells) (found []rows) {
 	return found
 }
 
+func (r rows) areOwnRecord() bool { return r.call.Op != nil && r.Cause == driver.Direct }
+
+// areNamed reports whether a write's resources are taken to name these rows. A record's name stands for no other row.
+func (r rows) areNamed() bool {
+	return r.Cause == driver.Direct || r.Cause == driver.Fired && r.call.isSQL()
+}
+
+// spare reports whether a write's triggers and cascades set no column that a read has used.
+func (r rows) spare(seen rows) bool {
+	return r.Cause != driver.Direct && r.Table != "" && seen.Table != "" && len(r.columnsSharedWith(seen)) == 0
+}
+
 func (r rows) columnsSharedWith(other rows) []string {
 	if r.Table == "" || other.Table == "" {
 		return slices.Concat(r.Columns, other.Columns)

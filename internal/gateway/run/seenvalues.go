@@ -84,9 +84,10 @@ func cutSeenValues(text []byte) (v seenValues, rest []byte) {
 	return v, rest
 }
 
-// hasNotSeen reports whether c writes a record that cannot have been among a read's rows. A lookup by e-mail that shows no key may have found any.
-func (t *Attempt) hasNotSeen(read *snapshotRead, c *Call) bool {
-	if c.Op == nil {
+// restsOnlyIfItExists reports whether c writes a record that cannot have been among a read's rows, and fires nothing that rests on that read.
+// A lookup by e-mail that shows no key may have found any row.
+func (t *Attempt) restsOnlyIfItExists(read *snapshotRead, c *Call) bool {
+	if c.Op == nil || slices.ContainsFunc(t.restingRows(c, read), func(r rows) bool { return !r.areOwnRecord() }) {
 		return false
 	}
 	for i, segment := range c.given() {
@@ -100,7 +101,7 @@ func (t *Attempt) hasNotSeen(read *snapshotRead, c *Call) bool {
 // hidesKey reports whether a read may show a row of a record's table without one of its key columns.
 func (t *Attempt) hidesKey(read, record *Call, column int) bool {
 	return read != nil && slices.ContainsFunc(t.cells[record.Tool.Name], func(written driver.Cells) bool {
-		return written.Fixed != nil && slices.ContainsFunc(t.rowsOf(read, written), func(seen rows) bool {
+		return written.Cause == driver.Direct && slices.ContainsFunc(t.rowsOf(read, written), func(seen rows) bool {
 			return !seen.Total && !seen.tell(record.Tool.Records.Table.Key[column])
 		})
 	})

@@ -36,7 +36,7 @@ func (t *Attempt) reviewSnapshots(ctx context.Context) error {
 	}
 	t.cells = map[string][]driver.Cells{}
 	for _, c := range t.calls {
-		if c.counts() && c.addsByItsText() {
+		if c.counts() && c.writesRows() {
 			t.askCells(ctx, c)
 		}
 	}
@@ -72,7 +72,7 @@ func (t *Attempt) stateOf(ctx context.Context, read *snapshotRead, writes []*Cal
 				return outdated, err
 			}
 		}
-		onlyInserts = onlyInserts && t.hasNotSeen(read, c) && len(t.baseValue(c)) == 0
+		onlyInserts = onlyInserts && t.restsOnlyIfItExists(read, c) && len(t.baseValue(c)) == 0
 	}
 	if onlyInserts {
 		return beforeInserts, nil

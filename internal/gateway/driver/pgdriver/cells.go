@@ -25,7 +25,7 @@ func (d *Driver) Cells(ctx context.Context, deadline time.Time, tool *catalog.To
 			return 0, exchangeAndRollBack(ctx, conn, append([]query{{sql: keepPlansSQL}}, queries...)...)
 		})
 		if tool.Tier != catalog.Read {
-			cells := s.cellsOverwritten(sqltext.Scan(sql))
+			cells := s.cellsOverwritten(codeOf(sql))
 			return &cells, s.err
 		}
 		described, err := conn.Prepare(ctx, "", sql, nil)
@@ -36,7 +36,7 @@ func (d *Driver) Cells(ctx context.Context, deadline time.Time, tool *catalog.To
 		return &cells, s.err
 	})
 	if found == nil {
-		return []driver.Cells{{Swept: tool.Deletes()}}
+		return []driver.Cells{{Cause: driver.Fired}}
 	}
 	return *found
 }
@@ -47,11 +47,11 @@ func statementLike(tool *catalog.Tool) string {
 	if records == nil {
 		return tool.Request.Statement.SQL
 	}
-	var columns, key []string
+	var columns, key, params []string
 	for i, name := range slices.Concat(records.Table.Key, records.Table.Columns) {
 		columns = append(columns, pgx.Identifier{name}.Sanitize())
 		if i < len(records.Table.Key) {
-			key = append(key, fmt.Sprintf("%s = $%d", columns[i], i+1))
+			key, params = append(key, fmt.Sprintf("%s = $%d", columns[i], i+1)), append(params, fmt.Sprint("$", i+1))
 		}
 	}
 	table, list, where := pgx.Identifier(records.Table.Name).Sanitize(), strings.Join(columns, ", "), " WHERE "+strings.Join(key, " AND ")
@@ -63,26 +63,19 @@ func statementLike(tool *catalog.Tool) string {
 	case tool.Deletes():
 		return "DELETE FROM " + table + where
 	}
-	return "UPDATE " + table + " SET (" + strings.Join(columns[len(key):], ", ") + ") = (NULL)" + where
+	return fmt.Sprintf("WITH created AS (INSERT INTO %[1]s (%s) VALUES (%s)) UPDATE %[1]s SET (%[4]s) = (NULL)%s",
+		table, strings.Join(columns[:len(key)], ", "), strings.Join(params, ", "), strings.Join(columns[len(key):], ", "), where)
 }
 
-// cellsOverwritten leaves out inserts and adds, and what their triggers do.
-func (s *sources) cellsOverwritten(text sqltext.Text) (all []driver.Cells) {
-	s.eachWrite(text, ownText, func(w sqltext.Write, table *relation, from origin) bool {
-		if w.Verb == sqltext.Insert || w.Text.OnlyAdds() {
-			return false
+// cellsOverwritten leaves out inserts and adds, but not what they fire.
+func (s *sources) cellsOverwritten(statement code) (all []driver.Cells) {
+	s.eachWrite(statement, write{}, func(w write) {
+		switch {
+		case w.table == nil:
+			all = append(all, driver.Cells{Cause: w.cause})
+		case !w.adds && w.table.View == "":
+			all = append(all, driver.Cells{Table: w.table.Root, Columns: w.columns, Fixed: w.fixed, Cause: w.cause})
 		}
-		cells := driver.Cells{Swept: from == afterADelete}
-		if table != nil {
-			cells.Table, cells.Columns = table.Root, table.columnsAmong(w.Assigned())
-		}
-		if table != nil && from == ownText {
-			cells.Fixed = w.Text.Fixed()
-		}
-		if table == nil || table.View == "" {
-			all = append(all, cells)
-		}
-		return true
 	})
 	return all
 }
@@ -106,7 +99,7 @@ func (s *sources) cellsRead(text sqltext.Text, result []pgconn.FieldDescription)
 		cells := driver.Cells{Table: r.Root, Columns: r.columnsIn(through), Shown: r.shownIn(result, tables), Total: text.IsTotal()}
 		elsewhere := func(other sqltext.Text) bool { return other.Names(r.Name) && !slices.Equal(other, text) }
 		if !slices.ContainsFunc(through, elsewhere) {
-			cells.Fixed = text.Fixed()
+			cells.Fixed = text.Fixed(r.Name, r.columnsInOrder())
 		}
 		all = append(all, cells)
 	}

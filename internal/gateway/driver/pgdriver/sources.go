@@ -3,6 +3,8 @@ package pgdriver
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"maps"
 	"slices"
 
 	"sluice/internal/catalog/sqltext"
@@ -12,8 +14,12 @@ import (
 // functions, views, rules and triggers. A name stands for all that has it in any schema, so no search path matters.
 
 const (
-	// functionsSQL returns the bodies of the functions named in $1, and of those behind operators and casts. One in another language is null.
-	functionsSQL = `SELECT to_json(ARRAY(SELECT CASE WHEN lanname IN ('sql', 'plpgsql') THEN coalesce(nullif(prosrc, ''), pg_get_functiondef(p.oid)) END
+	// functionsSQL returns a function for each that is named in $1, and for those behind operators and casts.
+	functionsSQL = `SELECT to_json(ARRAY(SELECT json_build_object('Name', proname, 'IsTrigger', prorettype = 'trigger'::regtype,
+		'Body', CASE WHEN lanname IN ('sql', 'plpgsql') THEN coalesce(nullif(prosrc, ''), pg_get_functiondef(p.oid)) END,
+		'Parameters', ARRAY(SELECT CASE WHEN NOT EXISTS (SELECT FROM pg_attribute WHERE attname = proargnames[i]::name
+				AND strpos(lower(prosrc), lower((SELECT relname FROM pg_class WHERE oid = attrelid))) > 0) THEN proargnames[i] END
+			FROM generate_series(1, pronargs) i WHERE coalesce(proargmodes[1:i] <@ '{i,b}', true) ORDER BY i))
 		FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE ` + mayUseTablesSQL + `
 			AND (proname = ANY (ARRAY(SELECT json_array_elements_text($1::json))::name[])
 				OR p.oid IN (SELECT oprcode FROM pg_operator WHERE oid >= 16384 UNION ALL SELECT castfunc FROM pg_cast WHERE oid >= 16384))))`
@@ -22,15 +28,19 @@ const (
 	namedRelationsSQL = `SELECT to_json(ARRAY(SELECT json_build_object('OID', c.oid::int8, 'Name', relname, 'Root', ` + rootNameSQL + `,
 		'Opaque', relkind = 'f' OR relkind = 'r' AND relhassubclass,
 		'Columns', (SELECT json_object_agg(attnum, attname) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped),
+		'Key', ARRAY(SELECT attname FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey) WHERE indrelid = c.oid AND indisprimary),
 		'View', CASE relkind WHEN 'v' THEN pg_get_viewdef(c.oid) END,
 		'Policies', ARRAY(SELECT pg_get_expr(polqual, polrelid) FROM pg_policy WHERE polrelid = c.oid),
 		'Generated', (SELECT json_object_agg(attname, pg_get_expr(adbin, adrelid)) FROM pg_attribute
 			JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) WHERE attrelid = c.oid AND attgenerated <> ''),
 		'Rules', ARRAY(SELECT pg_get_ruledef(oid) FROM pg_rewrite WHERE ev_class = c.oid AND ev_type <> '1'),
-		'Triggers', ARRAY(SELECT json_build_object('Type', tgtype, 'Call', quote_ident(proname) || '()') FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+		'Triggers', ARRAY(SELECT json_build_object('Type', tgtype, 'Call', quote_ident(proname) || '()',
+				'Of', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = tgrelid AND attnum = ANY (tgattr))) FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
 			WHERE tgrelid = ANY (family) AND NOT tgisinternal AND NOT ` + ownTriggerSQL + `),
 		'Children', ARRAY(SELECT json_build_object('Name', child.relname, 'OnUpdate', confupdtype, 'OnDelete', confdeltype,
-				'Key', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = confrelid AND attnum = ANY (confkey)))
+				'Columns', (SELECT json_object_agg(own.attname, parent.attname) FROM unnest(conkey, confkey) pair (own, parent)
+					JOIN pg_attribute own ON (own.attrelid, own.attnum) = (conrelid, pair.own)
+					JOIN pg_attribute parent ON (parent.attrelid, parent.attnum) = (confrelid, pair.parent)))
 			FROM pg_constraint JOIN pg_class child ON child.oid = conrelid WHERE contype = 'f' AND confrelid = ANY (family)))
 		FROM pg_class c, LATERAL (SELECT c.oid || ARRAY` + partitionsSQL + `) parts (family)
 		WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f') AND relpersistence <> 't'
@@ -43,32 +53,77 @@ type relation struct {
 	Name, Root      string
 	Opaque          bool // another server or its heirs have its rows
 	Columns         map[uint16]string
+	Key             []string
 	Generated       map[string]string // the expressions of such columns
 	View            string
 	Policies, Rules []string
-	Triggers        []struct {
-		Type int
-		Call string
-	}
-	Children []struct { // whose foreign keys refer to it
-		Name, OnUpdate, OnDelete string
-		Key                      []string
-	}
+	Triggers        []rowTrigger
+	Children        []child
 }
 
-// triggerBits are those of pg_trigger.tgtype.
-var triggerBits = map[sqltext.Verb]int{sqltext.Insert: 4, sqltext.Delete: 8 | 32, sqltext.Update: 16}
+type rowTrigger struct {
+	Type int
+	Call string
+	Of   []string // the columns of its UPDATE OF
+}
+
+// child is a table whose foreign key refers to another.
+type child struct {
+	Name, OnUpdate, OnDelete string
+	Columns                  map[string]string // each with the one to which it refers
+}
+
+func (r *relation) columnsInOrder() (names []string) {
+	for _, number := range slices.Sorted(maps.Keys(r.Columns)) {
+		names = append(names, r.Columns[number])
+	}
+	return names
+}
+
+type function struct {
+	Name       string
+	Body       string   // empty if it is in another language
+	Parameters []string // a name is empty if the body may mean a column by it
+	IsTrigger  bool
+}
+
+// code is a statement, with what is known of its arguments.
+type code struct {
+	sqltext.Text
+	arguments sqltext.Arguments
+}
+
+func codeOf(sql string) code {
+	text := sqltext.Scan(sql)
+	return code{text, text.Parameters()}
+}
+
+// argumentsFrom returns those of each call that some statements make.
+func (f function) argumentsFrom(callers []code) (calls []sqltext.Arguments) {
+	assigned := sqltext.Variables(f.Body)
+	for _, caller := range callers {
+		if f.IsTrigger {
+			calls = append(calls, caller.arguments.Without(assigned))
+		} else {
+			calls = append(calls, caller.Calls(f.Name, f.Parameters, assigned, caller.arguments)...)
+		}
+	}
+	if calls == nil { // it is behind an operator or a cast
+		return []sqltext.Arguments{nil}
+	}
+	return calls
+}
 
 // sources is one walk through the catalog. After an error it finds nothing more.
 type sources struct {
 	ctx     context.Context
 	send    sender
-	visited map[any]bool
+	visited map[string]bool
 	err     error
 }
 
 func newSources(ctx context.Context, send sender) *sources {
-	return &sources{ctx: ctx, send: send, visited: map[any]bool{}}
+	return &sources{ctx: ctx, send: send, visited: map[string]bool{}}
 }
 
 func (s *sources) ask(sql string, names []string, into any) {
@@ -81,7 +136,8 @@ func (s *sources) ask(sql string, names []string, into any) {
 	}
 }
 
-func (s *sources) isNew(key any) bool {
+func (s *sources) isNew(parts ...any) bool {
+	key := fmt.Sprintln(parts...)
 	visited := s.visited[key]
 	s.visited[key] = true
 	return !visited
@@ -92,24 +148,31 @@ func (s *sources) relations(names ...string) (found []*relation) {
 	return found
 }
 
-// called returns the statements of all the functions that a text may call, at any depth. It is not known if they, or the text, may do more than they say.
-func (s *sources) called(text sqltext.Text) (statements []sqltext.Text, known bool) {
-	known = !text.IsOpaque()
-	var followed []string
-	for names, more := text.Functions(), true; more; more = len(names) > 0 {
-		var bodies []string
-		s.ask(functionsSQL, names, &bodies)
-		names = nil
-		for _, body := range bodies {
-			if slices.Contains(followed, body) {
-				continue
-			}
-			followed = append(followed, body)
-			for _, statement := range sqltext.Statements(body) {
-				statements, names = append(statements, statement), append(names, statement.Functions()...)
-				known = known && body != "" && !statement.IsOpaque()
+// called returns the statements of all the functions that some code may call, at any depth. It is not known if they, or that code, may do more than they say.
+func (s *sources) called(c code) (statements []code, known bool) {
+	known = !c.IsOpaque()
+	followed := map[string]bool{}
+	for callers := []code{c}; len(callers) > 0; {
+		var names []string
+		for _, caller := range callers {
+			names = append(names, caller.Functions()...)
+		}
+		var functions []function
+		s.ask(functionsSQL, names, &functions)
+		first := len(statements)
+		for _, f := range functions {
+			for _, arguments := range f.argumentsFrom(callers) {
+				call := fmt.Sprint(f.Body, arguments)
+				if followed[call] {
+					continue
+				}
+				followed[call] = true
+				for _, text := range sqltext.Statements(f.Body) {
+					statements, known = append(statements, code{text, arguments}), known && f.Body != "" && !text.IsOpaque()
+				}
 			}
 		}
+		callers = statements[first:]
 	}
 	return statements, known
 }
@@ -117,10 +180,10 @@ func (s *sources) called(text sqltext.Text) (statements []sqltext.Text, known bo
 // read returns the relations that a query may use, and all the texts through which it does.
 func (s *sources) read(text sqltext.Text) (used []*relation, through []sqltext.Text, known bool) {
 	for pending := []sqltext.Text{text}; len(pending) > 0; pending = pending[1:] {
-		statements, known := s.called(pending[0])
+		statements, known := s.called(code{Text: pending[0]})
 		var words []string
-		for _, statement := range append(statements, pending[0]) {
-			through, words = append(through, statement), append(words, statement.Words()...)
+		for _, statement := range append(statements, code{Text: pending[0]}) {
+			through, words = append(through, statement.Text), append(words, statement.Words()...)
 		}
 		for _, r := range s.relations(words...) {
 			if slices.ContainsFunc(used, func(other *relation) bool { return other.OID == r.OID }) {
@@ -138,89 +201,4 @@ func (s *sources) read(text sqltext.Text) (used []*relation, through []sqltext.T
 		}
 	}
 	return used, through, true
-}
-
-// origin is how a step comes to make a write. A write that is reached in several steps has the last of their origins in this list.
-type origin int
-
-const (
-	ownText     origin = iota
-	calledCode         // a function of the statement's, or a view that it writes to
-	afterAWrite        // a trigger, a rule or a foreign key
-	afterADelete
-)
-
-// writeVisitor is given each write that a step may make, with a nil table for those that no text shows. It says whether to follow what that write fires.
-type writeVisitor func(w sqltext.Write, table *relation, from origin) bool
-
-func (s *sources) eachWrite(text sqltext.Text, from origin, visit writeVisitor) {
-	if !s.isNew([2]any{text.String(), from}) {
-		return
-	}
-	for _, w := range text.Writes() {
-		s.follow(w, from, visit)
-	}
-	statements, known := s.called(text)
-	if !known {
-		visit(sqltext.Write{Verb: sqltext.Update}, nil, max(from, calledCode))
-	}
-	for _, statement := range statements {
-		for _, w := range statement.Writes() {
-			s.follow(w, max(from, calledCode), visit)
-		}
-	}
-}
-
-func (s *sources) follow(w sqltext.Write, from origin, visit writeVisitor) {
-	if !s.isNew([4]any{w.Verb, w.Table, w.Text.String(), from}) {
-		return
-	}
-	for _, r := range s.relations(w.Table) {
-		fired := max(from, afterAWrite)
-		switch {
-		case r.View != "":
-			fired = max(from, calledCode)
-		case w.Verb == sqltext.Delete:
-			fired = afterADelete
-		}
-		if !visit(w, r, from) {
-			continue
-		}
-		if r.Opaque {
-			visit(w, nil, from)
-		}
-		if view := sqltext.Scan(r.View); view != nil {
-			for _, base := range s.relations(view.Words()...) {
-				s.follow(w.Through(view, base.Name), fired, visit)
-			}
-		}
-		for _, rule := range r.Rules {
-			s.eachWrite(sqltext.Scan(rule), fired, visit)
-		}
-		for _, trigger := range r.Triggers {
-			if trigger.Type&triggerBits[w.Verb] != 0 {
-				s.eachWrite(sqltext.Scan(trigger.Call), fired, visit)
-			}
-		}
-		for _, cascade := range r.cascades(w) {
-			s.follow(cascade, fired, visit)
-		}
-	}
-}
-
-// cascades returns the writes that foreign keys make after one to r.
-func (r *relation) cascades(w sqltext.Write) (writes []sqltext.Write) {
-	assigned := r.columnsAmong(w.Assigned())
-	for _, child := range r.Children {
-		if !slices.ContainsFunc(child.Key, func(column string) bool { return slices.Contains(assigned, column) }) {
-			continue
-		}
-		switch map[sqltext.Verb]string{sqltext.Update: child.OnUpdate, sqltext.Delete: child.OnDelete}[w.Verb] {
-		case "c":
-			writes = append(writes, sqltext.Write{Verb: w.Verb, Table: child.Name})
-		case "n", "d": // SET NULL and SET DEFAULT
-			writes = append(writes, sqltext.Write{Verb: sqltext.Update, Table: child.Name})
-		}
-	}
-	return writes
 }
