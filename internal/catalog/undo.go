@@ -8,6 +8,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"sluice/internal/catalog/template"
+	"sluice/internal/transport/wire"
 )
 
 // Undo describes a reversible call's undo, so that the log can tell whether two calls have made the same thing: see package txn/traces.
@@ -20,6 +21,7 @@ type Undo struct {
 	ResultPaths []string // that it takes from the call's result
 	// Incidental has those that are not in its URL's path, if the path names something. They may be only a version, which an undo changes.
 	Incidental []string
+	IDRule     wire.PendingCall_IdRule // for the others
 }
 
 // DescribeUndo describes the undo of a reversible call. A function's undo is given the whole result.
@@ -28,22 +30,34 @@ func (c *Call) DescribeUndo() Undo {
 	undo := Undo{Rest: digest(append([]any{c.Tool.Name}, c.valuesOf(request.holes)...)...)}
 	undo.ResultPaths = resultPaths(request.holes)
 	// Each call has its own key, and each accepted entry moves a balance.
-	isItsOwn := c.Op != nil || slices.ContainsFunc(request.holes, func(hole template.Hole) bool { return hole.Name == "@key" })
+	isItsOwn := c.Op != nil || request.quotes("@key")
+	switch {
+	case isItsOwn:
+	case request.quotes("@arguments") || len(c.valuesOf(request.holes)) > 0:
+		undo.IDRule = wire.PendingCall_NAMED
+	default:
+		undo.IDRule = wire.PendingCall_SOLE_OR_NAMED
+	}
 	switch {
 	case c.Tool.NeverReturnsUndone:
 		return Undo{}
 	case request.Hosted:
-		undo.Target, undo.ResultPaths = digest(c.Tool.Unversioned()), []string{"@this"}
+		undo.Target, undo.Rest, undo.ResultPaths = digest(c.Tool.Unversioned()), digest(c.Tool.Unversioned(), c.Resources), []string{"@this"}
 	case isItsOwn && len(undo.ResultPaths) == 0:
 	case request.Path != nil:
 		undo.Target = digest(c.Tool.Service.Name, request.Path.Shape(), c.valuesOf(request.Path.Holes()))
 		if inPath := resultPaths(request.Path.Holes()); len(inPath) > 0 || len(c.valuesOf(request.Path.Holes())) > 0 {
 			undo.Incidental = slices.DeleteFunc(resultPaths(request.holes), func(path string) bool { return slices.Contains(inPath, path) })
+			undo.IDRule = wire.PendingCall_ALL
 		}
 	default:
 		undo.Target = digest(c.Tool.Name)
 	}
 	return undo
+}
+
+func (r *Request) quotes(name string) bool {
+	return slices.ContainsFunc(r.holes, func(hole template.Hole) bool { return hole.Name == name })
 }
 
 func resultPaths(holes []template.Hole) (paths []string) {

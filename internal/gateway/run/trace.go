@@ -90,7 +90,7 @@ func (t *Attempt) describeTrace(c *Call, logCall *wire.LogCall) {
 		undo := c.reversible.DescribeUndo()
 		p.UndoDigest, p.UndoPaths = undo.Rest, undo.ResultPaths
 		if t.runner.logComparesUndos() {
-			p.UndoTarget, p.IncidentalPaths = undo.Target, undo.Incidental
+			p.UndoTarget, p.IncidentalPaths, p.IdRule = undo.Target, undo.Incidental, undo.IDRule
 		}
 		logCall.Beneath = slices.DeleteFunc(t.told(t.calls[:c.index]), func(told *wire.Told) bool {
 			return told.Route != wire.ToolRoute(tool.Name) && !overlap.Any(told.Resources, p.Resources)

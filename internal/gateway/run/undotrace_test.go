@@ -11,7 +11,6 @@ import (
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn"
 	"sluice/internal/txn/table"
@@ -474,9 +473,6 @@ func TestOnlyItsPathTellsAnUndoApartIfThatNamesSomething(t *testing.T) {
 }
 
 func TestAVersionInAnUndosBodyDoesNotPassForAnID(t *testing.T) {
-	if knownbug.Open(t, "version-passes-for-an-id", "the commit on the cancelled order") {
-		return
-	}
 	onRig(t, orderTool(`undo = { path = "/cancel", body = { number = "{key}", version = "{@result.version}" } }`), func(r *rig) {
 		s := supplier{ids: make(chan string, 2)}
 		s.ids <- `{"version":1}`
@@ -489,4 +485,33 @@ func TestAVersionInAnUndosBodyDoesNotPassForAnID(t *testing.T) {
 		a.call("order", "ann", 1)
 		r.want("the commit on the cancelled order", a.commit(), metTrace)
 	})
+}
+
+func TestOnlyAnIDTellsApartTwoUndosWithAConstantPath(t *testing.T) {
+	for _, c := range []struct{ body, result, end string }{
+		{`{ order = "{@result.ref}" }`, `{"ref":#,"units":1}`, "COMMITTED"},
+		{`{ customer = "{key}", order = "{@result.id}" }`, `{"id":#}`, "COMMITTED"},
+		{`{ customer = "{key}", order = "{@result.data.orderID}" }`, `{"data":{"orderID":#}}`, "COMMITTED"},
+		{`{ order = "{@result.id}", version = "{@result.version}" }`, `{"id":#,"version":1}`, "COMMITTED"},
+		{`{ order = "{@result.id}", version = "{@result.version}" }`, `{"id":7,"version":#}`, metTrace},
+		{`{ order = "{@result.number}", version = "{@result.version_id}" }`, `{"number":7,"version_id":#}`, metTrace},
+		{`"{@arguments}", headers.If-Match = "{@result.version}"`, `{"version":#}`, metTrace},
+		{`"{@result}"`, `"o#"`, "COMMITTED"},
+		{`"{@result}"`, `{"orders":[{"order_id":#,"customer":{"id":7}}]}`, "COMMITTED"},
+		{`"{@result}"`, `{"order":{"order_id":7,"request_id":#,"event":{"id":#}}}`, metTrace},
+		{`"{@result}"`, `[7,#]`, metTrace},
+	} {
+		onRig(t, orderTool(`undo = { path = "/cancel", body = `+c.body+` }`), func(r *rig) {
+			s := supplier{ids: make(chan string, 2)}
+			s.ids <- strings.ReplaceAll(c.result, "#", "1")
+			s.ids <- strings.ReplaceAll(c.result, "#", "2")
+			r.gateway.Relay.Reconfigure(r.gateway.Catalog(), map[string]driver.Driver{"company": s})
+			a := r.begin("a")
+			a.call("order", "ann", 1)
+			a.abort()
+			a = a.retry()
+			a.call("order", "ann", 1)
+			r.want(fmt.Sprint(c), a.commit(), c.end)
+		})
+	}
 }

@@ -123,6 +123,55 @@ func (Base_State) EnumDescriptor() ([]byte, []int) {
 	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{17, 0}
 }
 
+type PendingCall_IdRule int32
+
+const (
+	PendingCall_ALL           PendingCall_IdRule = 0 // together, as in a URL's path
+	PendingCall_SOLE_OR_NAMED PendingCall_IdRule = 1 // the only one, or else the one that is called an id
+	PendingCall_NAMED         PendingCall_IdRule = 2 // only one that is called an id, since the undo may go by an argument
+)
+
+// Enum value maps for PendingCall_IdRule.
+var (
+	PendingCall_IdRule_name = map[int32]string{
+		0: "ALL",
+		1: "SOLE_OR_NAMED",
+		2: "NAMED",
+	}
+	PendingCall_IdRule_value = map[string]int32{
+		"ALL":           0,
+		"SOLE_OR_NAMED": 1,
+		"NAMED":         2,
+	}
+)
+
+func (x PendingCall_IdRule) Enum() *PendingCall_IdRule {
+	p := new(PendingCall_IdRule)
+	*p = x
+	return p
+}
+
+func (x PendingCall_IdRule) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PendingCall_IdRule) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_transport_wire_log_proto_enumTypes[2].Descriptor()
+}
+
+func (PendingCall_IdRule) Type() protoreflect.EnumType {
+	return &file_internal_transport_wire_log_proto_enumTypes[2]
+}
+
+func (x PendingCall_IdRule) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PendingCall_IdRule.Descriptor instead.
+func (PendingCall_IdRule) EnumDescriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{27, 0}
+}
+
 type Op_Kind int32
 
 const (
@@ -162,11 +211,11 @@ func (x Op_Kind) String() string {
 }
 
 func (Op_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[2].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[3].Descriptor()
 }
 
 func (Op_Kind) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[2]
+	return &file_internal_transport_wire_log_proto_enumTypes[3]
 }
 
 func (x Op_Kind) Number() protoreflect.EnumNumber {
@@ -211,11 +260,11 @@ func (x Decider_Kind) String() string {
 }
 
 func (Decider_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[3].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[4].Descriptor()
 }
 
 func (Decider_Kind) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[3]
+	return &file_internal_transport_wire_log_proto_enumTypes[4]
 }
 
 func (x Decider_Kind) Number() protoreflect.EnumNumber {
@@ -269,11 +318,11 @@ func (x Verdict_Kind) String() string {
 }
 
 func (Verdict_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[4].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[5].Descriptor()
 }
 
 func (Verdict_Kind) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[4]
+	return &file_internal_transport_wire_log_proto_enumTypes[5]
 }
 
 func (x Verdict_Kind) Number() protoreflect.EnumNumber {
@@ -319,11 +368,11 @@ func (x Payload_Strings) String() string {
 }
 
 func (Payload_Strings) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[5].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[6].Descriptor()
 }
 
 func (Payload_Strings) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[5]
+	return &file_internal_transport_wire_log_proto_enumTypes[6]
 }
 
 func (x Payload_Strings) Number() protoreflect.EnumNumber {
@@ -368,11 +417,11 @@ func (x Links_Followers) String() string {
 }
 
 func (Links_Followers) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[6].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[7].Descriptor()
 }
 
 func (Links_Followers) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[6]
+	return &file_internal_transport_wire_log_proto_enumTypes[7]
 }
 
 func (x Links_Followers) Number() protoreflect.EnumNumber {
@@ -420,11 +469,11 @@ func (x AskPermit_Need) String() string {
 }
 
 func (AskPermit_Need) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[7].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[8].Descriptor()
 }
 
 func (AskPermit_Need) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[7]
+	return &file_internal_transport_wire_log_proto_enumTypes[8]
 }
 
 func (x AskPermit_Need) Number() protoreflect.EnumNumber {
@@ -472,11 +521,11 @@ func (x Result_Kind) String() string {
 }
 
 func (Result_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[8].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[9].Descriptor()
 }
 
 func (Result_Kind) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[8]
+	return &file_internal_transport_wire_log_proto_enumTypes[9]
 }
 
 func (x Result_Kind) Number() protoreflect.EnumNumber {
@@ -4340,6 +4389,7 @@ type PendingCall struct {
 	HasNeighbours        bool                   `protobuf:"varint,950,opt,name=has_neighbours,json=hasNeighbours,proto3" json:"has_neighbours,omitempty"`                     // of a purchase's hold: another purchase may have a hold on its resources at the same time
 	UndoTarget           uint64                 `protobuf:"fixed64,7000,opt,name=undo_target,json=undoTarget,proto3" json:"undo_target,omitempty"`                            // with leaves_trace: see catalog.Undo. It is 0 below level 5
 	IncidentalPaths      []string               `protobuf:"bytes,7050,rep,name=incidental_paths,json=incidentalPaths,proto3" json:"incidental_paths,omitempty"`               // with undo_target: the undo_paths that do not tell two undos apart
+	IdRule               PendingCall_IdRule     `protobuf:"varint,7051,opt,name=id_rule,json=idRule,proto3,enum=sluice.wire.PendingCall_IdRule" json:"id_rule,omitempty"`     // with undo_target: which of the values at the other undo_paths is the id of what the call has made
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -4575,6 +4625,13 @@ func (x *PendingCall) GetIncidentalPaths() []string {
 		return x.IncidentalPaths
 	}
 	return nil
+}
+
+func (x *PendingCall) GetIdRule() PendingCall_IdRule {
+	if x != nil {
+		return x.IdRule
+	}
+	return PendingCall_ALL
 }
 
 // Undo compensates pending calls, and replies when that is delivered.
@@ -12583,7 +12640,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vunreachable\x18\xed@ \x01(\bR\vunreachableB\v\n" +
 	"\t_rate_key\"&\n" +
 	"\fErasingTools\x12\x16\n" +
-	"\x06routes\x18\x01 \x03(\tR\x06routes\"\xd5\a\n" +
+	"\x06routes\x18\x01 \x03(\tR\x06routes\"\xc1\b\n" +
 	"\vPendingCall\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
 	"\rmade_clock_us\x18\xc8\x06 \x01(\x03R\vmadeClockUs\x12\x17\n" +
@@ -12621,7 +12678,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x0ehas_neighbours\x18\xb6\a \x01(\bR\rhasNeighbours\x12 \n" +
 	"\vundo_target\x18\xd86 \x01(\x06R\n" +
 	"undoTarget\x12*\n" +
-	"\x10incidental_paths\x18\x8a7 \x03(\tR\x0fincidentalPathsB\b\n" +
+	"\x10incidental_paths\x18\x8a7 \x03(\tR\x0fincidentalPaths\x129\n" +
+	"\aid_rule\x18\x8b7 \x01(\x0e2\x1f.sluice.wire.PendingCall.IdRuleR\x06idRule\"/\n" +
+	"\x06IdRule\x12\a\n" +
+	"\x03ALL\x10\x00\x12\x11\n" +
+	"\rSOLE_OR_NAMED\x10\x01\x12\t\n" +
+	"\x05NAMED\x10\x02B\b\n" +
 	"\x06_floorB\n" +
 	"\n" +
 	"\b_ceiling\" \n" +
@@ -13451,436 +13513,438 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_transport_wire_log_proto_rawDescData
 }
 
-var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 9)
+var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
 var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 109)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(KeyForm)(0),                        // 0: sluice.wire.KeyForm
 	(Base_State)(0),                     // 1: sluice.wire.Base.State
-	(Op_Kind)(0),                        // 2: sluice.wire.Op.Kind
-	(Decider_Kind)(0),                   // 3: sluice.wire.Decider.Kind
-	(Verdict_Kind)(0),                   // 4: sluice.wire.Verdict.Kind
-	(Payload_Strings)(0),                // 5: sluice.wire.Payload.Strings
-	(Links_Followers)(0),                // 6: sluice.wire.Links.Followers
-	(AskPermit_Need)(0),                 // 7: sluice.wire.AskPermit.Need
-	(Result_Kind)(0),                    // 8: sluice.wire.Result.Kind
-	(*Entry)(nil),                       // 9: sluice.wire.Entry
-	(*Batch)(nil),                       // 10: sluice.wire.Batch
-	(*Command)(nil),                     // 11: sluice.wire.Command
-	(*Query)(nil),                       // 12: sluice.wire.Query
-	(*Reply)(nil),                       // 13: sluice.wire.Reply
-	(*Mark)(nil),                        // 14: sluice.wire.Mark
-	(*Lookup)(nil),                      // 15: sluice.wire.Lookup
-	(*Home)(nil),                        // 16: sluice.wire.Home
-	(*Pause)(nil),                       // 17: sluice.wire.Pause
-	(*HomeReplica)(nil),                 // 18: sluice.wire.HomeReplica
-	(*Placement)(nil),                   // 19: sluice.wire.Placement
-	(*Cursor)(nil),                      // 20: sluice.wire.Cursor
-	(*Chunk)(nil),                       // 21: sluice.wire.Chunk
-	(*Pull)(nil),                        // 22: sluice.wire.Pull
-	(*Chunks)(nil),                      // 23: sluice.wire.Chunks
-	(*Attempt)(nil),                     // 24: sluice.wire.Attempt
-	(*Begin)(nil),                       // 25: sluice.wire.Begin
-	(*Base)(nil),                        // 26: sluice.wire.Base
-	(*Probe)(nil),                       // 27: sluice.wire.Probe
-	(*Read)(nil),                        // 28: sluice.wire.Read
-	(*Watch)(nil),                       // 29: sluice.wire.Watch
-	(*GatheredSteps)(nil),               // 30: sluice.wire.GatheredSteps
-	(*Watched)(nil),                     // 31: sluice.wire.Watched
-	(*OpaqueRead)(nil),                  // 32: sluice.wire.OpaqueRead
-	(*LaneState)(nil),                   // 33: sluice.wire.LaneState
-	(*LogCall)(nil),                     // 34: sluice.wire.LogCall
-	(*ErasingTools)(nil),                // 35: sluice.wire.ErasingTools
-	(*PendingCall)(nil),                 // 36: sluice.wire.PendingCall
-	(*Undo)(nil),                        // 37: sluice.wire.Undo
-	(*Seal)(nil),                        // 38: sluice.wire.Seal
-	(*Told)(nil),                        // 39: sluice.wire.Told
-	(*Answers)(nil),                     // 40: sluice.wire.Answers
-	(*Standing)(nil),                    // 41: sluice.wire.Standing
-	(*Ask)(nil),                         // 42: sluice.wire.Ask
-	(*Access)(nil),                      // 43: sluice.wire.Access
-	(*Search)(nil),                      // 44: sluice.wire.Search
-	(*Op)(nil),                          // 45: sluice.wire.Op
-	(*Held)(nil),                        // 46: sluice.wire.Held
-	(*Stale)(nil),                       // 47: sluice.wire.Stale
-	(*Changing)(nil),                    // 48: sluice.wire.Changing
-	(*Refusal)(nil),                     // 49: sluice.wire.Refusal
-	(*KeepAlive)(nil),                   // 50: sluice.wire.KeepAlive
-	(*Abort)(nil),                       // 51: sluice.wire.Abort
-	(*WorkflowLimits)(nil),              // 52: sluice.wire.WorkflowLimits
-	(*Submit)(nil),                      // 53: sluice.wire.Submit
-	(*Signal)(nil),                      // 54: sluice.wire.Signal
-	(*Excuse)(nil),                      // 55: sluice.wire.Excuse
-	(*PauseWithReads)(nil),              // 56: sluice.wire.PauseWithReads
-	(*BuriedRead)(nil),                  // 57: sluice.wire.BuriedRead
-	(*Take)(nil),                        // 58: sluice.wire.Take
-	(*Decider)(nil),                     // 59: sluice.wire.Decider
-	(*Intents)(nil),                     // 60: sluice.wire.Intents
-	(*ParticipantMark)(nil),             // 61: sluice.wire.ParticipantMark
-	(*Intent)(nil),                      // 62: sluice.wire.Intent
-	(*StoppedIntent)(nil),               // 63: sluice.wire.StoppedIntent
-	(*Verdicts)(nil),                    // 64: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 65: sluice.wire.Steps
-	(*Step)(nil),                        // 66: sluice.wire.Step
-	(*Verdict)(nil),                     // 67: sluice.wire.Verdict
-	(*Row)(nil),                         // 68: sluice.wire.Row
-	(*Join)(nil),                        // 69: sluice.wire.Join
-	(*Configure)(nil),                   // 70: sluice.wire.Configure
-	(*EarlierSchema)(nil),               // 71: sluice.wire.EarlierSchema
-	(*EarlierRequests)(nil),             // 72: sluice.wire.EarlierRequests
-	(*EarlierOutcomeMemory)(nil),        // 73: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 74: sluice.wire.Configuration
-	(*Callers)(nil),                     // 75: sluice.wire.Callers
-	(*TokenOwner)(nil),                  // 76: sluice.wire.TokenOwner
-	(*Original)(nil),                    // 77: sluice.wire.Original
-	(*Declare)(nil),                     // 78: sluice.wire.Declare
-	(*DroppedTool)(nil),                 // 79: sluice.wire.DroppedTool
-	(*EarlierLifetime)(nil),             // 80: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 81: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 82: sluice.wire.Leave
-	(*Identity)(nil),                    // 83: sluice.wire.Identity
-	(*Settings)(nil),                    // 84: sluice.wire.Settings
-	(*OutcomeExtension)(nil),            // 85: sluice.wire.OutcomeExtension
-	(*EmbeddedCollection)(nil),          // 86: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 87: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 88: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 89: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 90: sluice.wire.Offers
-	(*Offer)(nil),                       // 91: sluice.wire.Offer
-	(*Forward)(nil),                     // 92: sluice.wire.Forward
-	(*Ticket)(nil),                      // 93: sluice.wire.Ticket
-	(*Grant)(nil),                       // 94: sluice.wire.Grant
-	(*Payload)(nil),                     // 95: sluice.wire.Payload
-	(*Effect)(nil),                      // 96: sluice.wire.Effect
-	(*Links)(nil),                       // 97: sluice.wire.Links
-	(*Write)(nil),                       // 98: sluice.wire.Write
-	(*Reference)(nil),                   // 99: sluice.wire.Reference
-	(*Job)(nil),                         // 100: sluice.wire.Job
-	(*Assigned)(nil),                    // 101: sluice.wire.Assigned
-	(*Send)(nil),                        // 102: sluice.wire.Send
-	(*AskPermit)(nil),                   // 103: sluice.wire.AskPermit
-	(*Throttled)(nil),                   // 104: sluice.wire.Throttled
-	(*Permit)(nil),                      // 105: sluice.wire.Permit
-	(*Report)(nil),                      // 106: sluice.wire.Report
-	(*Postponement)(nil),                // 107: sluice.wire.Postponement
-	(*Failing)(nil),                     // 108: sluice.wire.Failing
-	(*Result)(nil),                      // 109: sluice.wire.Result
-	(*Receipt)(nil),                     // 110: sluice.wire.Receipt
-	(*Digest)(nil),                      // 111: sluice.wire.Digest
-	(*ServiceError)(nil),                // 112: sluice.wire.ServiceError
-	(*OwedTo)(nil),                      // 113: sluice.wire.OwedTo
-	(*Wake)(nil),                        // 114: sluice.wire.Wake
-	nil,                                 // 115: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 116: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 117: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 118: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 119: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 120: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 121: sluice.v1.Release
-	(*Tick)(nil),                        // 122: sluice.wire.Tick
-	(*api.ResolveRequest)(nil),          // 123: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 124: sluice.v1.ApprovalDecision
-	(*Confirmed)(nil),                   // 125: sluice.wire.Confirmed
-	(*Lacking)(nil),                     // 126: sluice.wire.Lacking
-	(*Replicated)(nil),                  // 127: sluice.wire.Replicated
-	(*Reached)(nil),                     // 128: sluice.wire.Reached
-	(*Replay)(nil),                      // 129: sluice.wire.Replay
-	(*api.GetOutcomeRequest)(nil),       // 130: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 131: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 132: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 133: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 134: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 135: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 136: sluice.v1.ListSubmissionsRequest
-	(*api.ListSchedulesRequest)(nil),    // 137: sluice.v1.ListSchedulesRequest
-	(*api.ListResolutionsRequest)(nil),  // 138: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 139: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 140: sluice.v1.ListApprovalsRequest
-	(*Audit)(nil),                       // 141: sluice.wire.Audit
-	(*api.Error)(nil),                   // 142: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 143: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 144: sluice.v1.Status
-	(*api.HotResource)(nil),             // 145: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 146: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 147: sluice.v1.ListWorkflowsResponse
-	(*AuditReply)(nil),                  // 148: sluice.wire.AuditReply
-	(*Timeline)(nil),                    // 149: sluice.wire.Timeline
-	(*Reach)(nil),                       // 150: sluice.wire.Reach
-	(*ReplayReply)(nil),                 // 151: sluice.wire.ReplayReply
-	(*api.Submission)(nil),              // 152: sluice.v1.Submission
-	(*api.ListSchedulesResponse)(nil),   // 153: sluice.v1.ListSchedulesResponse
-	(*DueSchedules)(nil),                // 154: sluice.wire.DueSchedules
-	(*Skip)(nil),                        // 155: sluice.wire.Skip
-	(*api.Assignment)(nil),              // 156: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 157: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 158: sluice.v1.ListApprovalsResponse
-	(*api.Owed)(nil),                    // 159: sluice.v1.Owed
-	(*Floor)(nil),                       // 160: sluice.wire.Floor
-	(*api.Preview)(nil),                 // 161: sluice.v1.Preview
-	(Reservation)(0),                    // 162: sluice.wire.Reservation
-	(*api.SubmitRequest)(nil),           // 163: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 164: sluice.v1.Take
-	(*LostPromises)(nil),                // 165: sluice.wire.LostPromises
-	(*Pass)(nil),                        // 166: sluice.wire.Pass
-	(*api.ConfigureRequest)(nil),        // 167: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 168: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 169: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 170: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 171: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 172: sluice.v1.Return
+	(PendingCall_IdRule)(0),             // 2: sluice.wire.PendingCall.IdRule
+	(Op_Kind)(0),                        // 3: sluice.wire.Op.Kind
+	(Decider_Kind)(0),                   // 4: sluice.wire.Decider.Kind
+	(Verdict_Kind)(0),                   // 5: sluice.wire.Verdict.Kind
+	(Payload_Strings)(0),                // 6: sluice.wire.Payload.Strings
+	(Links_Followers)(0),                // 7: sluice.wire.Links.Followers
+	(AskPermit_Need)(0),                 // 8: sluice.wire.AskPermit.Need
+	(Result_Kind)(0),                    // 9: sluice.wire.Result.Kind
+	(*Entry)(nil),                       // 10: sluice.wire.Entry
+	(*Batch)(nil),                       // 11: sluice.wire.Batch
+	(*Command)(nil),                     // 12: sluice.wire.Command
+	(*Query)(nil),                       // 13: sluice.wire.Query
+	(*Reply)(nil),                       // 14: sluice.wire.Reply
+	(*Mark)(nil),                        // 15: sluice.wire.Mark
+	(*Lookup)(nil),                      // 16: sluice.wire.Lookup
+	(*Home)(nil),                        // 17: sluice.wire.Home
+	(*Pause)(nil),                       // 18: sluice.wire.Pause
+	(*HomeReplica)(nil),                 // 19: sluice.wire.HomeReplica
+	(*Placement)(nil),                   // 20: sluice.wire.Placement
+	(*Cursor)(nil),                      // 21: sluice.wire.Cursor
+	(*Chunk)(nil),                       // 22: sluice.wire.Chunk
+	(*Pull)(nil),                        // 23: sluice.wire.Pull
+	(*Chunks)(nil),                      // 24: sluice.wire.Chunks
+	(*Attempt)(nil),                     // 25: sluice.wire.Attempt
+	(*Begin)(nil),                       // 26: sluice.wire.Begin
+	(*Base)(nil),                        // 27: sluice.wire.Base
+	(*Probe)(nil),                       // 28: sluice.wire.Probe
+	(*Read)(nil),                        // 29: sluice.wire.Read
+	(*Watch)(nil),                       // 30: sluice.wire.Watch
+	(*GatheredSteps)(nil),               // 31: sluice.wire.GatheredSteps
+	(*Watched)(nil),                     // 32: sluice.wire.Watched
+	(*OpaqueRead)(nil),                  // 33: sluice.wire.OpaqueRead
+	(*LaneState)(nil),                   // 34: sluice.wire.LaneState
+	(*LogCall)(nil),                     // 35: sluice.wire.LogCall
+	(*ErasingTools)(nil),                // 36: sluice.wire.ErasingTools
+	(*PendingCall)(nil),                 // 37: sluice.wire.PendingCall
+	(*Undo)(nil),                        // 38: sluice.wire.Undo
+	(*Seal)(nil),                        // 39: sluice.wire.Seal
+	(*Told)(nil),                        // 40: sluice.wire.Told
+	(*Answers)(nil),                     // 41: sluice.wire.Answers
+	(*Standing)(nil),                    // 42: sluice.wire.Standing
+	(*Ask)(nil),                         // 43: sluice.wire.Ask
+	(*Access)(nil),                      // 44: sluice.wire.Access
+	(*Search)(nil),                      // 45: sluice.wire.Search
+	(*Op)(nil),                          // 46: sluice.wire.Op
+	(*Held)(nil),                        // 47: sluice.wire.Held
+	(*Stale)(nil),                       // 48: sluice.wire.Stale
+	(*Changing)(nil),                    // 49: sluice.wire.Changing
+	(*Refusal)(nil),                     // 50: sluice.wire.Refusal
+	(*KeepAlive)(nil),                   // 51: sluice.wire.KeepAlive
+	(*Abort)(nil),                       // 52: sluice.wire.Abort
+	(*WorkflowLimits)(nil),              // 53: sluice.wire.WorkflowLimits
+	(*Submit)(nil),                      // 54: sluice.wire.Submit
+	(*Signal)(nil),                      // 55: sluice.wire.Signal
+	(*Excuse)(nil),                      // 56: sluice.wire.Excuse
+	(*PauseWithReads)(nil),              // 57: sluice.wire.PauseWithReads
+	(*BuriedRead)(nil),                  // 58: sluice.wire.BuriedRead
+	(*Take)(nil),                        // 59: sluice.wire.Take
+	(*Decider)(nil),                     // 60: sluice.wire.Decider
+	(*Intents)(nil),                     // 61: sluice.wire.Intents
+	(*ParticipantMark)(nil),             // 62: sluice.wire.ParticipantMark
+	(*Intent)(nil),                      // 63: sluice.wire.Intent
+	(*StoppedIntent)(nil),               // 64: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 65: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 66: sluice.wire.Steps
+	(*Step)(nil),                        // 67: sluice.wire.Step
+	(*Verdict)(nil),                     // 68: sluice.wire.Verdict
+	(*Row)(nil),                         // 69: sluice.wire.Row
+	(*Join)(nil),                        // 70: sluice.wire.Join
+	(*Configure)(nil),                   // 71: sluice.wire.Configure
+	(*EarlierSchema)(nil),               // 72: sluice.wire.EarlierSchema
+	(*EarlierRequests)(nil),             // 73: sluice.wire.EarlierRequests
+	(*EarlierOutcomeMemory)(nil),        // 74: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 75: sluice.wire.Configuration
+	(*Callers)(nil),                     // 76: sluice.wire.Callers
+	(*TokenOwner)(nil),                  // 77: sluice.wire.TokenOwner
+	(*Original)(nil),                    // 78: sluice.wire.Original
+	(*Declare)(nil),                     // 79: sluice.wire.Declare
+	(*DroppedTool)(nil),                 // 80: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 81: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 82: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 83: sluice.wire.Leave
+	(*Identity)(nil),                    // 84: sluice.wire.Identity
+	(*Settings)(nil),                    // 85: sluice.wire.Settings
+	(*OutcomeExtension)(nil),            // 86: sluice.wire.OutcomeExtension
+	(*EmbeddedCollection)(nil),          // 87: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 88: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 89: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 90: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 91: sluice.wire.Offers
+	(*Offer)(nil),                       // 92: sluice.wire.Offer
+	(*Forward)(nil),                     // 93: sluice.wire.Forward
+	(*Ticket)(nil),                      // 94: sluice.wire.Ticket
+	(*Grant)(nil),                       // 95: sluice.wire.Grant
+	(*Payload)(nil),                     // 96: sluice.wire.Payload
+	(*Effect)(nil),                      // 97: sluice.wire.Effect
+	(*Links)(nil),                       // 98: sluice.wire.Links
+	(*Write)(nil),                       // 99: sluice.wire.Write
+	(*Reference)(nil),                   // 100: sluice.wire.Reference
+	(*Job)(nil),                         // 101: sluice.wire.Job
+	(*Assigned)(nil),                    // 102: sluice.wire.Assigned
+	(*Send)(nil),                        // 103: sluice.wire.Send
+	(*AskPermit)(nil),                   // 104: sluice.wire.AskPermit
+	(*Throttled)(nil),                   // 105: sluice.wire.Throttled
+	(*Permit)(nil),                      // 106: sluice.wire.Permit
+	(*Report)(nil),                      // 107: sluice.wire.Report
+	(*Postponement)(nil),                // 108: sluice.wire.Postponement
+	(*Failing)(nil),                     // 109: sluice.wire.Failing
+	(*Result)(nil),                      // 110: sluice.wire.Result
+	(*Receipt)(nil),                     // 111: sluice.wire.Receipt
+	(*Digest)(nil),                      // 112: sluice.wire.Digest
+	(*ServiceError)(nil),                // 113: sluice.wire.ServiceError
+	(*OwedTo)(nil),                      // 114: sluice.wire.OwedTo
+	(*Wake)(nil),                        // 115: sluice.wire.Wake
+	nil,                                 // 116: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 117: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 118: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 119: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 120: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 121: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 122: sluice.v1.Release
+	(*Tick)(nil),                        // 123: sluice.wire.Tick
+	(*api.ResolveRequest)(nil),          // 124: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 125: sluice.v1.ApprovalDecision
+	(*Confirmed)(nil),                   // 126: sluice.wire.Confirmed
+	(*Lacking)(nil),                     // 127: sluice.wire.Lacking
+	(*Replicated)(nil),                  // 128: sluice.wire.Replicated
+	(*Reached)(nil),                     // 129: sluice.wire.Reached
+	(*Replay)(nil),                      // 130: sluice.wire.Replay
+	(*api.GetOutcomeRequest)(nil),       // 131: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 132: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 133: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 134: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 135: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 136: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 137: sluice.v1.ListSubmissionsRequest
+	(*api.ListSchedulesRequest)(nil),    // 138: sluice.v1.ListSchedulesRequest
+	(*api.ListResolutionsRequest)(nil),  // 139: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 140: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 141: sluice.v1.ListApprovalsRequest
+	(*Audit)(nil),                       // 142: sluice.wire.Audit
+	(*api.Error)(nil),                   // 143: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 144: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 145: sluice.v1.Status
+	(*api.HotResource)(nil),             // 146: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 147: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 148: sluice.v1.ListWorkflowsResponse
+	(*AuditReply)(nil),                  // 149: sluice.wire.AuditReply
+	(*Timeline)(nil),                    // 150: sluice.wire.Timeline
+	(*Reach)(nil),                       // 151: sluice.wire.Reach
+	(*ReplayReply)(nil),                 // 152: sluice.wire.ReplayReply
+	(*api.Submission)(nil),              // 153: sluice.v1.Submission
+	(*api.ListSchedulesResponse)(nil),   // 154: sluice.v1.ListSchedulesResponse
+	(*DueSchedules)(nil),                // 155: sluice.wire.DueSchedules
+	(*Skip)(nil),                        // 156: sluice.wire.Skip
+	(*api.Assignment)(nil),              // 157: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 158: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 159: sluice.v1.ListApprovalsResponse
+	(*api.Owed)(nil),                    // 160: sluice.v1.Owed
+	(*Floor)(nil),                       // 161: sluice.wire.Floor
+	(*api.Preview)(nil),                 // 162: sluice.v1.Preview
+	(Reservation)(0),                    // 163: sluice.wire.Reservation
+	(*api.SubmitRequest)(nil),           // 164: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 165: sluice.v1.Take
+	(*LostPromises)(nil),                // 166: sluice.wire.LostPromises
+	(*Pass)(nil),                        // 167: sluice.wire.Pass
+	(*api.ConfigureRequest)(nil),        // 168: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 169: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 170: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 171: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 172: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 173: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
-	10,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
-	11,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
-	24,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
-	15,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	115, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	116, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
-	35,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
-	25,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
-	28,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
-	32,  // 9: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
-	34,  // 10: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
-	37,  // 11: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
-	38,  // 12: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	50,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
-	51,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	53,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	118, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	119, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	54,  // 18: sluice.wire.Command.signal:type_name -> sluice.wire.Signal
-	58,  // 19: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	120, // 20: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	30,  // 21: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
-	121, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	56,  // 23: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	55,  // 24: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	58,  // 25: sluice.wire.Command.unanswered_take:type_name -> sluice.wire.Take
-	122, // 26: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
-	114, // 27: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
-	69,  // 28: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	70,  // 29: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	78,  // 30: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	92,  // 31: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	89,  // 32: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	94,  // 33: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	102, // 34: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	103, // 35: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
-	106, // 36: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	123, // 37: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	12,  // 38: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	82,  // 39: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	49,  // 40: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	124, // 41: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	64,  // 42: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	125, // 43: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
-	126, // 44: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
-	127, // 45: sluice.wire.Command.replicated:type_name -> sluice.wire.Replicated
-	128, // 46: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
-	129, // 47: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
-	23,  // 48: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	16,  // 49: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	75,  // 50: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
-	17,  // 51: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	24,  // 52: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	15,  // 53: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	22,  // 54: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	24,  // 55: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	27,  // 56: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	44,  // 57: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	32,  // 58: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	101, // 59: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	113, // 60: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
-	130, // 61: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	131, // 62: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	132, // 63: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	133, // 64: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	134, // 65: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	135, // 66: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	136, // 67: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	137, // 68: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
-	138, // 69: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	139, // 70: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	140, // 71: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	141, // 72: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
-	40,  // 73: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	14,  // 74: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	142, // 75: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	143, // 76: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	26,  // 77: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	36,  // 78: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	100, // 79: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	47,  // 80: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	95,  // 81: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	57,  // 82: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	41,  // 83: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	83,  // 84: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	74,  // 85: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	144, // 86: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	145, // 87: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	146, // 88: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	147, // 89: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	96,  // 90: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	148, // 91: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
-	149, // 92: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
-	150, // 93: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
-	151, // 94: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
-	63,  // 95: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	152, // 96: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	152, // 97: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	153, // 98: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
-	154, // 99: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
-	155, // 100: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
-	156, // 101: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	157, // 102: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	158, // 103: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	15,  // 104: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	19,  // 105: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	23,  // 106: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	20,  // 107: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	111, // 108: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	105, // 109: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	159, // 110: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
-	33,  // 111: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
-	160, // 112: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
-	18,  // 113: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	16,  // 114: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	21,  // 115: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	20,  // 116: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	20,  // 117: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	11,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
+	12,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
+	25,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
+	16,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
+	116, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	117, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	36,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
+	26,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
+	29,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
+	33,  // 9: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
+	35,  // 10: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
+	38,  // 11: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
+	39,  // 12: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
+	51,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
+	52,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	54,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
+	119, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	120, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	55,  // 18: sluice.wire.Command.signal:type_name -> sluice.wire.Signal
+	59,  // 19: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	121, // 20: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	31,  // 21: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
+	122, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	57,  // 23: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	56,  // 24: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	59,  // 25: sluice.wire.Command.unanswered_take:type_name -> sluice.wire.Take
+	123, // 26: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
+	115, // 27: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
+	70,  // 28: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	71,  // 29: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	79,  // 30: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	93,  // 31: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	90,  // 32: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	95,  // 33: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	103, // 34: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	104, // 35: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
+	107, // 36: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	124, // 37: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	13,  // 38: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	83,  // 39: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	50,  // 40: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	125, // 41: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	65,  // 42: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	126, // 43: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
+	127, // 44: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
+	128, // 45: sluice.wire.Command.replicated:type_name -> sluice.wire.Replicated
+	129, // 46: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
+	130, // 47: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
+	24,  // 48: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	17,  // 49: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	76,  // 50: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
+	18,  // 51: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	25,  // 52: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	16,  // 53: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	23,  // 54: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	25,  // 55: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	28,  // 56: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	45,  // 57: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	33,  // 58: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	102, // 59: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	114, // 60: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
+	131, // 61: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	132, // 62: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	133, // 63: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	134, // 64: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	135, // 65: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	136, // 66: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	137, // 67: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	138, // 68: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
+	139, // 69: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	140, // 70: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	141, // 71: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	142, // 72: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	41,  // 73: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	15,  // 74: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	143, // 75: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	144, // 76: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	27,  // 77: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	37,  // 78: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	101, // 79: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	48,  // 80: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	96,  // 81: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	58,  // 82: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	42,  // 83: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	84,  // 84: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	75,  // 85: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	145, // 86: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	146, // 87: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	147, // 88: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	148, // 89: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	97,  // 90: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	149, // 91: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	150, // 92: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
+	151, // 93: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
+	152, // 94: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	64,  // 95: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	153, // 96: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	153, // 97: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	154, // 98: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
+	155, // 99: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
+	156, // 100: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
+	157, // 101: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	158, // 102: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	159, // 103: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	16,  // 104: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	20,  // 105: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	24,  // 106: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	21,  // 107: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	112, // 108: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	106, // 109: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	160, // 110: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	34,  // 111: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
+	161, // 112: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
+	19,  // 113: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	17,  // 114: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	22,  // 115: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	21,  // 116: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	21,  // 117: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
 	1,   // 118: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	26,  // 119: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	26,  // 120: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	26,  // 121: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	29,  // 122: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	31,  // 123: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	120, // 124: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	43,  // 125: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	44,  // 126: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	24,  // 127: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	24,  // 128: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
-	61,  // 129: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
-	36,  // 130: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	39,  // 131: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	109, // 132: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	43,  // 133: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	32,  // 134: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	44,  // 135: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	46,  // 136: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	53,  // 137: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	142, // 138: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	42,  // 139: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	59,  // 140: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	57,  // 141: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	41,  // 142: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	39,  // 143: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	24,  // 144: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
-	32,  // 145: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
-	39,  // 146: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	117, // 147: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	161, // 148: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	26,  // 149: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	45,  // 150: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	162, // 151: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
-	2,   // 152: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	67,  // 153: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	48,  // 154: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	95,  // 155: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
-	142, // 156: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	95,  // 157: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	142, // 158: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	57,  // 159: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	163, // 160: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	15,  // 161: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
-	95,  // 162: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
-	121, // 163: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	57,  // 164: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	32,  // 165: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	109, // 166: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	164, // 167: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	3,   // 168: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	62,  // 169: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	61,  // 170: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	165, // 171: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
-	160, // 172: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
-	166, // 173: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	67,  // 174: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	61,  // 175: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	61,  // 176: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
-	66,  // 177: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 178: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	45,  // 179: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	162, // 180: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	109, // 181: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	4,   // 182: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	68,  // 183: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	84,  // 184: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	83,  // 185: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	167, // 186: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	84,  // 187: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	71,  // 188: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	81,  // 189: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 190: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	72,  // 191: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	87,  // 192: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	168, // 193: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	80,  // 194: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	81,  // 195: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	79,  // 196: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	71,  // 197: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	73,  // 198: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	169, // 199: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	75,  // 200: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
-	77,  // 201: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
-	76,  // 202: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
-	169, // 203: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	84,  // 204: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	79,  // 205: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	79,  // 206: sluice.wire.Declare.newly_ordered:type_name -> sluice.wire.DroppedTool
-	88,  // 207: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	87,  // 208: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	86,  // 209: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	52,  // 210: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	170, // 211: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	85,  // 212: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
-	90,  // 213: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	111, // 214: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	112, // 215: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	91,  // 216: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	171, // 217: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	172, // 218: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	106, // 219: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	102, // 220: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	5,   // 221: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 222: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	98,  // 223: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	99,  // 224: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	109, // 225: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	108, // 226: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	97,  // 227: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	45,  // 228: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	125, // 229: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	125, // 230: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
-	36,  // 231: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	6,   // 232: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	96,  // 233: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	60,  // 234: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	92,  // 235: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	7,   // 236: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	104, // 237: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	109, // 238: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	107, // 239: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	108, // 240: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	109, // 241: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	8,   // 242: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	67,  // 243: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	26,  // 244: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	32,  // 245: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	109, // 246: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	247, // [247:247] is the sub-list for method output_type
-	247, // [247:247] is the sub-list for method input_type
-	247, // [247:247] is the sub-list for extension type_name
-	247, // [247:247] is the sub-list for extension extendee
-	0,   // [0:247] is the sub-list for field type_name
+	27,  // 119: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	27,  // 120: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	27,  // 121: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	30,  // 122: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	32,  // 123: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	121, // 124: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	44,  // 125: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	45,  // 126: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	25,  // 127: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	25,  // 128: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
+	62,  // 129: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
+	37,  // 130: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	40,  // 131: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	110, // 132: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	2,   // 133: sluice.wire.PendingCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
+	44,  // 134: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	33,  // 135: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	45,  // 136: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	47,  // 137: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	54,  // 138: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	143, // 139: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	43,  // 140: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	60,  // 141: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	58,  // 142: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	42,  // 143: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	40,  // 144: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	25,  // 145: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
+	33,  // 146: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
+	40,  // 147: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	118, // 148: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	162, // 149: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	27,  // 150: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	46,  // 151: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	163, // 152: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	3,   // 153: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	68,  // 154: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	49,  // 155: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	96,  // 156: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
+	143, // 157: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	96,  // 158: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	143, // 159: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	58,  // 160: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	164, // 161: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	16,  // 162: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
+	96,  // 163: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
+	122, // 164: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	58,  // 165: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	33,  // 166: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	110, // 167: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	165, // 168: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	4,   // 169: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	63,  // 170: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	62,  // 171: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	166, // 172: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
+	161, // 173: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
+	167, // 174: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	68,  // 175: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	62,  // 176: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	62,  // 177: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
+	67,  // 178: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 179: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	46,  // 180: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	163, // 181: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	110, // 182: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	5,   // 183: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	69,  // 184: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	85,  // 185: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	84,  // 186: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	168, // 187: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	85,  // 188: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	72,  // 189: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	82,  // 190: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	80,  // 191: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	73,  // 192: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	88,  // 193: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	169, // 194: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	81,  // 195: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	82,  // 196: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	80,  // 197: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	72,  // 198: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	74,  // 199: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	170, // 200: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	76,  // 201: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
+	78,  // 202: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
+	77,  // 203: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
+	170, // 204: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	85,  // 205: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	80,  // 206: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	80,  // 207: sluice.wire.Declare.newly_ordered:type_name -> sluice.wire.DroppedTool
+	89,  // 208: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	88,  // 209: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	87,  // 210: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	53,  // 211: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	171, // 212: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	86,  // 213: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
+	91,  // 214: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	112, // 215: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	113, // 216: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	92,  // 217: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	172, // 218: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	173, // 219: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	107, // 220: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	103, // 221: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	6,   // 222: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 223: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	99,  // 224: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	100, // 225: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	110, // 226: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	109, // 227: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	98,  // 228: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	46,  // 229: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	126, // 230: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	126, // 231: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
+	37,  // 232: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	7,   // 233: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	97,  // 234: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	61,  // 235: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	93,  // 236: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	8,   // 237: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	105, // 238: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	110, // 239: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	108, // 240: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	109, // 241: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	110, // 242: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	9,   // 243: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	68,  // 244: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	27,  // 245: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	33,  // 246: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	110, // 247: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	248, // [248:248] is the sub-list for method output_type
+	248, // [248:248] is the sub-list for method input_type
+	248, // [248:248] is the sub-list for extension type_name
+	248, // [248:248] is the sub-list for extension extendee
+	0,   // [0:248] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -13987,7 +14051,7 @@ func file_internal_transport_wire_log_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
-			NumEnums:      9,
+			NumEnums:      10,
 			NumMessages:   109,
 			NumExtensions: 0,
 			NumServices:   0,

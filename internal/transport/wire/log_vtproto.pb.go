@@ -4723,6 +4723,15 @@ func (m *PendingCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IdRule != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdRule))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xb8
+		i--
+		dAtA[i] = 0xd8
+	}
 	if len(m.IncidentalPaths) > 0 {
 		for iNdEx := len(m.IncidentalPaths) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.IncidentalPaths[iNdEx])
@@ -15389,6 +15398,9 @@ func (m *PendingCall) SizeVT() (n int) {
 			l = len(s)
 			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IdRule != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.IdRule))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -29160,6 +29172,25 @@ func (m *PendingCall) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IncidentalPaths = append(m.IncidentalPaths, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 7051:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdRule", wireType)
+			}
+			m.IdRule = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdRule |= PendingCall_IdRule(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2143,7 +2143,9 @@ type UndoneCall struct {
 	Rest          uint64                 `protobuf:"fixed64,3,opt,name=rest,proto3" json:"rest,omitempty"`
 	Resources     []string               `protobuf:"bytes,4,rep,name=resources,proto3" json:"resources,omitempty"`
 	Paths         []string               `protobuf:"bytes,5,rep,name=paths,proto3" json:"paths,omitempty"`
-	Result        uint64                 `protobuf:"fixed64,6,opt,name=result,proto3" json:"result,omitempty"` // a digest of what its result has at those paths, or 0 while that is not known
+	Id            uint64                 `protobuf:"fixed64,6,opt,name=id,proto3" json:"id,omitempty"` // a digest of the id that its result has at those paths, or 0 if none is known
+	IdRule        PendingCall_IdRule     `protobuf:"varint,7,opt,name=id_rule,json=idRule,proto3,enum=sluice.wire.PendingCall_IdRule" json:"id_rule,omitempty"`
+	Tool          string                 `protobuf:"bytes,8,opt,name=tool,proto3" json:"tool,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2213,11 +2215,25 @@ func (x *UndoneCall) GetPaths() []string {
 	return nil
 }
 
-func (x *UndoneCall) GetResult() uint64 {
+func (x *UndoneCall) GetId() uint64 {
 	if x != nil {
-		return x.Result
+		return x.Id
 	}
 	return 0
+}
+
+func (x *UndoneCall) GetIdRule() PendingCall_IdRule {
+	if x != nil {
+		return x.IdRule
+	}
+	return PendingCall_ALL
+}
+
+func (x *UndoneCall) GetTool() string {
+	if x != nil {
+		return x.Tool
+	}
+	return ""
 }
 
 // CoverRow is what the snapshots of one workflow id have read: see package txn/covers.
@@ -6972,15 +6988,17 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\tresources\x18\xe9\a \x03(\tR\tresources\x12\x15\n" +
 	"\x05undos\x18\xea\a \x03(\x06R\x05undos\x12(\n" +
 	"\x05known\x18\xeb\a \x03(\v2\x11.sluice.wire.ToldR\x05known\x120\n" +
-	"\x06undone\x18\xd86 \x03(\v2\x17.sluice.wire.UndoneCallR\x06undone\"\x9c\x01\n" +
+	"\x06undone\x18\xd86 \x03(\v2\x17.sluice.wire.UndoneCallR\x06undone\"\xe2\x01\n" +
 	"\n" +
 	"UndoneCall\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\x06R\x06target\x12\x12\n" +
 	"\x04rest\x18\x03 \x01(\x06R\x04rest\x12\x1c\n" +
 	"\tresources\x18\x04 \x03(\tR\tresources\x12\x14\n" +
-	"\x05paths\x18\x05 \x03(\tR\x05paths\x12\x16\n" +
-	"\x06result\x18\x06 \x01(\x06R\x06result\"\xbb\x01\n" +
+	"\x05paths\x18\x05 \x03(\tR\x05paths\x12\x0e\n" +
+	"\x02id\x18\x06 \x01(\x06R\x02id\x128\n" +
+	"\aid_rule\x18\a \x01(\x0e2\x1f.sluice.wire.PendingCall.IdRuleR\x06idRule\x12\x12\n" +
+	"\x04tool\x18\b \x01(\tR\x04tool\"\xbb\x01\n" +
 	"\bCoverRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12*\n" +
 	"\x06covers\x18\x02 \x03(\v2\x12.sluice.wire.CoverR\x06covers\x12,\n" +
@@ -7543,22 +7561,23 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*Signal)(nil),               // 85: sluice.wire.Signal
 	(*api.Offer)(nil),            // 86: sluice.v1.Offer
 	(*Told)(nil),                 // 87: sluice.wire.Told
-	(*BuriedRead)(nil),           // 88: sluice.wire.BuriedRead
-	(*api.Ending)(nil),           // 89: sluice.v1.Ending
-	(*api.ApprovalDecision)(nil), // 90: sluice.v1.ApprovalDecision
-	(*Payload)(nil),              // 91: sluice.wire.Payload
-	(*Base)(nil),                 // 92: sluice.wire.Base
-	(*Watched)(nil),              // 93: sluice.wire.Watched
-	(*api.Error)(nil),            // 94: sluice.v1.Error
-	(*Verdict)(nil),              // 95: sluice.wire.Verdict
-	(*ParticipantMark)(nil),      // 96: sluice.wire.ParticipantMark
-	(*Ask)(nil),                  // 97: sluice.wire.Ask
-	(*Op)(nil),                   // 98: sluice.wire.Op
-	(*Command)(nil),              // 99: sluice.wire.Command
-	(*api.Outcome)(nil),          // 100: sluice.v1.Outcome
-	(*Effect)(nil),               // 101: sluice.wire.Effect
-	(Result_Kind)(0),             // 102: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 103: sluice.wire.Offers
+	(PendingCall_IdRule)(0),      // 88: sluice.wire.PendingCall.IdRule
+	(*BuriedRead)(nil),           // 89: sluice.wire.BuriedRead
+	(*api.Ending)(nil),           // 90: sluice.v1.Ending
+	(*api.ApprovalDecision)(nil), // 91: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 92: sluice.wire.Payload
+	(*Base)(nil),                 // 93: sluice.wire.Base
+	(*Watched)(nil),              // 94: sluice.wire.Watched
+	(*api.Error)(nil),            // 95: sluice.v1.Error
+	(*Verdict)(nil),              // 96: sluice.wire.Verdict
+	(*ParticipantMark)(nil),      // 97: sluice.wire.ParticipantMark
+	(*Ask)(nil),                  // 98: sluice.wire.Ask
+	(*Op)(nil),                   // 99: sluice.wire.Op
+	(*Command)(nil),              // 100: sluice.wire.Command
+	(*api.Outcome)(nil),          // 101: sluice.v1.Outcome
+	(*Effect)(nil),               // 102: sluice.wire.Effect
+	(Result_Kind)(0),             // 103: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 104: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	72,  // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
@@ -7588,54 +7607,55 @@ var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	86,  // 24: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
 	87,  // 25: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
 	19,  // 26: sluice.wire.TraceRow.undone:type_name -> sluice.wire.UndoneCall
-	21,  // 27: sluice.wire.CoverRow.covers:type_name -> sluice.wire.Cover
-	21,  // 28: sluice.wire.CoverRow.changes:type_name -> sluice.wire.Cover
-	88,  // 29: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	89,  // 30: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
-	14,  // 31: sluice.wire.BlobRow.listener:type_name -> sluice.wire.Listener
-	44,  // 32: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	44,  // 33: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	53,  // 34: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	43,  // 35: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	90,  // 36: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	53,  // 37: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	28,  // 38: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
-	31,  // 39: sluice.wire.ApprovalRow.unused:type_name -> sluice.wire.ExpiredRequest
-	0,   // 40: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
-	31,  // 41: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	90,  // 42: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	91,  // 43: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	90,  // 44: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	54,  // 45: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	92,  // 46: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	93,  // 47: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	94,  // 48: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	45,  // 49: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	95,  // 50: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
-	37,  // 51: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
-	1,   // 52: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
-	95,  // 53: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
-	70,  // 54: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
-	41,  // 55: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	96,  // 56: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
-	97,  // 57: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	98,  // 58: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	99,  // 59: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	52,  // 60: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	100, // 61: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	42,  // 62: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	18,  // 63: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	55,  // 64: sluice.wire.UnconfirmedRow.commit:type_name -> sluice.wire.OutcomeRow
-	71,  // 65: sluice.wire.UnconfirmedRow.writes:type_name -> sluice.wire.UnconfirmedRow.Write
-	101, // 66: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	102, // 67: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	103, // 68: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	64,  // 69: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	70,  // [70:70] is the sub-list for method output_type
-	70,  // [70:70] is the sub-list for method input_type
-	70,  // [70:70] is the sub-list for extension type_name
-	70,  // [70:70] is the sub-list for extension extendee
-	0,   // [0:70] is the sub-list for field type_name
+	88,  // 27: sluice.wire.UndoneCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
+	21,  // 28: sluice.wire.CoverRow.covers:type_name -> sluice.wire.Cover
+	21,  // 29: sluice.wire.CoverRow.changes:type_name -> sluice.wire.Cover
+	89,  // 30: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	90,  // 31: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
+	14,  // 32: sluice.wire.BlobRow.listener:type_name -> sluice.wire.Listener
+	44,  // 33: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	44,  // 34: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	53,  // 35: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	43,  // 36: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	91,  // 37: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	53,  // 38: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	28,  // 39: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
+	31,  // 40: sluice.wire.ApprovalRow.unused:type_name -> sluice.wire.ExpiredRequest
+	0,   // 41: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
+	31,  // 42: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
+	91,  // 43: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	92,  // 44: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	91,  // 45: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	54,  // 46: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	93,  // 47: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	94,  // 48: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	95,  // 49: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	45,  // 50: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	96,  // 51: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	37,  // 52: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
+	1,   // 53: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
+	96,  // 54: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
+	70,  // 55: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
+	41,  // 56: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
+	97,  // 57: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
+	98,  // 58: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	99,  // 59: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	100, // 60: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	52,  // 61: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	101, // 62: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	42,  // 63: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	18,  // 64: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
+	55,  // 65: sluice.wire.UnconfirmedRow.commit:type_name -> sluice.wire.OutcomeRow
+	71,  // 66: sluice.wire.UnconfirmedRow.writes:type_name -> sluice.wire.UnconfirmedRow.Write
+	102, // 67: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	103, // 68: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	104, // 69: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	64,  // 70: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	71,  // [71:71] is the sub-list for method output_type
+	71,  // [71:71] is the sub-list for method input_type
+	71,  // [71:71] is the sub-list for extension type_name
+	71,  // [71:71] is the sub-list for extension extendee
+	0,   // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }

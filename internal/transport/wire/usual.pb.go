@@ -1396,6 +1396,7 @@ func _(m *PendingCall) {
 		m.HasNeighbours,
 		m.UndoTarget,
 		m.IncidentalPaths,
+		m.IdRule,
 		nil, 0,
 	}
 }
@@ -1429,7 +1430,8 @@ func (m *PendingCall) Append(b []byte) []byte {
 		m.SharesWithOpposites ||
 		m.HasNeighbours ||
 		m.UndoTarget != 0 ||
-		len(m.IncidentalPaths) > 0 {
+		len(m.IncidentalPaths) > 0 ||
+		m.IdRule != 0 {
 		return Append(b, m)
 	}
 	if len(m.Name) > 0 {

@@ -17,26 +17,30 @@ func (tr *Table) CheckCall(workflow string, c *wire.PendingCall) *api.Error {
 		row, made := tr.get(workflow), undoneOf(c)
 		if slices.ContainsFunc(row.GetUndone(), func(undone *wire.UndoneCall) bool { return mayBeSame(undone, made) }) {
 			err := mayHaveSeen(row, "and the service may have answered a new call with the one that was undone")
-			err.Message += ". Or have the undo's path take an id from the call's result, or state never_returns_undone"
+			err.Message += `. Or have the undo take the result's "id", or a function return its id under that name, or state never_returns_undone`
 			return err
 		}
 	}
 	return tr.checkAgainstLevel4(workflow, c)
 }
 
-// mayBeSame takes a result that is not known for any result. On the same resources, an argument
+// mayBeSame takes an id that is not known for any id. On the same resources, an argument
 // that is not in the undo's path tells nothing apart, since it may be only a quantity or a reason.
 func mayBeSame(a, b *wire.UndoneCall) bool {
-	return a.Target == b.Target && (a.Result == b.Result || a.Result == 0 || b.Result == 0) &&
-		(a.Rest == b.Rest || overlap.Any(a.Resources, b.Resources))
+	same := a.Id == b.Id
+	if a.Id == 0 || b.Id == 0 {
+		same = a.Rest == b.Rest || overlap.Any(a.Resources, b.Resources)
+	}
+	return a.Target == b.Target && same
 }
 
 func undoneOf(c *wire.PendingCall) *wire.UndoneCall {
-	paths := slices.DeleteFunc(slices.Clone(c.UndoPaths), func(path string) bool { return slices.Contains(c.IncidentalPaths, path) })
-	return &wire.UndoneCall{
-		Effect: c.Effect, Target: c.UndoTarget, Rest: c.UndoDigest, Resources: c.Resources,
-		Paths: paths, Result: digestOf(0, c.Result, paths),
+	undone := &wire.UndoneCall{
+		Effect: c.Effect, Tool: c.Tool, Target: c.UndoTarget, Rest: c.UndoDigest, Resources: c.Resources, IdRule: c.IdRule,
+		Paths: slices.DeleteFunc(slices.Clone(c.UndoPaths), func(path string) bool { return slices.Contains(c.IncidentalPaths, path) }),
 	}
+	undone.Id = idOf(undone, c.Result)
+	return undone
 }
 
 // Answered takes the result of a call that was given up before it had one.
@@ -50,7 +54,7 @@ func (tr *Table) Answered(workflow string, effect uint64, result *wire.Result) {
 		if result.Kind == wire.Result_REFUSED {
 			row.Undone = slices.Delete(row.Undone, i, i+1)
 		} else {
-			row.Undone[i].Result = digestOf(0, result, row.Undone[i].Paths)
+			row.Undone[i].Id = idOf(row.Undone[i], result)
 		}
 	})
 }
