@@ -53,9 +53,7 @@ Their entries have the details. None has a test.
 
 | of | what remains |
 | --- | --- |
-| [renewed-token-parks-a-refusal](bugs/renewed-token-parks-a-refusal.md) | If a token ends between a proxy's two copies of a request, a later bare 400 hides the effect |
 | [swapped-nulls-charge-twice](bugs/swapped-nulls-charge-twice.md) | By reading, catalog tools, MCP and TypeScript still make both calls |
-| [purchase-waits-behind-its-own-writes](bugs/purchase-waits-behind-its-own-writes.md) | Fourteen quick writes before a purchase are refused, which 0.3.0 committed |
 | the simulator | Second readers found two checks weaker: consent and claims after a lost attempt |
 
 ## Seen at 1bd6e8ae

@@ -17,6 +17,8 @@ type HTTP struct {
 	Headers map[string]string
 	Access  Access
 	HTTP2   bool
+	// CacheBuster, unless empty, names a query parameter that has a new value in each GET.
+	CacheBuster string
 
 	// What statuses mean, besides those that a request's Evidence names. Any other leaves the outcome unknown.
 	Retry, Refuse, Mismatch []int
@@ -67,6 +69,9 @@ func parseHTTP(t *table, service *Service) {
 		// against 47. Turn it on if the gateway may not open enough files, or the service speaks nothing else. See
 		// journal/http-client.md.
 		HTTP2: t.flag("http2"),
+		// It gets past a cache that ignores no-cache. It is off because a service may reject a parameter that it does not know, or take it
+		// for a filter. Turn it on if such a cache may stand in front of the service. See journal/bugs/cache-loses-updates.md.
+		CacheBuster: t.text("cache_buster", ""),
 		// 409 is in neither list: under a key it means "the first is still running". Nor is
 		// 503, which a proxy also sends when it loses the service after passing a request on.
 		// Nor are 403, 404, 405 and 410, which an ingress sends for every request while it has no route to the service.

@@ -1,7 +1,7 @@
 package catalog
 
 // serviceKeysOfLevel5 are the keys of a service that level 4 lacks.
-var serviceKeysOfLevel5 = []string{"accept_lost_commits"}
+var serviceKeysOfLevel5 = []string{"accept_lost_commits", "cache_buster"}
 
 // findKeysOfLevel5 lists the keys that level 4 lacks.
 func (c *Catalog) findKeysOfLevel5(file *table) {

@@ -14,5 +14,5 @@ By reading, a store's refusal and a purchase that loses its hold are doubted in 
 
 **Test.** `TestARejectedTokenNeitherAddsDoubtNorClearsIt`, for calls and stores, and the script `connectors/renewed_token_parks_a_refusal.py`. The lost hold and MCP's 401 have no test of their own.
 
-**Cost.** The rule assumes that a token does not end between a proxy's two copies of one request. If it does, the resend under the key still finds the effect, unless an ingress refuses that resend or the hold expires first.
+**Cost.** The rule assumes that a token does not end between a proxy's two copies of one request. [If it does](token-ends-between-two-copies.md), the resend under the key still finds the effect, unless an ingress refuses that resend or the hold expires first.
 The log keeps the mark from level 5. Until then, a job that is handed back after its 401 is still doubted.

@@ -293,3 +293,30 @@ func TestARejectedTokenNeitherAddsDoubtNorClearsIt(t *testing.T) {
 		}
 	}
 }
+
+func (a *answering) Load(ctx context.Context, deadline time.Time, _ *catalog.Records, _ string) driver.Answer {
+	return a.Send(ctx, deadline, nil)
+}
+
+func TestAFirstRequestThatMeetsItsOwnValueIsParkedIfLoadsAreStale(t *testing.T) {
+	for loadsAt, want := range map[uint64]wire.Result_Kind{1: wire.Result_EXTERNAL_WRITE, 2: wire.Result_DONE} {
+		w := newWorld(t, "none", false)
+		w.job.Effects[0].Writes = []*wire.Write{{Resource: "rows/a", Version: 1, Value: []byte("9")}}
+		store := &answering{w, []driver.Answer{{Kind: driver.Mismatch, Key: "a", Version: 2, Value: []byte("9")}, {Kind: driver.Done, Version: loadsAt}}}
+		if result, _, err := w.relayTo(store).Deliver(t.Context(), w.job); err != nil || result.Kind != want {
+			t.Errorf("it loads at version %d: got %v, %v", loadsAt, result, err)
+		}
+	}
+}
+
+// A proxy's first copy has taken effect. Its second draws the 401, and an ingress refuses the resend.
+func TestAnEffectIsNotHiddenByATokenThatEndsBetweenAProxysCopies(t *testing.T) {
+	if knownbug.Open(t, "token-ends-between-two-copies", "it counts as refused") {
+		return
+	}
+	w := newWorld(t, "key", false)
+	proxy := &answering{w, []driver.Answer{{Kind: driver.Retry, Unauthorized: true}, {Kind: driver.Refused, Status: http.StatusBadRequest, StatusOnly: true}}}
+	if result, _, _ := w.relayTo(proxy).Deliver(t.Context(), w.job); result.GetKind() == wire.Result_REFUSED {
+		t.Error("it counts as refused")
+	}
+}

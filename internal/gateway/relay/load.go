@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 )
@@ -18,21 +19,30 @@ func (e *retryLoop) load(ctx context.Context, resource string) (*wire.Result, er
 	if err != nil {
 		return ended(wire.Result_REFUSED, "%v", err), nil
 	}
+	answer, err := e.loadRecord(ctx, records, key)
+	switch {
+	case err != nil:
+		return nil, err
+	case answer.Kind == driver.Done:
+		return &wire.Result{Loaded: true, Value: answer.Value, Version: answer.Version}, nil
+	}
+	reason := fmt.Sprintf("committed writes wait for the value of %s, which cannot be loaded: %s", resource, answer.Reason)
+	return &wire.Result{Kind: wire.Result_REFUSED, Reason: reason}, nil
+}
+
+// loadRecord asks until there is an answer.
+func (e *retryLoop) loadRecord(ctx context.Context, records *catalog.Records, key string) (driver.Answer, error) {
 	e.aim(records.Service)
 	e.kind = requestKind{name: records.Name, lookup: true}
 	for {
 		if err := e.awaitRetry(ctx); err != nil {
-			return nil, err
+			return driver.Answer{}, err
 		}
 		answer := e.ask(ctx, e.deadline(), func(deadline time.Time) driver.Answer {
 			return e.driver.Load(ctx, deadline, records, key)
 		})
-		switch {
-		case answer.Kind == driver.Done:
-			return &wire.Result{Loaded: true, Value: answer.Value, Version: answer.Version}, nil
-		case answered(answer):
-			reason := fmt.Sprintf("committed writes wait for the value of %s, which cannot be loaded: %s", resource, answer.Reason)
-			return &wire.Result{Kind: wire.Result_REFUSED, Reason: reason}, nil
+		if answered(answer) {
+			return answer, nil
 		}
 	}
 }

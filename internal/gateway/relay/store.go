@@ -112,10 +112,30 @@ func (e *retryLoop) storeBatch(ctx context.Context, b writeSet, begun bool) (*wi
 				return ended(wire.Result_EXTERNAL_WRITE, "%s/%s is at version %d with the value %.100q, which Sluice did not write",
 					records.Name, answer.Key, answer.Version, answer.Value), nil
 			}
+			if !begun {
+				if result, err := e.ruleOutStaleLoad(ctx, records, answer); result != nil || err != nil {
+					return result, err
+				}
+			}
 			writes, begun = writes[applied:], true
 		}
 	}
 	return &wire.Result{}, nil
+}
+
+// ruleOutStaleLoad takes a mismatch that shows a write to be applied, though no earlier request explains that. A proxy may have sent the request twice.
+// But if the record loads at an older version than the mismatch has shown, its loads are stale, and the write is parked. Otherwise:
+//
+//	A takes one of ten pallets, and writes 9     a cache shows B the ten, and B writes 9 too
+//	B meets A's write, and takes it for its own     two pallets are gone, and the store says one
+func (e *retryLoop) ruleOutStaleLoad(ctx context.Context, records *catalog.Records, found driver.Answer) (*wire.Result, error) {
+	defer func(kind requestKind) { e.kind = kind }(e.kind)
+	loaded, err := e.loadRecord(ctx, records, found.Key)
+	if err != nil || loaded.Kind != driver.Done || loaded.Version >= found.Version {
+		return nil, err
+	}
+	return ended(wire.Result_EXTERNAL_WRITE, "%s/%s is at version %d, but loads at version %d, so its write may rest on an old value. "+
+		"If a cache answers for service %s, see its cache_buster", records.Name, found.Key, found.Version, loaded.Version, e.service.Name), nil
 }
 
 // A busy record's writes go in one request, however many they are, or it could take only a batch in each round trip.

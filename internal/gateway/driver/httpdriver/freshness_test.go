@@ -83,18 +83,27 @@ func TestALoadIsNotAnsweredByACacheThatHidesItself(t *testing.T) {
 	if knownbug.Open(t, "cache-loses-updates", "the cache has answered") {
 		return
 	}
+	overEachProtocol(t, loadThroughAHiddenCache)
+}
+
+func TestACacheBusterPassesACacheThatHidesItself(t *testing.T) {
 	overEachProtocol(t, func(r *rig) {
-		var cache sync.Map
-		var version atomic.Uint64
-		r.handle(func(w http.ResponseWriter, request *http.Request) {
-			kept, _ := cache.LoadOrStore(request.RequestURI, version.Load())
-			fmt.Fprintf(w, `{"value":1,"version":%d}`, kept)
-		})
-		for range 2 {
-			want := version.Add(1)
-			if answer := r.Load(r.Context(), never, r.catalog.Records["rows"], "a"); answer.Kind == driver.Done && answer.Version != want {
-				r.Error("the cache has answered")
-			}
-		}
+		r.service.HTTP.CacheBuster = "_"
+		loadThroughAHiddenCache(r)
 	})
+}
+
+func loadThroughAHiddenCache(r *rig) {
+	var cache sync.Map
+	var version atomic.Uint64
+	r.handle(func(w http.ResponseWriter, request *http.Request) {
+		kept, _ := cache.LoadOrStore(request.RequestURI, version.Load())
+		fmt.Fprintf(w, `{"value":1,"version":%d}`, kept)
+	})
+	for range 2 {
+		want := version.Add(1)
+		if answer := r.Load(r.Context(), never, r.catalog.Records["rows"], "a"); answer.Kind == driver.Done && answer.Version != want {
+			r.Error("the cache has answered")
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -302,7 +303,8 @@ func (d *Driver) render(pattern *catalog.Request, values *template.Values) (*req
 }
 
 func (d *Driver) query(pattern *catalog.Request, values *template.Values) string {
-	if len(pattern.Query) == 0 && d.service.HTTP.URL.RawQuery == "" {
+	bustsCache := d.service.HTTP.CacheBuster != "" && needsFreshAnswer(pattern)
+	if len(pattern.Query) == 0 && d.service.HTTP.URL.RawQuery == "" && !bustsCache {
 		return ""
 	}
 	query, _ := url.ParseQuery(strings.ReplaceAll(d.service.HTTP.URL.RawQuery, ";", "%3B")) // which would drop a parameter with a semicolon
@@ -310,6 +312,9 @@ func (d *Driver) query(pattern *catalog.Request, values *template.Values) string
 		for _, value := range parameter.Value.List(values) {
 			query.Add(parameter.Name, value)
 		}
+	}
+	if bustsCache {
+		query.Add(d.service.HTTP.CacheBuster, rand.Text())
 	}
 	return strings.TrimSuffix("?"+query.Encode(), "?")
 }
