@@ -1,6 +1,6 @@
 # mcp-ping-starves-its-call: no call reaches an MCP server with sessions whose limit has no burst
 
-**Open.** Found by a model that tested the clients and connectors from outside.
+**Fixed.** Found by a model that tested the clients and connectors from outside.
 
 ## How it showed
 
@@ -12,10 +12,11 @@ Every committed effect must appear, and [the earlier fix](mcp-handshake-starves-
 `confirm` in `mcpdriver/session.go` pings before each try, even in a session that is `awaited`, and the call follows at once.
 A new session sends `server/discover` and then `initialize` at once, and the next try begins with `server/discover` again.
 
-## Proposed rule
+## Fix
 
-A try starts at the step that was throttled: no ping after a 429 in that session, and a throttled step of a handshake waits and is sent again.
+No ping follows a call that has drawn a 429 in its session. A throttled step of a handshake, other than the first, waits and is sent again.
+If the server restarts just after that 429, and answers 500 to forgotten sessions, the next call is in doubt.
 
 ## Tests
 
-The script is internal/lab/repro/scripts/connectors/mcp_ping_starves_its_call.py.
+The script `connectors/mcp_ping_starves_its_call.py`. The handshake's rule has no test.

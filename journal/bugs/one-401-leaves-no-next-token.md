@@ -1,6 +1,6 @@
 # one-401-leaves-no-next-token: one endpoint still stops its service, once the last token expires
 
-**Open.** Found by a model that tested the fixes of delivery from outside.
+**Fixed.** Found by a model that tested the fixes of delivery from outside.
 
 One effect always gets a 401. Its renewals use up the provider's quota of five tokens in 20 s. Each is good for 25 s.
 A booking that commits after 55 s is not sent, and nothing is parked. Without the 401, two tokens are used and it is sent. That breaks D5 and D11d.
@@ -8,4 +8,9 @@ A booking that commits after 55 s is not sent, and nothing is parked. Without th
 
 **Cause.** [one-401-spends-the-token-quota](one-401-spends-the-token-quota.md) keeps the last token in use, but `Token` in `access/bearer.go` still renews for each 401, in the end once a minute on each gateway.
 
-**Proposed rule.** A request that has drawn a 401 with a new token causes no more renewals. Another request's 401 still does.
+**Fix.** `access/rejections.go` remembers each request and endpoint whose 401 a new token has not mended. Its 401 renews a token only after 30 s, or a quarter of the time for which it has been rejected. Another request's 401 still does so at once.
+Never to renew would leave a service stopped after its provider had mended a wrong scope.
+
+**Test.** `TestA401ThatNoTokenMendsLeavesTheQuotaToOthers`, and the script `one_401_leaves_no_next_token.py`.
+
+**Cost.** A service that has rejected every token recovers that much later. Such a request still uses about 35 tokens in its first day, on each gateway.

@@ -56,6 +56,7 @@ type health struct {
 	// effects that always fail would keep the breaker open, and take its probes from sound ones.
 	firstAttempts, retries breaker
 	throttle               throttle
+	storeSize              storeSize
 	unreachable            atomic.Bool // see slots.go
 
 	mu         sync.Mutex

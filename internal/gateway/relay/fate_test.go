@@ -320,3 +320,34 @@ func TestAnEffectIsNotHiddenByATokenThatEndsBetweenAProxysCopies(t *testing.T) {
 		t.Error("it counts as refused")
 	}
 }
+
+// countingStore counts the requests that its store finds too large.
+type countingStore struct {
+	smallStore
+	tooLarge *int
+}
+
+func (s countingStore) Store(ctx context.Context, deadline time.Time, records *catalog.Records, writes []driver.Write) driver.Answer {
+	if len(writes) > s.most {
+		*s.tooLarge++
+	}
+	return s.smallStore.Store(ctx, deadline, records, writes)
+}
+
+func TestARecordsBacklogGoesByWhatAnothersHasShownOfTheirStore(t *testing.T) {
+	w := newWorld(t, "none", false)
+	store := countingStore{smallStore{w, 20, driver.Answer{Kind: driver.Retry, Throttled: true}}, new(int)}
+	c := w.relayTo(store)
+	for record := range 8 {
+		job := wire.Copy(w.job)
+		for version := range uint64(21) {
+			job.Effects[0].Writes = append(job.Effects[0].Writes, &wire.Write{Resource: fmt.Sprint("rows/", record), Version: version, Value: []byte("1")})
+		}
+		if result, _, err := c.Deliver(t.Context(), job); err != nil || result.Kind != wire.Result_DONE {
+			t.Fatal(result, err)
+		}
+	}
+	if *store.tooLarge > 8 {
+		t.Errorf("%d requests were too large", *store.tooLarge)
+	}
+}

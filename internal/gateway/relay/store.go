@@ -79,11 +79,12 @@ func (e *retryLoop) storeBatch(ctx context.Context, b writeSet, begun bool) (*wi
 		if e.failing.Count > e.failing.Throttled {
 			part = firstBatch(part)
 		}
-		part = withinRate(part, e.failing.Count, taken)
+		part = e.health.storeSize.cut(withinRate(part, e.failing.Count, taken))
 		copied := e.mayHaveBeenAdmitted()
 		answer := e.ask(ctx, e.deadline(), func(deadline time.Time) driver.Answer {
 			return e.driver.Store(ctx, deadline, records, part)
 		})
+		e.health.storeSize.note(len(part), answer)
 		if answered(answer) {
 			taken++
 		} else {

@@ -38,14 +38,15 @@ type Bearer struct {
 	maxPause  time.Duration
 	redactors []*driver.Redactor
 
-	mu        sync.Mutex
-	token     *Token        // the latest, or nil
-	failure   error         // of the last renewal
-	rejected  bool          // the token has drawn a 401
-	renewal   chan struct{} // nil unless one is under way
-	pause     time.Duration // doubles with each renewal, until the service takes a token
-	renewedAt time.Time
-	latest    [2]string // an answer may still echo the one before
+	mu         sync.Mutex
+	token      *Token // the latest, or nil
+	failure    error  // of the last renewal
+	rejected   bool   // the token has drawn a 401 that another may mend
+	rejections rejections
+	renewal    chan struct{} // nil unless one is under way
+	pause      time.Duration // doubles with each renewal, until the service takes a token
+	renewedAt  time.Time
+	latest     [2]string // an answer may still echo the one before
 }
 
 // NewBearer returns nil for a service that has no such token. It tells the redactors of each token.
@@ -119,14 +120,18 @@ func (b *Bearer) renew() {
 }
 
 // Answered takes the status of a request that had a token, and reports whether the service has rejected that token.
-func (b *Bearer) Answered(token *Token, status int) (rejected bool) {
+func (b *Bearer) Answered(r Request, token *Token, status int) (rejected bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	rejected = status == http.StatusUnauthorized
+	if !rejected {
+		b.rejections.forget(r)
+	}
 	switch {
 	case token != b.token:
 	case rejected:
-		b.rejected = true
+		age := b.rejections.note(r, token)
+		b.rejected = b.rejected || time.Since(b.renewedAt) >= age
 	case b.failure == nil && !b.rejected:
 		b.pause = 0
 	}

@@ -41,7 +41,7 @@ func withProvider(t *testing.T, test func(p *provider, use func(status int) stri
 				return err.Error()
 			}
 			time.Sleep(10 * time.Millisecond)
-			p.Answered(token, status)
+			p.Answered(Request{}, token, status)
 			return token.Header
 		})
 		time.Sleep(time.Second)
@@ -156,6 +156,22 @@ func TestOneRejectionLeavesTheOthersATokenThatCannotBeRenewed(t *testing.T) {
 		use(401)
 		if got := use(200); got != "1" || p.asked.Load() != 2 {
 			t.Errorf("got %q, after %d renewals", got, p.asked.Load())
+		}
+	})
+}
+
+func TestA401ThatNoTokenMendsLeavesTheQuotaToOthers(t *testing.T) {
+	withProvider(t, func(p *provider, use func(int) string) {
+		for range 40 * 60 {
+			use(401)
+			time.Sleep(time.Second)
+		}
+		token, _ := p.Token(context.Background(), time.Now().Add(time.Second))
+		spent := p.asked.Load()
+		time.Sleep(maxPause)
+		p.Answered(Request{Endpoint: new(catalog.Request)}, token, 401)
+		if got := use(200); spent > 20 || got != fmt.Sprint(spent+1) {
+			t.Errorf("%d renewals in 40 minutes, and token %s after another request's 401", spent, got)
 		}
 	})
 }

@@ -80,7 +80,8 @@ func (b bearing) RoundTrip(request *http.Request) (*http.Response, error) {
 	request.Header.Set("Authorization", token.Header)
 	response, err := b.next.RoundTrip(request)
 	if err == nil {
-		b.Answered(token, response.StatusCode)
+		name, _ := request.Context().Value(requestKey{}).(Request)
+		b.Answered(name, token, response.StatusCode)
 	}
 	return response, err
 }

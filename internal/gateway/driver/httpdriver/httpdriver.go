@@ -256,7 +256,7 @@ func (d *Driver) exchangeAs(ctx context.Context, deadline time.Time, pattern *ca
 		return driver.Unsent("cannot connect: " + driver.Describe(err)), response{}
 	case err != nil:
 		return driver.Answer{Kind: driver.NoAnswer, Reason: "no answer: " + driver.Describe(err)}, response{}
-	case token != nil && d.bearer.Answered(token, got.status): // whatever signs it shows
+	case token != nil && d.bearer.Answered(access.Request{Endpoint: pattern, Key: values.Key}, token, got.status): // whatever signs it shows
 		reason := fmt.Sprintf("service %s answered 401: %.200s", d.service.Name, d.shown(got))
 		return driver.Answer{Kind: driver.Retry, Unauthorized: true, Reason: reason}, response{}
 	case isCached(got) && needsFreshAnswer(pattern):

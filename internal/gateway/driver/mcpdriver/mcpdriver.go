@@ -66,7 +66,7 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 	}
 	ctx, hangUp := context.WithDeadline(ctx, answerBy)
 	defer hangUp()
-	ctx, post := watchPost(ctx)
+	ctx, post := watchPost(access.WithRequest(ctx, access.Request{Endpoint: call.Request(), Key: call.Key}))
 	post.headers, post.sendBy = headers, deadline
 	result, err := s.call(ctx, &mcp.CallToolParams{Name: upstream.Tool, Arguments: json.RawMessage(arguments)})
 	if err == nil {
@@ -111,6 +111,7 @@ func (d *Driver) prepare(ctx context.Context, s *session, tool string, arguments
 func (d *Driver) tendAfterFailure(ctx context.Context, s *session, post *post) {
 	switch turnedAway := post.turnedAway.Load(); {
 	case turnedAway != nil && turnedAway.Throttled: // or handshakes would use up the server's rate
+		s.throttled.Store(true)
 	case d.shared() && errors.Is(ctx.Err(), context.DeadlineExceeded):
 		d.probe(s)
 	case post.failure() == nil && (ctx.Err() == nil || !d.shared()):

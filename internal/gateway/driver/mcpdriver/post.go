@@ -52,6 +52,7 @@ type poster struct {
 	session *session
 	headers map[string]string
 	next    http.RoundTripper
+	steps   atomic.Int32 // of the handshake, so far
 }
 
 func (p *poster) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -90,11 +91,37 @@ func (p *poster) sendHandshake(request *http.Request) (*http.Response, error) {
 	if p.session.turnedAway.Load() != nil {
 		return nil, errHandshakeOver
 	}
-	response, turnedAway, err := p.send(request, time.Time{})
+	response, turnedAway, err := p.sendStep(request)
 	if err == nil && (response.StatusCode == http.StatusTooManyRequests || response.StatusCode == http.StatusUnauthorized) {
 		p.session.turnedAway.Store(turnedAway)
 	}
 	return response, err
+}
+
+// firstStepPause and lastStepPause bound the waits of a handshake's step that is throttled.
+const firstStepPause, lastStepPause = 250 * time.Millisecond, 32 * time.Second
+
+// sendStep sends a step of the handshake. Any but the first waits out a 429, and goes again. Otherwise:
+//
+//	a server's limit has no burst     each handshake's first step takes the allowance, and its second ends it
+func (p *poster) sendStep(request *http.Request) (*http.Response, *driver.Answer, error) {
+	isFirst := p.steps.Add(1) == 1
+	for pause := firstStepPause; ; pause *= 2 {
+		response, turnedAway, err := p.send(request, time.Time{})
+		if isFirst || turnedAway == nil || !turnedAway.Throttled || max(pause, turnedAway.RetryAfter) > lastStepPause {
+			return response, turnedAway, err
+		}
+		response.Body.Close()
+		select {
+		case <-time.After(max(pause, turnedAway.RetryAfter)):
+		case <-request.Context().Done():
+			return nil, nil, request.Context().Err()
+		}
+		request = request.Clone(request.Context())
+		if request.Body, err = request.GetBody(); err != nil {
+			return nil, nil, err
+		}
+	}
 }
 
 // send makes a request of any step, and also returns its fate if it is known to have had no effect.

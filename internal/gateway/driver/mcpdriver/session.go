@@ -58,10 +58,11 @@ type session struct {
 	stop context.CancelFunc // closes it, once its calls have returned
 	kill context.CancelFunc // ends its process
 
-	dropped bool        // guarded by sessions.mu
-	freed   time.Time   // when it was last kept for a later call; set under sessions.mu by the call that has it
-	awaited atomic.Bool // its handshake was made for an unrepeatable call, which has been throttled or has yet to leave
-	suspect atomic.Bool // a call has timed out, and the server has not answered a ping since
+	dropped   bool        // guarded by sessions.mu
+	freed     time.Time   // when it was last kept for a later call; set under sessions.mu by the call that has it
+	awaited   atomic.Bool // its handshake was made for an unrepeatable call, which has been throttled or has yet to leave
+	throttled atomic.Bool // its last call has left, and has drawn a 429
+	suspect   atomic.Bool // a call has timed out, and the server has not answered a ping since
 }
 
 func newSessions(service *catalog.Service) *sessions {
@@ -161,8 +162,10 @@ func (p *sessions) take(ctx context.Context, awaited bool) (*session, error) {
 //
 //	a server restarts, and answers 500 to the sessions that it has forgotten     a call gets that, as if its tool had crashed
 //	                                                                             the call is parked in doubt, and so is the next
+//
+// One ping serves all tries of a call that is throttled, as one handshake does.
 func (s *session) confirm(ctx context.Context) (failure *driver.Answer) {
-	if s.freed.IsZero() || s.ID() == "" {
+	if s.throttled.Swap(false) || s.freed.IsZero() || s.ID() == "" {
 		return nil
 	}
 	ctx, post := watchPost(ctx)
@@ -279,7 +282,7 @@ func (p *sessions) transport(alive context.Context, s *session) mcp.Transport {
 		next := access.Transport(p.service)
 		next.DisableKeepAlives = true
 		client := &http.Client{
-			Transport:     &poster{s, p.service.HTTP.Headers, p.bearer.Wrap(next)},
+			Transport:     &poster{session: s, headers: p.service.HTTP.Headers, next: p.bearer.Wrap(next)},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		}
 		return &mcp.StreamableClientTransport{Endpoint: p.service.HTTP.URL.String(), HTTPClient: client, DisableStandaloneSSE: true}
