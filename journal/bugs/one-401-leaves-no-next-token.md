@@ -10,7 +10,8 @@ A booking that commits after 55 s is not sent, and nothing is parked. Without th
 
 **Fix.** `access/rejections.go` remembers each request and endpoint whose 401 a new token has not mended. Its 401 renews a token only after 30 s, or a quarter of the time for which it has been rejected. Another request's 401 still does so at once.
 Never to renew would leave a service stopped after its provider had mended a wrong scope.
+A 401 that has not been repeated for five minutes is forgotten. Our first version kept it, so hours later a revoked token was not renewed at once.
 
-**Test.** `TestA401ThatNoTokenMendsLeavesTheQuotaToOthers`, and the script `one_401_leaves_no_next_token.py`.
+**Test.** `TestA401ThatNoTokenMendsLeavesTheQuotaToOthers`, `TestAnOld401DoesNotDelayTheRenewalOfARevokedToken`, and the script `one_401_leaves_no_next_token.py`.
 
 **Cost.** A service that has rejected every token recovers that much later. Such a request still uses about 35 tokens in its first day, on each gateway.

@@ -175,3 +175,18 @@ func TestA401ThatNoTokenMendsLeavesTheQuotaToOthers(t *testing.T) {
 		}
 	})
 }
+
+// The first 401's request was finished by another gateway.
+func TestAnOld401DoesNotDelayTheRenewalOfARevokedToken(t *testing.T) {
+	withProvider(t, func(p *provider, use func(int) string) {
+		use(401)
+		for range 3 * 60 {
+			time.Sleep(time.Minute)
+			token, _ := p.Token(context.Background(), time.Now().Add(time.Second))
+			p.Answered(Request{Endpoint: new(catalog.Request)}, token, 200)
+		}
+		if revoked := use(401); use(200) == revoked {
+			t.Errorf("token %s is used again", revoked)
+		}
+	})
+}

@@ -15,6 +15,8 @@ import (
 const (
 	leastPauseInVain = 30 * time.Second
 	maxRejections    = 4096
+	// rejectionLife ends the memory of a request that is no longer being tried here.
+	rejectionLife = 5 * time.Minute
 )
 
 // Request names a request across its tries.
@@ -34,8 +36,8 @@ func WithRequest(ctx context.Context, r Request) context.Context {
 type rejections map[Request]rejection
 
 type rejection struct {
-	token *Token
-	at    time.Time
+	token        *Token
+	at, repeated time.Time
 }
 
 // note takes a 401, and returns how old its token must be for a renewal to be worth trying.
@@ -44,11 +46,15 @@ func (all *rejections) note(r Request, token *Token) (age time.Duration) {
 		*all = rejections{}
 	}
 	for _, name := range []Request{r, {Endpoint: r.Endpoint}} {
-		if first, found := (*all)[name]; !found {
-			(*all)[name] = rejection{token, time.Now()}
-		} else if first.token != token {
+		first := (*all)[name]
+		if time.Since(first.repeated) > rejectionLife {
+			first = rejection{token: token, at: time.Now()}
+		}
+		if first.token != token {
 			age = max(age, leastPauseInVain, time.Since(first.at)/4)
 		}
+		first.repeated = time.Now()
+		(*all)[name] = first
 	}
 	return age
 }
