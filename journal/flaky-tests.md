@@ -183,3 +183,14 @@ A lease that is lost later, after the charge, would still fail it.
 `test_conversations_side_by_side_are_told_apart_though_their_calls_have_one_id` once aborted on a starved machine, with "the result of buy was replaced". **The adapter was wrong.**
 If both calls had ended before either model was asked again, one conversation's result was taken for the other's, reworded. A result now belongs to the call in its own conversation.
 The test waits for both calls, so it always has that order.
+
+## Two tests that needed a quick host
+
+Both failed in one run of CI, on a host that was about twice as slow as usual. Both failures were then reproduced, and **both tests were wrong.**
+
+`TestAllThatAListedStandbyLacksIsNamedHoweverFarItLags` logs, loses and replays 818 commits of 60 kB. That takes 42 s, and under the race detector 323 to 770 s, of which half is spent in the kernel.
+The replay alone then outlasts the minute that the tests give one request. `sluice replay` has no such limit. The test is now built only without the detector, like the others that copy that much, and its text is unchanged. Smaller replays still run under the detector.
+
+`recalled_verdicts_crash.py` must get 200 commits into a lane whose database is locked. A lane takes nobody once it has been silent for `repair_queue`, so the script had 3 s for that, and on a quarter of a core only 33 to 49 got in.
+Our first guess was its wait, which counted open workflows. That was wrong too, but mending it changed nothing. The script now sets `repair_queue` to a minute, and waits until all 200 wait for a verdict.
+On a quarter of a core its set-up failed in 8 of 8 runs before, and in 1 of 12 after, for a reason that we did not find. With the fix of [its bug](bugs/verdicts-too-large.md) taken out, it still shows the panic.
