@@ -51,7 +51,7 @@ Now every write is followed to all that it fires, and only a single insert or ad
 - **Its own row.** A trigger's update of the row that fired it is part of the first write, so an insert stays an insert.
 - **An add.** `SET n = n + NEW.n` is one.
 
-Would it be smaller and safer to ask PostgreSQL what a write has really changed? These were weighed, and not built.
+Would it be smaller and safer to ask PostgreSQL what a write has really changed? Only for [a cascade](bugs/delete-fails-for-an-unrelated-get.md), where a row is either gone or not. The general forms were weighed, and not built.
 
 | ask | why not |
 | --- | --- |
@@ -72,6 +72,7 @@ Two kinds of write to a new key still fail once the read has changed, because tw
 
 - An insert and an add are known by their text. A trigger in C is taken to write no table.
 - A count, or a total with no parameters, is no row's value. So a put of a missing key may follow it, though that row may have been in the total. An `INSERT` could store the same.
+- A row that outlasts a delete's rehearsal is taken to outlast the delete. A rival may move it under that parent in between, as it may with no snapshot.
 - A run's own read is of the written row if their resources say so.
 
 ## Cost

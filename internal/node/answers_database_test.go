@@ -327,6 +327,9 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 		{"cents", "get_wallet", "put_wallet", true},
 		{"cents", "get_wallet", "set_cents", true},
 		{"get_wallet", "get_wallet", "set_cents", true},
+		{"get_wallet", "", "drop_owner eve", true},
+		{"get_wallet", "", "expel eve", true},
+		{"get_wallet", "", "expel", false},
 		{"cents", "", "quote", false},
 		{"everyone", "", "quote", false},
 		{"get_wallet", "", "quote_by_view", false},
@@ -354,7 +357,7 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 			t.Log(story, rival)
 			name := fmt.Sprint("w", i, "-", rival)
 			db.Run(t, "INSERT INTO wallets VALUES ('"+name+"bob', 100, 'EUR'), ('"+name+"eve', 0, 'EUR')")
-			db.Run(t, "INSERT INTO owners VALUES ('"+name+"bob'); UPDATE wallets SET owner = id WHERE id = '"+name+"bob'")
+			db.Run(t, "INSERT INTO owners VALUES ('"+name+"bob'), ('"+name+"eve'); UPDATE wallets SET owner = id WHERE id IN ('"+name+"bob', '"+name+"eve')")
 			about := func(call string) (tool, arguments string) {
 				tool, id, _ := strings.Cut(call, " ")
 				return tool, "{'other':'" + name + "eve','id':'" + name + cmp.Or(id, "bob") + "'" + walletRow

@@ -1,6 +1,6 @@
 # delete-fails-for-an-unrelated-get: a delete fails for a snapshot's get of a row that it cannot reach
 
-**Open.** Found by a model that tested the core from outside.
+**Fixed.** Found by a model that tested the core from outside.
 
 ## How it showed
 
@@ -12,8 +12,17 @@ N2.
 
 ## Cause
 
-In gateway/run/independent.go, `needsTables` is true for every delete. `cascadesInto` judges by table, and takes a trigger that notifies to reach all tables.
+A cascade was judged by its table, and a trigger that notifies was taken to reach all tables.
+
+## Fix
+
+A trigger is judged by its body, and a foreign key [fixes its columns](../unchanged-since-the-snapshot.md#every-write-is-followed). But a `get` need not show to which parent its row belongs.
+So once that row has changed, the database rehearses the run's writes up to the delete. If the row is still there, the delete commits.
+
+## Cost
+
+One rehearsal for each such delete and changed row, only where the delete used to fail.
 
 ## Tests
 
-The script is internal/lab/repro/scripts/record/delete_fails_for_an_unrelated_get.py.
+`TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, and the script `delete_fails_for_an_unrelated_get.py`.

@@ -12,6 +12,7 @@ type Cells struct {
 	Shown []string // of a read: the columns that its result has
 	Total bool     // of a read: its result is no single row's value
 	Cause Cause    // of a write
+	Gone  bool     // of a write: it deletes these rows, and inserts none into their table
 }
 
 // Cause is how a write comes to overwrite some cells. If that takes several steps, the last of their causes in this list counts.

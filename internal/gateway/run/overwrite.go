@@ -117,6 +117,6 @@ func (t *Attempt) unread(c *Call, resources ...string) (parts []*wire.OpaqueRead
 // mayOnlyInsert reports whether c overwrites a record that a snapshot's SQL may have shown, and nothing proves that unchanged. It is unfit if that record exists.
 func (t *Attempt) mayOnlyInsert(c *Call) bool {
 	return slices.ContainsFunc(t.restedOn, func(read *snapshotRead) bool {
-		return read.state != unchanged && t.mayOverwriteRows(c) && t.mayRestOn(c, read)
+		return (read.state == beforeInserts || read.state == outdated) && t.mayOverwriteRows(c) && t.mayRestOn(c, read)
 	})
 }

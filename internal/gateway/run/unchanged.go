@@ -20,6 +20,8 @@ const (
 	beforeInserts readState = iota
 	// unchanged has found the same, and is among the lane's steps.
 	unchanged
+	// spared has found something else, in a record that only a cascade could have reached. A rehearsal shows that none does.
+	spared
 	// outdated has found something else, or cannot be made again.
 	outdated
 )
@@ -84,10 +86,26 @@ func (t *Attempt) stateOf(ctx context.Context, read *snapshotRead, writes []*Cal
 	if _, fromService := errors.AsType[readFailure](err); fromService {
 		return outdated, nil
 	}
-	if found, known := t.foundBy(read.Call); !known || found != read.seen.found {
+	switch found, known := t.foundBy(read.Call); {
+	case known && found == read.seen.found:
+		return unchanged, nil
+	case err != nil:
 		return outdated, err
+	case read.Op != nil && !slices.ContainsFunc(writes, func(c *Call) bool { return !t.cascadeSpares(ctx, c, read) }):
+		return spared, nil
 	}
-	return unchanged, nil
+	return outdated, nil
+}
+
+// cascadeSpares asks the database whether a read's record outlasts a delete, since no text says to which parent that belongs.
+func (t *Attempt) cascadeSpares(ctx context.Context, c *Call, read *snapshotRead) bool {
+	if !c.Tool.InLane() || slices.ContainsFunc(t.restingRows(c, read), func(r rows) bool { return r.Cause != driver.Swept || !r.Gone }) {
+		return false
+	}
+	steps := t.rehearsalOf(&Call{Call: read.Call.Call, index: c.index + 1})
+	var value []byte
+	t.unlocked(func() { value, _, _ = t.runner.Relay.Rehearse(ctx, c.Tool.Service, steps) })
+	return len(value) > 0
 }
 
 // mayValidate is false if a reversible statement may have hidden a change already, or the run cannot have the read's database decide.

@@ -69,14 +69,20 @@ func statementLike(tool *catalog.Tool) string {
 
 // cellsOverwritten leaves out inserts and adds, but not what they fire.
 func (s *sources) cellsOverwritten(statement code) (all []driver.Cells) {
-	s.eachWrite(statement, write{}, func(w write) {
+	var writes []write
+	s.eachWrite(statement, write{}, func(w write) { writes = append(writes, w) })
+	for _, w := range writes {
+		refills := func(other write) bool {
+			return other.Verb == sqltext.Insert && other.table != nil && other.table.Root == w.table.Root
+		}
 		switch {
 		case w.table == nil:
 			all = append(all, driver.Cells{Cause: w.cause})
 		case !w.adds && w.table.View == "":
-			all = append(all, driver.Cells{Table: w.table.Root, Columns: w.columns, Fixed: w.fixed, Cause: w.cause})
+			gone := w.Verb == sqltext.Delete && !slices.ContainsFunc(writes, refills)
+			all = append(all, driver.Cells{Table: w.table.Root, Columns: w.columns, Fixed: w.fixed, Cause: w.cause, Gone: gone})
 		}
-	})
+	}
 	return all
 }
 
