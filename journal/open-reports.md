@@ -13,7 +13,6 @@ One thing was seen and not traced. A `get` was twice repaired to an outdated val
 | name | what is reported |
 | --- | --- |
 | [two-databases-meets-deadlines](bugs/unnamed-rows-convoy.md) | On a busy host, nothing accounted for 57 deadlines among the 16,752 workflows of the trial `two_databases` |
-| [refusing-carrier-collapses](bugs/refusing-carrier-collapses.md) | Its fix has yet to be timed at 1,000 orders a second on a quiet machine |
 | real-day-collapses, peak-day-collapses | [A host that is short of CPU](bugs/overfull-database-collapses.md#what-is-not-shown) commits less when it is offered more. The peak day has not been run again |
 | result-collector-thrashes, sick-gateway-unexplained-stall | Starved nodes waste work, or stall |
 

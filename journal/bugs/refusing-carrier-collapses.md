@@ -29,6 +29,14 @@ The indexes had stopped growing after three of 30 rounds, each of 60,000 entries
 
 Those cores do not carry a scale of 0.33: the median was 8.5 s in 0.3.0, and 4.9 and 22 s with the fix.
 
+On a 32-core VM that ran nothing else, ae0300e5 and d4190cd4 then ran at that scale in turn, with fresh seeds. No run had a violation, or waited for its host for more than 2 core-seconds.
+
+| | 0.3.0 | with the fix |
+| --- | --- | --- |
+| median added wait, ms | 107, 102, 101 | 157, 142, 135 |
+| p99 | 268, 434, 141 | 350, 225, 236 |
+| the runtime's CPU for each commit, ms | 4.90, 4.64, 4.26 | 4.77, 4.52, 4.41 |
+
 **Wrong guesses.** We took the 39 log commands for each commit for a second loop, of runs that a full lane turns away. Over a whole collapsed run there were 10, against 7, and about one abort for every two workflows. That rule is unchanged.
 We also meant to skip the guard in rehearsals. But only the guard knows what another cluster's promise has read.
 
