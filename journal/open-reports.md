@@ -60,4 +60,3 @@ Their entries have the details. None has a test.
 | of | what remains |
 | --- | --- |
 | [two-booked-checks-wait-for-each-other](bugs/two-booked-checks-wait-for-each-other.md) | By reading, a trigger that updates a row only in the second pass can cause the same wait |
-| [purchase-waits-behind-its-own-writes](bugs/purchase-waits-behind-its-own-writes.md) | Fourteen quick writes before a purchase are refused, which 0.3.0 committed |

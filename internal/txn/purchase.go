@@ -22,6 +22,7 @@ import (
 // A seal joins a backlog only if its purchases would be answered in the first half of their holds' lifetimes, even if every request took
 // its whole time-out. With no backlog it has nothing to wait for, and passes at any time in that half: a repair would only take as long again.
 // The rest of the lifetime is the allowance for outages. Package outbox/hold takes over if that is not enough.
+// A purchase that follows too many of its own writes for that half commits only with no backlog, and on a hold that outlasts all their time-outs.
 
 // purchasesQueue starts the names of the queues in which seals wait for that.
 const purchasesQueue = "(purchases) "
@@ -39,7 +40,7 @@ func purchasesOf(seal *wire.Seal) iter.Seq[*wire.Held] {
 // tooManyPurchases says why a seal could outlast a hold by its own requests alone.
 func (m *Machine) tooManyPurchases(t *attempts.Attempt, seal *wire.Seal) *api.Error {
 	for held := range purchasesOf(seal) {
-		if hold, ms := t.PendingCall(held.Hold), held.LeadMs+held.RequestMs; hold != nil && ms >= hold.FreshForMs {
+		if hold, ms := t.PendingCall(held.Hold), held.LeadMs+held.RequestMs; hold != nil && ms >= hold.FreshForMs && !attempts.NeedsYoungHold(held, hold.Message()) {
 			if !m.blamesLeadingWrites() {
 				return level4TooManyPurchases(t.Id.Workflow, held, ms, hold.FreshForMs, hold.Tool)
 			}
@@ -188,8 +189,8 @@ func (m *Machine) isFailing(owed *wire.Purchases, held *wire.Held, lifetimeMs in
 // withdrawalTime returns the time of day from which a relay must hand back an intent that it cannot deliver, or 0: see tendHolds.
 func (m *Machine) withdrawalTime(t *attempts.Attempt, seal *wire.Seal) (wallMs int64) {
 	for held := range purchasesOf(seal) {
-		halfLife := t.HoldExpiry(held, m.log) - t.PendingCall(held.Hold).FreshForMs
-		wallMs = min(cmp.Or(wallMs, halfLife), halfLife)
+		old := t.HoldGrowsOld(held, seal, m.log)
+		wallMs = min(cmp.Or(wallMs, old), old)
 	}
 	return wallMs
 }

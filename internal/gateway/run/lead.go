@@ -1,6 +1,7 @@
 package run
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -30,12 +31,19 @@ func (t *Attempt) timePurchases(seal *wire.Seal) {
 		return
 	}
 	writes := t.leadingWrites(seal, first)
-	var purchasesMs int64
+	var purchasesMs, timeoutsMs int64
 	permits := permitCounts{}
 	for _, held := range seal.Held {
-		if c := t.calls[held.Index]; held.IsPurchase() {
-			held.LeadMs = t.leadMs(c, writes) + max(purchasesMs, permits.takeMs(c.Tool.Service, held.RateKey))
-			purchasesMs += held.RequestMs
+		if !held.IsPurchase() {
+			continue
+		}
+		c := t.calls[held.Index]
+		permitMs := permits.takeMs(c.Tool.Service, held.RateKey)
+		held.LeadMs = t.leadMs(writes, longestAllowance(c)) + max(purchasesMs, permitMs)
+		purchasesMs += held.RequestMs
+		timeoutsMs += c.Tool.Service.Timeout.Milliseconds()
+		if len(writes) > 1 && t.runner.marksLeadingWrites() {
+			held.SlowestMs = t.leadMs(writes, math.MaxInt64) + timeoutsMs + permitMs
 		}
 	}
 	if !t.runner.marksLeadingWrites() {
@@ -71,13 +79,14 @@ func (t *Attempt) leadingWrites(seal *wire.Seal, first int) (writes []leadingWri
 
 // leadMs returns how long the run's decider and its leading writes may take. Chained writes go one after another,
 // and the others side by side, as far as their service's concurrency allows. The decider and the slowest write share one allowance.
-func (t *Attempt) leadMs(purchase *Call, writes []leadingWrite) int64 {
+func (t *Attempt) leadMs(writes []leadingWrite, longest time.Duration) int64 {
+	countedMs := func(timeout time.Duration) int64 { return min(timeout, longest).Milliseconds() }
 	var slowest time.Duration
 	var chainMs, besideMs, permitsMs int64
 	beside, permits := map[*catalog.Service]int{}, permitCounts{}
 	for _, w := range writes {
 		slowest = max(slowest, w.service.Timeout)
-		requestMs := allowanceMs(purchase, w.service.Timeout)
+		requestMs := countedMs(w.service.Timeout)
 		if w.held.GetChained() {
 			chainMs += requestMs
 		} else {
@@ -86,7 +95,7 @@ func (t *Attempt) leadMs(purchase *Call, writes []leadingWrite) int64 {
 		}
 		permitsMs = max(permitsMs, permits.takeMs(w.service, w.rateKey)+requestMs)
 	}
-	return allowanceMs(purchase, t.decidersTimeout()+slowest) + max(chainMs, besideMs, permitsMs) - allowanceMs(purchase, slowest)
+	return countedMs(t.decidersTimeout()+slowest) + max(chainMs, besideMs, permitsMs) - countedMs(slowest)
 }
 
 // permitCounts counts a run's requests under each rate.

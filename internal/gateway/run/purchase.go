@@ -97,8 +97,10 @@ func (t *Attempt) describePurchase(held *wire.Held, c *Call) {
 
 // allowanceMs counts a time-out as no more than a sixth of a purchase's lifetime, so that a long one cannot make every hold useless.
 func allowanceMs(purchase *Call, timeout time.Duration) int64 {
-	return min(timeout, purchase.Tool.Hold.Lifetime/6).Milliseconds()
+	return min(timeout, longestAllowance(purchase)).Milliseconds()
 }
+
+func longestAllowance(purchase *Call) time.Duration { return purchase.Tool.Hold.Lifetime / 6 }
 
 // asHolder lets an attempt that has made a hold at a service pass those that have none, under that service's rate.
 // It cannot keep them out for ever, since each holder was once one of them.

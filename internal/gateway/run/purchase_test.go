@@ -197,6 +197,26 @@ func TestAWorkflowWhoseOwnWritesCouldOutlastItsHoldIsRefusedBeforeItCommits(t *t
 	}
 }
 
+// Each note may take 10 s, and the hold lasts for 300.
+func TestManyWritesBeforeAPurchaseCommitOnAHoldThatIsSureToOutlastThem(t *testing.T) {
+	for _, c := range []struct {
+		notes  int
+		thinks time.Duration
+		end    string
+	}{{14, 0, "COMMITTED"}, {24, 0, "COMMITTED"}, {24, 55 * time.Second, "REPAIR"}, {30, 0, "ABORTED INVALID"}} {
+		onRig(t, strings.Replace(hallTools, `"1h"`, `"5m", late_undo = "send"`, 1), func(r *rig) {
+			r.pass(time.Second) // a hold is not dated by a clock that stands at 0
+			a := r.begin("a")
+			for n := range c.notes {
+				a.call("note", "ann", n)
+			}
+			a.call("buy", 9, 0)
+			r.pass(c.thinks)
+			r.want(fmt.Sprint(c), a.commit(), c.end)
+		})
+	}
+}
+
 func TestAnOrdersSecondHoldPassesARushOfFirstOnesUnderARate(t *testing.T) {
 	const service = "[services.company]\n"
 	tools := strings.Replace(hallTools, `"1h"`, `"16s", late_undo = "send"`, 1)

@@ -5625,6 +5625,7 @@ type Held struct {
 	ClockErrorMs  int64  `protobuf:"varint,1022,opt,name=clock_error_ms,json=clockErrorMs,proto3" json:"clock_error_ms,omitempty"` // of its hold's service
 	RateKey       uint64 `protobuf:"fixed64,1602,opt,name=rate_key,json=rateKey,proto3" json:"rate_key,omitempty"`                 // as AskPermit.key
 	LeadingMs     int64  `protobuf:"varint,7500,opt,name=leading_ms,json=leadingMs,proto3" json:"leading_ms,omitempty"`            // unless 0, a purchase of its run follows it, and one request to its service may take so long. It has a rate_key too
+	SlowestMs     int64  `protobuf:"varint,7501,opt,name=slowest_ms,json=slowestMs,proto3" json:"slowest_ms,omitempty"`            // of a purchase that follows several writes, from level 5: lead_ms and request_ms, with no time-out counted for less than it is
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5788,6 +5789,13 @@ func (x *Held) GetRateKey() uint64 {
 func (x *Held) GetLeadingMs() int64 {
 	if x != nil {
 		return x.LeadingMs
+	}
+	return 0
+}
+
+func (x *Held) GetSlowestMs() int64 {
+	if x != nil {
+		return x.SlowestMs
 	}
 	return 0
 }
@@ -12802,7 +12810,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06DELETE\x10\x03\x12\a\n" +
 	"\x03ADD\x10\x04B\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\xc9\x04\n" +
+	"\x04_max\"\xe9\x04\n" +
 	"\x04Held\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1c\n" +
@@ -12827,7 +12835,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x0eclock_error_ms\x18\xfe\a \x01(\x03R\fclockErrorMs\x12\x1a\n" +
 	"\brate_key\x18\xc2\f \x01(\x06R\arateKey\x12\x1e\n" +
 	"\n" +
-	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\"\xb4\x04\n" +
+	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\x12\x1e\n" +
+	"\n" +
+	"slowest_ms\x18\xcd: \x01(\x03R\tslowestMs\"\xb4\x04\n" +
 	"\x05Stale\x12\x1e\n" +
 	"\n" +
 	"had_claims\x18\xf0\x01 \x01(\bR\thadClaims\x12-\n" +

@@ -6219,6 +6219,15 @@ func (m *Held) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SlowestMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowestMs))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xd4
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.LeadingMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeadingMs))
 		i--
@@ -15944,6 +15953,9 @@ func (m *Held) SizeVT() (n int) {
 	}
 	if m.LeadingMs != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.LeadingMs))
+	}
+	if m.SlowestMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.SlowestMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -32673,6 +32685,25 @@ func (m *Held) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeadingMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7501:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowestMs", wireType)
+			}
+			m.SlowestMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SlowestMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

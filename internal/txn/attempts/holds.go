@@ -12,11 +12,37 @@ import (
 // commit, the customer would be charged, and the purchase would find no seat.
 func (t *Attempt) AgedHolds(seal *wire.Seal, log *cluster.State) (effects []uint64) {
 	for _, id := range seal.PendingCalls {
-		if p := t.PendingCall(id).Message(); p.GetFreshForMs() != 0 && (ageMs(p, log) >= p.FreshForMs || p.StandIn != 0) {
+		if p := t.PendingCall(id).Message(); p.GetFreshForMs() != 0 && (ageMs(p, log) >= oldAtMs(p, seal) || p.StandIn != 0) {
 			effects = append(effects, id)
 		}
 	}
 	return effects
+}
+
+// oldAtMs returns the age from which no commit may rest on a hold: half of its lifetime, or less if its purchase may need more than the other half.
+func oldAtMs(hold *wire.PendingCall, seal *wire.Seal) int64 {
+	for _, held := range seal.Held {
+		if held.Hold == hold.Effect && NeedsYoungHold(held, hold) {
+			return min(hold.FreshForMs, spareMs(held, hold))
+		}
+	}
+	return hold.FreshForMs
+}
+
+// HoldGrowsOld returns the time of day from which no commit may rest on a purchase's hold.
+func (t *Attempt) HoldGrowsOld(purchase *wire.Held, seal *wire.Seal, log *cluster.State) int64 {
+	hold := t.PendingCall(purchase.Hold).Message()
+	return log.WallMs - ageMs(hold, log) + oldAtMs(hold, seal)
+}
+
+// NeedsYoungHold reports whether a purchase follows too many writes for half of its hold's lifetime, and yet
+// is sure to be answered in time if it commits in the first seventh. A shorter span could pass in every repair.
+func NeedsYoungHold(purchase *wire.Held, hold *wire.PendingCall) bool {
+	return purchase.LeadMs+purchase.RequestMs >= hold.FreshForMs && purchase.SlowestMs != 0 && spareMs(purchase, hold) >= 2*hold.FreshForMs/7
+}
+
+func spareMs(purchase *wire.Held, hold *wire.PendingCall) int64 {
+	return 2*hold.FreshForMs - purchase.ClockErrorMs - purchase.SlowestMs
 }
 
 // FreshMs returns what is left of the first half of the lifetime of a purchase's hold.
