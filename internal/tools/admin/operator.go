@@ -121,14 +121,11 @@ func (o *Operator) openAttempts(ctx context.Context, id string) (*api.ListWorkfl
 }
 
 // Abort aborts every open attempt of a workflow, and fails its submission if it has one. It is an error if there is
-// no attempt, or if the workflow commits first.
+// neither, or if the workflow commits first.
 func (o *Operator) Abort(ctx context.Context, id, reason string) error {
 	list, err := o.openAttempts(ctx, id)
 	if err != nil {
 		return err
-	}
-	if len(list.Workflows) == 0 {
-		return errors.Join(o.Outcome(ctx, id), fmt.Errorf("the log has no open attempt of %q to abort", id))
 	}
 	var missed error
 	for _, w := range list.Workflows {
@@ -146,13 +143,18 @@ func (o *Operator) Abort(ctx context.Context, id, reason string) error {
 			missed = fmt.Errorf("attempt %d of %q had ended for another reason, so its caller may try it again: repeat this command", w.Attempt, id)
 		}
 	}
-	// An attempt that was listed may have ended by itself since, and then its submission would start another.
+	// A submission may have no attempt yet, or one that the log has not heard of, or one that has ended by itself since it was listed.
 	s, err := o.sluice.Steer(ctx, &api.SteerRequest{Workflow: id, Action: api.SteerRequest_CANCEL, Reason: reason, InBulk: true})
 	switch {
-	case status.Code(err) == codes.NotFound: // it was not submitted
+	case status.Code(err) == codes.NotFound && len(list.Workflows) == 0:
+		return errors.Join(o.Outcome(ctx, id), fmt.Errorf("%q is not submitted, and the log has no open attempt of it to abort. "+
+			"One that has only read or held calls is not in the log, and can still commit: stop it in its caller", id))
+	case status.Code(err) == codes.NotFound:
 		return missed
 	case s.GetState() == api.Submission_COMMITTED:
 		return fmt.Errorf("%q committed before it could be aborted", id)
+	case len(list.Workflows) == 0:
+		return o.showSubmission(s, err)
 	}
 	return err
 }

@@ -169,6 +169,14 @@ w committed at epoch 8, with the result null
 		}, false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
 w aborted (attempt 0, LEASE_LOST): it is lost
 [{"workflow":"w","attempt":1,"reason":"r","stepless":false}] attempt 1 of "w" had ended for another reason, so its caller may try it again: repeat this command`},
+		{"abort fails a submission that has no attempt in the log", map[string]string{"Steer": `workflow:"w" state:FAILED outcome{state:ABORTED error{code:FAILED message:"cancelled: r"}}`},
+			false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
+w has failed: cancelled: r
+[] <nil>`},
+		{"abort finds neither an attempt nor a submission", map[string]string{"Steer": "NOT_FOUND"},
+			false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
+w is unknown: it has not begun, has only read so far, or is older than outcomes are kept.
+[] "w" is not submitted, and the log has no open attempt of it to abort. One that has only read or held calls is not in the log, and can still commit: stop it in its caller`},
 		{"abort needs an id", map[string]string{"ListWorkflows": twoAttempts}, false, func(o op) error { return o.Abort(ctx, "", "") }, `
 [] the workflow id is empty`},
 		{"tools", map[string]string{"ListTools": `tools{name:"get" tier:"read" description:"Read." schema_json:'{"properties":{"key":{},"at":{}},"required":["key"]}'}`},

@@ -1,0 +1,15 @@
+# abort-misses-a-submission: `sluice abort` refuses a submitted workflow that has no attempt in the log
+
+**Fixed.** Found by a model that tested the operator's tools from outside.
+
+**How it showed.** `sluice abort` of a delayed workflow, or of a running one that had only held calls, answered "the log has no open attempt". The workflow then committed. The runbook says that an abort fails a submitted workflow for good (N114).
+
+**Cause.** `Operator.Abort` cancels the submission last, and returned before that if it had listed no attempt.
+
+**Fix.** It goes on to the cancellation, and shows what came of it. It fails only if the id is neither open nor submitted.
+
+**What remains.** An attempt that is run directly, and has only read or held calls, is known only to its gateway. It holds nobody up, and the command cannot name it. The command fails, and now says that such an attempt can still commit.
+
+**Tests.** `abort_misses_a_submission.py` fails without the fix. `TestCommands` has the two answers.
+
+**Cost.** None. A second abort of a submission that has failed now succeeds, as a second cancellation does.
