@@ -20,6 +20,9 @@ func (c *Catalog) CheckStatedButTraces(name string) error {
 	return reportUnstated(name, slices.DeleteFunc(c.unstated(), isNew))
 }
 
+// StatesTrace reports whether a tool has undo_leaves_trace.
+func (t *Tool) StatesTrace() bool { return t.statesTrace }
+
 // ErasingTools returns the reversible tools that say undo_leaves_trace = false.
 func (c *Catalog) ErasingTools() *wire.ErasingTools {
 	erasing := &wire.ErasingTools{}

@@ -242,6 +242,9 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 	if completion := t.completionOf(c); completion != nil {
 		return t.fillDefaults(ctx, c, completion)
 	}
+	if t.runner.awaitsStatement(c.reversible.Tool) {
+		return t.awaitConfiguration(ctx, t.runner.View.LatestVersion())
+	}
 	if reason := t.afterFailedRead(t.calls[:c.index]); reason != nil && t.id.Grant != 0 {
 		return cmp.Or(t.giveUp(ctx, recurring{reason}), errDecided)
 	} else if reason != nil {

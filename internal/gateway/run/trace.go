@@ -85,7 +85,7 @@ func (t *Attempt) describeTrace(c *Call, logCall *wire.LogCall) {
 		p.LeavesTrace = tool.DeclaresTrace()
 		return
 	}
-	p.DescribesTrace, p.LeavesTrace = true, tool.UndoLeavesTrace
+	p.DescribesTrace, p.LeavesTrace = true, t.runner.leavesTrace(tool)
 	if p.LeavesTrace {
 		undo := c.reversible.DescribeUndo()
 		p.UndoDigest, p.UndoPaths = undo.Rest, undo.ResultPaths

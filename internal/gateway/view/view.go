@@ -29,9 +29,9 @@ type View struct {
 // Hear takes the leader's reply to a heartbeat.
 func (v *View) Hear(reply *wire.Reply) {
 	v.clockUs.Store(reply.ClockUs)
+	v.version.Store(reply.ConfigurationVersion) // whoever sees a new level must see the version that came before it
 	v.status.Store(reply.Status)
 	v.closedLanes.Store(new(reply.ClosedLanes))
-	v.version.Store(reply.ConfigurationVersion)
 }
 
 // Answered notes that the leader has answered a heartbeat that was sent at a time.
