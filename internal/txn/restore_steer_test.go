@@ -65,3 +65,18 @@ func TestASubmissionThatIsParkedAgainMayStillHaveCommitted(t *testing.T) {
 		}
 	}
 }
+
+func TestDoneEndsARestoredStageWhoseCancellationIsRefused(t *testing.T) {
+	w := newWorld(t)
+	w.playSeam("grant w", "take w slots=0", "p: hold carrier/1 is=irreversible", "p: submits booked after=EFFECTS", "p: seal", "refuse e1")
+	w.playSeam("back-up-orderer", "restore-orderer", "tick 200ms")
+	if err := w.logSteer(&api.SteerRequest{Workflow: "booked", Action: api.SteerRequest_CANCEL}); !strings.Contains(err.GetMessage(), "parked instead") {
+		t.Fatalf("its cancellation: %v", err)
+	}
+	if err := w.logSteer(&api.SteerRequest{Workflow: "booked", Action: api.SteerRequest_DONE, ResultJson: "7"}); err != nil {
+		t.Fatal(err)
+	}
+	if got := w.playSeam("retry booked", "grant v", "take v"); strings.Contains(got, "is given") {
+		t.Errorf("it runs again:\n%s", got)
+	}
+}

@@ -150,6 +150,15 @@ def collect(c: Cluster, ids: set[str]) -> None:
         list(pool.map(lambda id: send(c, "GetOutcome", workflow=id), ids))
 
 
+def end_what_has_run(c: Cluster, ids: set[str]) -> None:
+    """Says of each how it ended in the lost history. `retry-all` would repeat any for which that word is refused."""
+    results = {e["request"]["workflow"]: e["answer"].get("result") for e in recorded(c, "GetOutcome")}
+    for id in sorted(ids):
+        word = {"action": "DONE", "result": results[id]} if results.get(id) else {"action": "CANCEL"}
+        answer = c.insist("Steer", PATIENCE, workflow=id, **word)
+        c.judge(DRAINS, answer.get("state") == ("COMMITTED" if results.get(id) else "FAILED"), [id, word, answer])
+
+
 def settle_restore(c: Cluster, lingering: set[str]) -> None:
     """Does as docs/stages.md says, but lets the workers in first, so that they can repeat whatever is not parked."""
     c.start(*c.workers)
@@ -167,8 +176,7 @@ def settle_restore(c: Cluster, lingering: set[str]) -> None:
     c.judge(PARKS, until(lambda: not unparked(), PATIENCE, 0.5), unparked())
     c.log("settling")
     c.insist("Resolve", action="RESEND", service="carrier")
-    for id in restored - lingering:
-        c.insist("Steer", workflow=id, action="CANCEL")
+    end_what_has_run(c, restored - lingering)
     c.judge(PARKS, *c.cli("submissions", "retry-all", "--gateway", c.address("g1")))
     c.judge(DRAINS, until(lambda: not submissions(c), PATIENCE, 0.5), submissions(c))
     until(lambda: lingering & restored <= {event["id"] for event in recorded(c, "received")}, PATIENCE, 1)
