@@ -22,10 +22,6 @@ Models that tested 79299325 from outside saw each of these once, on a busy host.
 
 | where | what is reported |
 | --- | --- |
-| the outside check's trial `stages`, seed 664322 | Two bookings took effect twice across a restore. The harness's operator may be at fault |
-| its trial `upgrade`, same seed | One workflow repeated its calls about 883 times and never drained. Five calls were never undone, two final values differed from the replay, and nothing explained 1,105 deadlines |
-| its trial `sick`, same seed | Four workflows never drained |
-| `sluice abort` (N114) | It refused delayed and running workflows that had no logged attempt, and they then committed |
 | a collection's approval (N80) | A worker can shorten it to 1 s |
 | [mcp-aborted-then-commits](bugs/mcp-aborted-then-commits.md) | When both attempts' commits wait, the first reply to an abort omits "may still commit" |
 | `retry_for` | With 16 s, parking took 27 to 30 s |

@@ -2514,6 +2514,7 @@ type ClaimsRow struct {
 	StaleUnderAllClaims uint32                 `protobuf:"varint,8501,opt,name=stale_under_all_claims,json=staleUnderAllClaims,proto3" json:"stale_under_all_claims,omitempty"`
 	UnnamedUntilUs      int64                  `protobuf:"varint,9600,opt,name=unnamed_until_us,json=unnamedUntilUs,proto3" json:"unnamed_until_us,omitempty"` // see txn/claims/unnamed_share.go
 	UnnamedLapses       uint32                 `protobuf:"varint,9601,opt,name=unnamed_lapses,json=unnamedLapses,proto3" json:"unnamed_lapses,omitempty"`
+	UnnamedRetries      uint32                 `protobuf:"varint,9602,opt,name=unnamed_retries,json=unnamedRetries,proto3" json:"unnamed_retries,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -2663,6 +2664,13 @@ func (x *ClaimsRow) GetUnnamedUntilUs() int64 {
 func (x *ClaimsRow) GetUnnamedLapses() uint32 {
 	if x != nil {
 		return x.UnnamedLapses
+	}
+	return 0
+}
+
+func (x *ClaimsRow) GetUnnamedRetries() uint32 {
+	if x != nil {
+		return x.UnnamedRetries
 	}
 	return 0
 }
@@ -7020,7 +7028,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06ending\x18\xda\n" +
 	" \x01(\v2\x11.sluice.v1.EndingR\x06ending\x122\n" +
 	"\blistener\x18\xdb\n" +
-	" \x01(\v2\x15.sluice.wire.ListenerR\blistener\"\xf8\x04\n" +
+	" \x01(\v2\x15.sluice.wire.ListenerR\blistener\"\xa2\x05\n" +
 	"\tClaimsRow\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12(\n" +
 	"\x05scope\x18\x02 \x03(\v2\x12.sluice.wire.ClaimR\x05scope\x12*\n" +
@@ -7042,7 +7050,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x0estale_verdicts\x18\xb4B \x01(\rR\rstaleVerdicts\x124\n" +
 	"\x16stale_under_all_claims\x18\xb5B \x01(\rR\x13staleUnderAllClaims\x12)\n" +
 	"\x10unnamed_until_us\x18\x80K \x01(\x03R\x0eunnamedUntilUs\x12&\n" +
-	"\x0eunnamed_lapses\x18\x81K \x01(\rR\runnamedLapses\"~\n" +
+	"\x0eunnamed_lapses\x18\x81K \x01(\rR\runnamedLapses\x12(\n" +
+	"\x0funnamed_retries\x18\x82K \x01(\rR\x0eunnamedRetries\"~\n" +
 	"\vWideRestRow\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x19\n" +
 	"\bsince_us\x18\x02 \x01(\x03R\asinceUs\x12\x19\n" +

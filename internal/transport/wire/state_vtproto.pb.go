@@ -2371,6 +2371,15 @@ func (m *ClaimsRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnnamedRetries != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnnamedRetries))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.UnnamedLapses != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnnamedLapses))
 		i--
@@ -7314,6 +7323,9 @@ func (m *ClaimsRow) SizeVT() (n int) {
 	}
 	if m.UnnamedLapses != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.UnnamedLapses))
+	}
+	if m.UnnamedRetries != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.UnnamedRetries))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15161,6 +15173,25 @@ func (m *ClaimsRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnnamedLapses |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9602:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnnamedRetries", wireType)
+			}
+			m.UnnamedRetries = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnnamedRetries |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

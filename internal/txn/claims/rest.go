@@ -64,7 +64,11 @@ func (c *Table) raiseNeed(h *claimant) {
 // Rests reports whether a run with an estimate may not claim a resource now.
 func (c *Table) Rests(t *attempts.Attempt, resource string, estimateMs uint32) bool {
 	awaitsRests := c.needUs(t, estimateMs) > briefUs || c.starvesFor(t, resource)
-	return c.cameInRest(t, resource) && awaitsRests && !c.holdsOthersUp(t, resource) && !c.hasTurnOn(t, resource)
+	return awaitsRests && c.mustWaitOutRest(t, resource) && !c.hasTurnOn(t, resource)
+}
+
+func (c *Table) mustWaitOutRest(t *attempts.Attempt, resource string) bool {
+	return c.cameInRest(t, resource) && !c.holdsOthersUp(t, resource) && !c.retriesByName(t, resource)
 }
 
 // IsOwedATurn reports whether a stale seal is one that rests hold up. Once it is past them it must claim, whatever else it has to load. Otherwise:
@@ -167,7 +171,7 @@ func (c *Table) tendWaiter(h *claimant) {
 	switch t := h.attempt; {
 	case len(t.Waits) == 0 || t.HasIntent:
 		h.Wanted = ""
-	case !c.cameInRest(t, h.Wanted) || c.holdsOthersUp(t, h.Wanted):
+	case !c.mustWaitOutRest(t, h.Wanted):
 		h.Wanted = ""
 		c.Wake(t)
 	case slices.ContainsFunc(t.Waits, func(w *wire.Wait) bool { return w.Command.StopsClock }):
