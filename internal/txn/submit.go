@@ -231,7 +231,7 @@ func (m *Machine) steer(r *api.SteerRequest) *wire.Reply {
 	case api.SteerRequest_DONE:
 		return m.endAsCommitted(row, r.ResultJson)
 	case api.SteerRequest_RETRY:
-		m.submissions.RunNow(row, !r.InBulk)
+		return m.retrySubmission(row, r)
 	}
 	return &wire.Reply{Submission: m.submissions.Describe(row)}
 }

@@ -13,6 +13,7 @@ import (
 	"sluice/internal/txn/cluster"
 	"sluice/internal/txn/dispatch"
 	"sluice/internal/txn/record"
+	"sluice/internal/txn/submissions"
 )
 
 // This file tells package unconfirmed of the commits that a recovery cannot vouch for, and takes an operator's word on each.
@@ -79,7 +80,7 @@ func (m *Machine) noteIfUnconfirmed(t *attempts.Attempt, seal *wire.Seal) {
 		r.written[resource] = true
 	}
 	commit := &wire.OutcomeRow{Digest: t.Id.Digest, ExactDigest: t.Id.ExactDigest, Name: m.submittedName(t.Id)}
-	row := &wire.UnconfirmedRow{Workflow: c.Workflow, Commit: commit}
+	row := &wire.UnconfirmedRow{Workflow: c.Workflow, Commit: commit, Joins: m.submissions.JoinsOf(c.Workflow)}
 	for _, a := range seal.Records {
 		if a.Embedded && slices.ContainsFunc(a.Ops, record.Writes) {
 			before := m.embedded.Get(a.Base.Resource)
@@ -148,6 +149,21 @@ func (m *Machine) restsOnUnconfirmed(t *attempts.Attempt, seal *wire.Seal) *api.
 	return reason
 }
 
+// retrySubmission leaves a join parked while a commit of which it has heard may be taken back. Otherwise:
+//
+//	a recovery applies a child's commit, and parks its join     the join is retried, and mails a receipt
+//	the commit is given up, since its charge was refunded
+func (m *Machine) retrySubmission(row *submissions.Row, r *api.SteerRequest) *wire.Reply {
+	switch child := m.unconfirmed.HeardBy(row.Born); {
+	case child == "":
+		m.submissions.RunNow(row, !r.InBulk)
+	case !r.InBulk:
+		return cluster.Failure(api.Error_INVALID, "workflow %q has heard that %q committed, which a recovery has left in doubt. "+
+			"Resolve that first: see the parked effects", row.Workflow, child)
+	}
+	return &wire.Reply{Submission: m.submissions.Describe(row)}
+}
+
 func (m *Machine) isNotice(e *wire.Effect) bool {
 	return e.Service == noticeService && m.unconfirmed.Get(e.Workflow) != nil
 }
@@ -180,5 +196,6 @@ func (m *Machine) takeBack(row *wire.UnconfirmedRow) *api.Error {
 	failure.Outcome = &api.Outcome{State: api.Outcome_ABORTED, Epoch: m.log.Next(), Error: reason}
 	failure.ExpiresUs = m.log.ClockUs + m.log.Settings.OutcomeMemoryUs
 	m.dispatch.Remember(row.Workflow, failure)
+	m.submissions.TakeBack(row.Joins, reason.Message)
 	return nil
 }

@@ -3,10 +3,12 @@ package txn
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/table"
 )
 
 // recoverAfter plays the lines that a lone survivor has beyond its last confirmed entry, and returns the notices by their workflows.
@@ -15,7 +17,7 @@ func (w *world) recoverAfter(lines ...string) map[string]uint64 {
 	certain := survivor.EndConfirmed()
 	w.playSeam(lines...)
 	survivor.Recover(certain, 2, 3)
-	rows := maps.Clone(w.twinStore)
+	rows := table.Memory{}
 	checkpoint(survivor, rows)
 	w.machine, w.twin, w.twinStore, w.tainted = Load(maps.Clone(rows)), Load(rows), rows, true
 	w.playSeam("start-gateway 1")
@@ -72,4 +74,23 @@ func TestUnconfirmedCommitsAreTakenBackNewestFirst(t *testing.T) {
 		t.Errorf("the records are %s, want %s", values(), confirmed)
 	}
 	w.wantStory("FAILED", "a.2: seal")
+}
+
+func TestAJoinHearsWhatBecomesOfItsChildsUnconfirmedCommit(t *testing.T) {
+	for told, word := range map[string]api.ResolveRequest_Action{"DONE": api.ResolveRequest_DONE, "FAILED": api.ResolveRequest_GIVE_UP} {
+		t.Run(told, func(t *testing.T) {
+			w := newWorld(t)
+			w.playSeam("embed", "grant w", "take w slots=0", "p: submits child", "p: submits join after=CHILDREN children=child", "p: seal")
+			notices := w.recoverAfter("child: put kept/1 7", "child: seal")
+			if err := w.logSteer(&api.SteerRequest{Workflow: "join", Action: api.SteerRequest_RETRY, InBulk: true}); err != nil {
+				t.Errorf("a retry of all ends at the join: %v", err)
+			}
+			w.wantStory("INVALID", "retry join")
+			if got := w.playSeam("grant v", "take v"); strings.Contains(got, "is given") {
+				t.Fatalf("the join runs before its child is settled:\n%s", got)
+			}
+			w.resolve(notices["child"], word)
+			w.wantStory(told, "retry join")
+		})
+	}
 }

@@ -5549,6 +5549,7 @@ type UnconfirmedRow struct {
 	Workflow      string                  `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
 	Commit        *OutcomeRow             `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"` // only its digests and its name
 	Writes        []*UnconfirmedRow_Write `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
+	Joins         []*Listener             `protobuf:"bytes,4,rep,name=joins,proto3" json:"joins,omitempty"` // that have heard of it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5600,6 +5601,13 @@ func (x *UnconfirmedRow) GetCommit() *OutcomeRow {
 func (x *UnconfirmedRow) GetWrites() []*UnconfirmedRow_Write {
 	if x != nil {
 		return x.Writes
+	}
+	return nil
+}
+
+func (x *UnconfirmedRow) GetJoins() []*Listener {
+	if x != nil {
+		return x.Joins
 	}
 	return nil
 }
@@ -7363,11 +7371,12 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\x121\n" +
 	"\x14tombstone_expires_us\x18\xc4E \x01(\x03R\x12tombstoneExpiresUs\x121\n" +
 	"\x14tombstone_is_counted\x18\xc5E \x01(\bR\x12tombstoneIsCounted\x12*\n" +
-	"\x10tombstone_number\x18\xc6E \x01(\x04R\x0ftombstoneNumber\"\xeb\x01\n" +
+	"\x10tombstone_number\x18\xc6E \x01(\x04R\x0ftombstoneNumber\"\x98\x02\n" +
 	"\x0eUnconfirmedRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12/\n" +
 	"\x06commit\x18\x02 \x01(\v2\x17.sluice.wire.OutcomeRowR\x06commit\x129\n" +
-	"\x06writes\x18\x03 \x03(\v2!.sluice.wire.UnconfirmedRow.WriteR\x06writes\x1aQ\n" +
+	"\x06writes\x18\x03 \x03(\v2!.sluice.wire.UnconfirmedRow.WriteR\x06writes\x12+\n" +
+	"\x05joins\x18\x04 \x03(\v2\x15.sluice.wire.ListenerR\x05joins\x1aQ\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\fR\x06before\x12\x14\n" +
@@ -7656,15 +7665,16 @@ var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	18,  // 64: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
 	55,  // 65: sluice.wire.UnconfirmedRow.commit:type_name -> sluice.wire.OutcomeRow
 	71,  // 66: sluice.wire.UnconfirmedRow.writes:type_name -> sluice.wire.UnconfirmedRow.Write
-	102, // 67: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	103, // 68: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	104, // 69: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	64,  // 70: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	71,  // [71:71] is the sub-list for method output_type
-	71,  // [71:71] is the sub-list for method input_type
-	71,  // [71:71] is the sub-list for extension type_name
-	71,  // [71:71] is the sub-list for extension extendee
-	0,   // [0:71] is the sub-list for field type_name
+	14,  // 67: sluice.wire.UnconfirmedRow.joins:type_name -> sluice.wire.Listener
+	102, // 68: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	103, // 69: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	104, // 70: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	64,  // 71: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	72,  // [72:72] is the sub-list for method output_type
+	72,  // [72:72] is the sub-list for method input_type
+	72,  // [72:72] is the sub-list for extension type_name
+	72,  // [72:72] is the sub-list for extension extendee
+	0,   // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }

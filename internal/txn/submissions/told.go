@@ -80,6 +80,20 @@ func (s *Table) tellEnd(row *Row, outcome *api.Outcome) {
 	}
 }
 
+// JoinsOf returns the slots that would hear of an id's end now.
+func (s *Table) JoinsOf(workflow string) []*wire.Listener {
+	return slices.DeleteFunc(slices.Clone(s.Get(workflow).GetJoins()), func(join *wire.Listener) bool { return s.hearer(join) == nil })
+}
+
+// TakeBack tells the joins that have heard of a commit that it never reached a majority. Nor then did any later grant, so no run has seen it.
+func (s *Table) TakeBack(joins []*wire.Listener, reason string) {
+	for _, join := range joins {
+		if row := s.Get(join.Workflow); row.GetBorn() == join.Born {
+			s.fill(row, join.Slot, &api.Ending{State: api.Ending_FAILED, Reason: reason})
+		}
+	}
+}
+
 // submitHandler checks no bound, since the handler takes the place of the submission that has failed.
 func (s *Table) submitHandler(failed *Row, epoch uint64, failure *api.Ending) {
 	r := &api.SubmitRequest{Workflow: fmt.Sprintf("%son-failure@%d", wire.OwnerOf(failed.Name), epoch), Name: failed.OnFailure, InputJson: s.Input(failed)}

@@ -4,7 +4,8 @@
 //	the old leader is recovered                its log has the commit, and no refund
 //
 // The same disk would be left had the majority confirmed the commit. So a recovery applies it, and gives it a row here until
-// an operator has looked. Meanwhile nobody learns its outcome or commits on its embedded records, so it can still be taken back.
+// an operator has looked. Meanwhile nobody learns its outcome or commits on its embedded records, and no join that has heard of it runs.
+// So it can still be taken back.
 //
 // The package owns the table with the prefix '?'. Package txn calls it, from unconfirmed.go.
 package unconfirmed
@@ -41,7 +42,7 @@ func (t *Table) index(row *wire.UnconfirmedRow) {
 // Add takes a commit that a recovery has applied.
 func (t *Table) Add(commit *wire.UnconfirmedRow) {
 	row := t.rows.Insert(commit.Workflow)
-	row.Workflow, row.Commit, row.Writes = commit.Workflow, commit.Commit, commit.Writes
+	row.Workflow, row.Commit, row.Writes, row.Joins = commit.Workflow, commit.Commit, commit.Writes, commit.Joins
 	t.index(row)
 }
 
@@ -59,6 +60,17 @@ func (t *Table) Remove(workflow string) {
 	t.rows.Delete(workflow)
 }
 
+// HeardBy returns a workflow of whose commit the join with this birth has heard, or "".
+func (t *Table) HeardBy(born uint64) string {
+	var found []string
+	for row := range t.rows.All() {
+		if slices.ContainsFunc(row.Joins, func(join *wire.Listener) bool { return join.Born == born }) {
+			found = append(found, row.Workflow)
+		}
+	}
+	return first(found)
+}
+
 // Beneath returns a workflow whose writes a seal may have seen or would overwrite, or "".
 func (t *Table) Beneath(seal *wire.Seal) string {
 	var found []string
@@ -72,8 +84,12 @@ func (t *Table) Beneath(seal *wire.Seal) string {
 			}
 		}
 	}
-	if len(found) == 0 {
+	return first(found)
+}
+
+func first(workflows []string) string {
+	if len(workflows) == 0 {
 		return ""
 	}
-	return slices.Min(found)
+	return slices.Min(workflows)
 }
