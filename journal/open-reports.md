@@ -18,14 +18,13 @@ One thing was seen and not traced. A `get` was twice repaired to an outdated val
 
 ## Seen once and not traced
 
-Models that tested 79299325 from outside saw each of these once, on a busy host. The last comes from reading alone.
+Models that tested 79299325 from outside saw each of these once, on a busy host.
 
 | where | what is reported |
 | --- | --- |
 | a collection's approval (N80) | A worker can shorten it to 1 s |
 | [mcp-aborted-then-commits](bugs/mcp-aborted-then-commits.md) | When both attempts' commits wait, the first reply to an abort omits "may still commit" |
 | `retry_for` | With 16 s, parking took 27 to 30 s |
-| renamed databases | By reading, renaming a database onto a dropped one's name gives false losses |
 
 ## Checks that are still weak
 

@@ -1,36 +1,68 @@
 package txn
 
 import (
+	"cmp"
+	"strings"
+
 	"sluice/api"
 	"sluice/internal/transport/wire"
 )
 
 // checkHistoriesStay refuses the renames that a database's history cannot follow: see losses/renamed.go.
-func (m *Machine) checkHistoriesStay(c *wire.Configure) *api.Error {
-	next, routes := c.Settings, m.routes()
+func (m *Machine) checkHistoriesStay(c *wire.Configure) (err *api.Error) {
 	for _, database := range m.tail.Databases() {
-		url := m.tail.URLOf(database, m.log.Settings, m.timelines)
-		heir := next.DatabaseAt(url)
-		if service := next.Service(database); service != nil {
-			renamed := heir != "" && (m.tail.PresentName(database) == heir || m.log.Settings.Service(heir) == nil)
-			if renamed && service.Url != url {
-				return api.Errorf(api.Error_INVALID, "service %s was named %s, and its earlier commits still go by that: give the new service another name", heir, database)
-			}
-			continue
+		switch heirs := m.tail.Heirs(database, m.log.Settings, c.Settings, m.timelines); {
+		case c.Settings.Service(database) != nil:
+			err = cmp.Or(err, m.checkNameIsFree(database, heirs, c.Settings))
+		case len(heirs) > 0:
+			err = cmp.Or(err, m.checkHistoryPasses(database, heirs))
+		case !c.Request.ParkUnroutable:
+			err = cmp.Or(err, m.checkRoutesKeepTheirURL(database, c.Settings))
 		}
-		if heir != "" && m.losses.Get(database) != nil {
-			return api.Errorf(api.Error_INVALID, "this configuration renames service %s to %s, and it has lost committed writes: "+
-				"first replay or resolve those under the old name", database, heir)
+	}
+	return err
+}
+
+// checkNameIsFree refuses to give a database's name to another one, which would be asked for the first one's commits.
+func (m *Machine) checkNameIsFree(database string, heirs []string, next *wire.Settings) *api.Error {
+	before, url := m.log.Settings, m.tail.URLOf(database, m.log.Settings, m.timelines)
+	nextURL := next.Service(database).Url
+	for _, heir := range heirs {
+		isPresent, heirsURL := heir == m.tail.PresentName(database), next.Service(heir).Url
+		keepsRoutes := isPresent && next.RoutesAnyTo(heir, m.tail.RoutesOf(database, before))
+		if keepsRoutes || nextURL != heirsURL && (isPresent || before.Service(heir) == nil) {
+			return api.Errorf(api.Error_INVALID, "service %s was named %s, and its earlier commits still go by that: give the new service another name", heir, database)
 		}
-		if heir != "" || c.Request.ParkUnroutable {
-			continue
+	}
+	for _, other := range before.DatabasesAt(nextURL) {
+		isRenamed := other != database && m.tail.Floor(other) != nil && next.Service(other).GetUrl() != nextURL
+		if isRenamed && url != nextURL {
+			return api.Errorf(api.Error_INVALID, "this configuration renames service %[1]s to %[2]s, and the earlier commits of a database with another url "+
+				"still go by that name: choose another. If that database has moved, first give %[2]s its new url in a step that leaves %[1]s as it is", other, database)
 		}
-		for _, route := range next.Routes {
-			if routes[route.Name].GetService() == database && next.Service(route.Service).GetUrl() != 0 {
-				return api.Errorf(api.Error_INVALID, "this configuration drops service %s, and moves %s to %s, which has another url. "+
-					"If that is the same database, change the url and the name in two steps, or a loss of its earlier commits would go unnoticed. "+
-					"If it is another, force it with --park-unroutable", database, route.Name, route.Service)
-			}
+	}
+	return nil
+}
+
+func (m *Machine) checkHistoryPasses(database string, heirs []string) *api.Error {
+	switch {
+	case len(heirs) > 1:
+		return api.Errorf(api.Error_INVALID, "%s could each be the new name of service %s, and only one can answer for its earlier commits: "+
+			"rename it in a step of its own", strings.Join(heirs, " and "), m.tail.PresentName(database))
+	case m.losses.Get(database) != nil:
+		return api.Errorf(api.Error_INVALID, "this configuration renames service %s to %s, and it has lost committed writes: "+
+			"first replay or resolve those under the old name", database, heirs[0])
+	}
+	return nil
+}
+
+func (m *Machine) checkRoutesKeepTheirURL(database string, next *wire.Settings) *api.Error {
+	routes := m.routes()
+	for _, route := range next.Routes {
+		if routes[route.Name].GetService() == database && next.Service(route.Service).GetUrl() != 0 {
+			return api.Errorf(api.Error_INVALID, "this configuration drops service %s, and moves %s to %s, which has another url. "+
+				"If that is the same database, change the url and the name in two steps, or a loss of its earlier commits would go unnoticed. "+
+				"If it is another, force it with --park-unroutable", database, route.Name, route.Service)
 		}
 	}
 	return nil

@@ -1774,7 +1774,8 @@ type HistoryRow struct {
 	Contested     []*Confirmed           `protobuf:"bytes,2,rep,name=contested,proto3" json:"contested,omitempty"`                     // the intents that were under way when its server changed, which two servers may have judged
 	Replicated    *uint64                `protobuf:"varint,8100,opt,name=replicated,proto3,oneof" json:"replicated,omitempty"`         // the greatest Replicated.last
 	Url           uint64                 `protobuf:"fixed64,8600,opt,name=url,proto3" json:"url,omitempty"`                            // as in ServiceLimits, once its name has left the configuration
-	RenamedTo     string                 `protobuf:"bytes,8601,opt,name=renamed_to,json=renamedTo,proto3" json:"renamed_to,omitempty"` // the service that has that url now
+	RenamedTo     string                 `protobuf:"bytes,8601,opt,name=renamed_to,json=renamedTo,proto3" json:"renamed_to,omitempty"` // the service that answers for it now
+	Routes        []string               `protobuf:"bytes,8602,rep,name=routes,proto3" json:"routes,omitempty"`                        // that its own service had last
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1842,6 +1843,13 @@ func (x *HistoryRow) GetRenamedTo() string {
 		return x.RenamedTo
 	}
 	return ""
+}
+
+func (x *HistoryRow) GetRoutes() []string {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
 }
 
 // Gap is a part of its own history that the log has lost in a restore or a recovery.
@@ -2205,7 +2213,7 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\tCAUGHT_UP\x10\x01\x12\n" +
 	"\n" +
 	"\x06BEHIND\x10\x02\x12\x12\n" +
-	"\x0eTOO_FAR_BEHIND\x10\x03\"\xd4\x01\n" +
+	"\x0eTOO_FAR_BEHIND\x10\x03\"\xed\x01\n" +
 	"\n" +
 	"HistoryRow\x12(\n" +
 	"\x05floor\x18\x01 \x01(\v2\x12.sluice.wire.FloorR\x05floor\x124\n" +
@@ -2215,7 +2223,8 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"replicated\x88\x01\x01\x12\x11\n" +
 	"\x03url\x18\x98C \x01(\x06R\x03url\x12\x1e\n" +
 	"\n" +
-	"renamed_to\x18\x99C \x01(\tR\trenamedToB\r\n" +
+	"renamed_to\x18\x99C \x01(\tR\trenamedTo\x12\x17\n" +
+	"\x06routes\x18\x9aC \x03(\tR\x06routesB\r\n" +
 	"\v_replicated\"=\n" +
 	"\x03Gap\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x12\n" +

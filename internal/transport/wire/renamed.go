@@ -1,22 +1,41 @@
 package wire
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // Service returns the one of a name, or nil.
 func (s *Settings) Service(name string) *ServiceLimits {
-	return s.findService(func(service *ServiceLimits) bool { return service.Name == name })
-}
-
-// DatabaseAt names the first service whose url has a digest, or returns "".
-func (s *Settings) DatabaseAt(url uint64) string {
-	return s.findService(func(service *ServiceLimits) bool { return url != 0 && service.Url == url }).GetName()
-}
-
-func (s *Settings) findService(isIt func(*ServiceLimits) bool) *ServiceLimits {
-	if i := slices.IndexFunc(s.GetServices(), isIt); i >= 0 {
+	if i := slices.IndexFunc(s.GetServices(), func(service *ServiceLimits) bool { return service.Name == name }); i >= 0 {
 		return s.Services[i]
 	}
 	return nil
+}
+
+// DatabasesAt names the services whose url has a digest.
+func (s *Settings) DatabasesAt(url uint64) (names []string) {
+	for _, service := range s.GetServices() {
+		if url != 0 && service.Url == url {
+			names = append(names, service.Name)
+		}
+	}
+	return names
+}
+
+// RoutesTo names a service's routes.
+func (s *Settings) RoutesTo(service string) (names []string) {
+	for _, route := range s.GetRoutes() {
+		if route.Service == service {
+			names = append(names, strings.Clone(route.Name))
+		}
+	}
+	return names
+}
+
+// RoutesAnyTo reports whether a service has any of some routes.
+func (s *Settings) RoutesAnyTo(service string, routes []string) bool {
+	return slices.ContainsFunc(s.GetRoutes(), func(route *Route) bool { return route.Service == service && slices.Contains(routes, route.Name) })
 }
 
 // NameFor returns the name under which a database has, or would have, one copy of a lost entry.
