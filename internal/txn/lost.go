@@ -36,7 +36,12 @@ func (m *Machine) noteTimeline(reached *wire.Reached) *wire.Reply {
 	if promoted {
 		m.intents.RenewGrants()
 	}
-	return &wire.Reply{Timeline: wire.Copy(newest)}
+	if !reached.Unapplied && !reached.Timeline.GivesWayTo(newest) {
+		m.tail.NoteRoles(reached.Timeline)
+	}
+	newest = wire.Copy(newest)
+	newest.Standbys = m.tail.Standbys()
+	return &wire.Reply{Timeline: newest}
 }
 
 func lossTrouble(database string) string {

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"slices"
 	"testing"
 
 	"sluice/api"
@@ -25,4 +26,25 @@ func TestAVerdictFromBeforeAPromotionCommitsNothingAfterIt(t *testing.T) {
 	if w.playSeam("verdicts"); w.outcomeOf("a").GetState() != api.Outcome_COMMITTED {
 		t.Fatalf("it has not committed under the new grant, after\n%s", &w.out)
 	}
+}
+
+func TestTheLogKnowsWhichHostsWereStandbysWhenLastSeen(t *testing.T) {
+	w := newWorld(t)
+	tell := func(service string, timeline uint32, primaries, standbys, want []uint64) {
+		t.Helper()
+		seen := &wire.Timeline{System: "one", Number: timeline, Primaries: primaries, Standbys: standbys}
+		var got []uint64
+		w.log(1, &wire.Command{Body: &wire.Command_Reached{Reached: &wire.Reached{Database: service, Timeline: seen}}}, func(reply *wire.Reply) {
+			got = slices.Clone(reply.Timeline.Standbys)
+		})
+		if !slices.Equal(got, want) {
+			t.Fatalf("after %v the standbys are %v, want %v", seen, got, want)
+		}
+	}
+	a, b := []uint64{1}, []uint64{2}
+	tell(database, 1, a, b, b)
+	tell(database, 2, b, nil, nil)
+	tell(database, 2, b, a, a)
+	tell(database, 1, a, b, a) // a gateway that is behind
+	tell("another service", 2, nil, nil, a)
 }

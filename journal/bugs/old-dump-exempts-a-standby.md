@@ -15,7 +15,7 @@ That rule alone would stop commits after a restore while an old primary is still
 
 **Test.** `TestARestoredDumpExemptsOnlyAHostThatWasExemptJustBefore`, and the script `databases/old_dump_exempts_a_standby.py`.
 
-**Cost.** After a restore that no gateway has watched, or one into tables that a gateway has seen empty, commits wait for a dead old primary until it is mended or taken out of `url`. The status names it. The database alone cannot tell that host from a standby that is down. The log could, and that was not built.
+**Cost.** After a restore that no gateway has watched, or one into tables that a gateway has seen empty, commits wait for a dead old primary until it is mended or taken out of `url`. The status names it. The database alone cannot tell that host from a standby that is down. The log could, but it only [overrules a note](base-backup-exempts-a-standby.md).
 Each proof of a database with several hosts takes one more query.
 
 **The attempt to break it,** by a model that had not written it. Restored a base backup in place of a dump, which keeps xmin. Broken: [base-backup-exempts-a-standby](base-backup-exempts-a-standby.md).

@@ -552,7 +552,8 @@ type TailRow struct {
 	Statements    []*Reach               `protobuf:"bytes,1640,rep,name=statements,proto3" json:"statements,omitempty"` // see Tail.LastStatements
 	Histories     []*HistoryRow          `protobuf:"bytes,7100,rep,name=histories,proto3" json:"histories,omitempty"`
 	Gaps          []*Gap                 `protobuf:"bytes,7101,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	Cluster       *string                `protobuf:"bytes,7102,opt,name=cluster,proto3,oneof" json:"cluster,omitempty"` // the name of the one whose commits these are
+	Cluster       *string                `protobuf:"bytes,7102,opt,name=cluster,proto3,oneof" json:"cluster,omitempty"`      // the name of the one whose commits these are
+	Standbys      []uint64               `protobuf:"fixed64,8700,rep,packed,name=standbys,proto3" json:"standbys,omitempty"` // the hosts that were standbys when last seen, each as a digest of its system and its address
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +635,13 @@ func (x *TailRow) GetCluster() string {
 		return *x.Cluster
 	}
 	return ""
+}
+
+func (x *TailRow) GetStandbys() []uint64 {
+	if x != nil {
+		return x.Standbys
+	}
+	return nil
 }
 
 // Audit asks for the newest page of the tail that may have something which a database lacks.
@@ -1443,6 +1451,8 @@ type Timeline struct {
 	Mark          uint64                 `protobuf:"fixed64,1630,opt,name=mark,proto3" json:"mark,omitempty"`                  // a random number that Sluice has stored there, if the timeline's own could be another's too
 	Inherited     []uint64               `protobuf:"fixed64,1631,rep,packed,name=inherited,proto3" json:"inherited,omitempty"` // the marks of the servers that it has succeeded
 	Server        string                 `protobuf:"bytes,7100,opt,name=server,proto3" json:"server,omitempty"`                // the run of the server on which it was last found
+	Standbys      []uint64               `protobuf:"fixed64,8700,rep,packed,name=standbys,proto3" json:"standbys,omitempty"`   // as in TailRow: in a Reached those that its gateway has seen, and in the reply all. Not stored here
+	Primaries     []uint64               `protobuf:"fixed64,8701,rep,packed,name=primaries,proto3" json:"primaries,omitempty"` // in a Reached: the hosts that lead to this server
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1510,6 +1520,20 @@ func (x *Timeline) GetServer() string {
 		return x.Server
 	}
 	return ""
+}
+
+func (x *Timeline) GetStandbys() []uint64 {
+	if x != nil {
+		return x.Standbys
+	}
+	return nil
+}
+
+func (x *Timeline) GetPrimaries() []uint64 {
+	if x != nil {
+		return x.Primaries
+	}
+	return nil
 }
 
 // Reached tells of a server that a gateway has found to take writes. Reply.timeline is the newest of its system.
@@ -2068,7 +2092,7 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x05count\x18\x02 \x01(\rR\x05count\x12\x18\n" +
 	"\aentries\x18\x03 \x01(\fR\aentries\x12,\n" +
 	"\areaches\x18\x04 \x03(\v2\x12.sluice.wire.ReachR\areaches\x12\x17\n" +
-	"\alast_us\x18\x05 \x01(\x03R\x06lastUs\"\xbf\x02\n" +
+	"\alast_us\x18\x05 \x01(\x03R\x06lastUs\"\xdc\x02\n" +
 	"\aTailRow\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x120\n" +
 	"\tforgotten\x18\x02 \x03(\v2\x12.sluice.wire.ReachR\tforgotten\x12.\n" +
@@ -2078,7 +2102,8 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"statements\x126\n" +
 	"\thistories\x18\xbc7 \x03(\v2\x17.sluice.wire.HistoryRowR\thistories\x12%\n" +
 	"\x04gaps\x18\xbd7 \x03(\v2\x10.sluice.wire.GapR\x04gaps\x12\x1e\n" +
-	"\acluster\x18\xbe7 \x01(\tH\x00R\acluster\x88\x01\x01B\n" +
+	"\acluster\x18\xbe7 \x01(\tH\x00R\acluster\x88\x01\x01\x12\x1b\n" +
+	"\bstandbys\x18\xfcC \x03(\x06R\bstandbysB\n" +
 	"\n" +
 	"\b_cluster\"\xa1\x01\n" +
 	"\x05Audit\x12\x1a\n" +
@@ -2176,13 +2201,15 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x06Intent\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1c\n" +
-	"\tdatabases\x18\x03 \x03(\tR\tdatabases\"\x87\x01\n" +
+	"\tdatabases\x18\x03 \x03(\tR\tdatabases\"\xc3\x01\n" +
 	"\bTimeline\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x13\n" +
 	"\x04mark\x18\xde\f \x01(\x06R\x04mark\x12\x1d\n" +
 	"\tinherited\x18\xdf\f \x03(\x06R\tinherited\x12\x17\n" +
-	"\x06server\x18\xbc7 \x01(\tR\x06server\"\xf6\x01\n" +
+	"\x06server\x18\xbc7 \x01(\tR\x06server\x12\x1b\n" +
+	"\bstandbys\x18\xfcC \x03(\x06R\bstandbys\x12\x1d\n" +
+	"\tprimaries\x18\xfdC \x03(\x06R\tprimaries\"\xf6\x01\n" +
 	"\aReached\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x121\n" +
 	"\btimeline\x18\x02 \x01(\v2\x15.sluice.wire.TimelineR\btimeline\x12\x10\n" +

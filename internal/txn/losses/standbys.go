@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/cluster"
 )
 
 // A service may accept that its standbys lack confirmed commits. Each of those must still be named after a failover.
@@ -11,6 +12,9 @@ import (
 
 // LagBytes is above TailBytes, since a full tail counts as lacking until a gateway has first seen the standbys.
 const LagBytes = 48 << 20
+
+// keptStandbys bounds the hosts that are remembered, of all databases.
+const keptStandbys = 1024
 
 // NoteReplicated takes a gateway's word on a database's standbys.
 func (t *Tail) NoteReplicated(r *wire.Replicated) {
@@ -25,6 +29,24 @@ func (t *Tail) NoteReplicated(r *wire.Replicated) {
 	}
 	t.Trim()
 }
+
+// NoteRoles takes what a gateway has seen of the hosts of a database's newest server. A database's own note that a host
+// was its primary may have come back with a base backup, so the log says which hosts have been standbys since.
+func (t *Tail) NoteRoles(seen *wire.Timeline) {
+	if !ProvesHistories(t.log) || len(seen.GetStandbys())+len(seen.GetPrimaries()) == 0 {
+		return
+	}
+	row := t.row.Edit()
+	row.Standbys = slices.DeleteFunc(row.Standbys, func(host uint64) bool {
+		return slices.Contains(seen.Primaries, host) || slices.Contains(seen.Standbys, host)
+	})
+	for _, host := range seen.Standbys {
+		row.Standbys = cluster.KeepLast(row.Standbys, host, keptStandbys)
+	}
+}
+
+// Standbys returns the hosts that were standbys when last seen.
+func (t *Tail) Standbys() []uint64 { return slices.Clone(t.row.Row.Standbys) }
 
 // standbyMayLack reports whether one of a database's may lack some of a page's entries, given that the page has any of that database.
 func (t *Tail) standbyMayLack(database string, p *wire.TailPage) bool {

@@ -2,6 +2,7 @@ package pgdriver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -17,7 +18,7 @@ import (
 //	a primary commits A, and A's mail goes out     its standby, which PostgreSQL by default does not wait for, is promoted without A
 //
 // It asks the hosts themselves, since no setting shows which standby is which host. Only two kinds of host need not have a commit:
-// a server that Sluice would refuse as a rival, and a primary that has been superseded. See superseded.go for the second kind.
+// a server that Sluice would refuse as a rival, and a primary that has been superseded. See superseded.go and roles.go for the second kind.
 
 const (
 	// flushedSQL returns the end of all that has been committed, and the hosts that have been the primary.
@@ -97,11 +98,9 @@ type host struct {
 	config *pgconn.Config
 	turn   chan *hostState // holds its state while nobody asks the host
 
-	standbyOf atomic.Value             // the last run of a primary during which it has answered as a standby
-	noted     atomic.Pointer[sighting] // of its original row, or nil
+	role  atomic.Value             // as which it has last answered (roles.go)
+	noted atomic.Pointer[sighting] // of its original row, or nil
 }
-
-func (h *host) isStandbyOf(s server) bool { return h.standbyOf.Load() == s.started }
 
 // hostState is a connection to a host, and what it last said.
 type hostState struct {
@@ -147,15 +146,16 @@ type logEnd struct {
 	flushed   uint64
 	primaries []string
 	restored  []string // such rows that a dump has brought
+	standbys  []uint64 // the hosts that the witness knows as such (roles.go)
 }
 
 func (e logEnd) exempts(h *host) bool {
 	wasPrimary := slices.Contains(e.primaries, h.row) || slices.Contains(e.restored, h.row) && h.noted.Load().holdsFor(e.server)
-	return wasPrimary && !h.isStandbyOf(e.server)
+	return wasPrimary && !e.knowsAsStandby(h)
 }
 
 func (p *primary) readLogEnd(ctx context.Context, conn *pgconn.PgConn) (end logEnd, err error) {
-	end.server = p.present()
+	end.server, end.standbys = p.present(), p.witnessedStandbys()
 	if end.started != preparedOn(conn).server {
 		return end, errOldServer
 	}
@@ -185,7 +185,7 @@ func (p *primary) awaitStandbys(ctx context.Context, conn *pgconn.PgConn) error 
 		switch {
 		case end.exempts(h):
 			continue
-		case !slices.Contains(end.primaries, h.row):
+		case !slices.Contains(end.primaries, h.row), !h.isStandbyOf(end.server):
 			found := p.awaitHost(ctx, h, end.server, end.flushed)
 			if found == unknown {
 				return laggingHost(i + 1)
@@ -193,6 +193,9 @@ func (p *primary) awaitStandbys(ctx context.Context, conn *pgconn.PgConn) error 
 				continue
 			}
 			change = notePrimary(h.row)
+		}
+		if err := p.askWitness(ctx); err != nil { // it must know the roles before a commit rests on them
+			return err
 		}
 		if _, err := exchange(ctx, conn, change, query{sql: flushOnlySQL}); err != nil {
 			return err
@@ -258,11 +261,11 @@ func (p *primary) examine(ctx context.Context, h *host, s *hostState, present se
 		return unknown, err
 	}
 	if received != "" {
-		h.standbyOf.Store(present.started)
+		h.role.Store(role{following, present.started})
 	}
 	switch {
 	case started == present.started:
-		h.standbyOf.Store("") // its address may have led to a standby before
+		h.role.Store(role{itself, present.started})
 		return itself, nil
 	case received == "":
 		other, _, err := p.identify(ctx, s.conn)
@@ -302,7 +305,7 @@ func (p *primary) tendHost(ctx context.Context, h *host) {
 		standbys := p.rowsOfStandbys(present)
 		if roles := fmt.Sprint(present.started, standbys); found != itself {
 			noted = ""
-		} else if roles != noted && h.noteRoles(ctx, standbys) == nil {
+		} else if roles != noted && errors.Join(p.reportRoles(ctx), h.noteRoles(ctx, standbys)) == nil {
 			noted = roles
 		}
 		if found != following {

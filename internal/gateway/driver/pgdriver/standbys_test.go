@@ -4,6 +4,7 @@ package pgdriver_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"net/url"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
 )
 
 // awaitHosts opens a driver whose commits wait for the standbys among these.
@@ -125,5 +127,30 @@ func TestARestoredDumpExemptsOnlyAHostThatWasExemptJustBefore(t *testing.T) {
 	restore()
 	p.wantSecondHostAwaited()
 	restart()
+	p.wantSecondHostAwaited()
+}
+
+func TestANoteFromABaseBackupExemptsNoHostThatHasRejoined(t *testing.T) {
+	p := startPair(t)
+	rejoined := p.lineTo(p.standby)
+	var standbys atomic.Pointer[[]uint64]
+	standbys.Store(new([]uint64))
+	startGateway := func() {
+		p.awaitHosts(p.db.Address, rejoined.address)
+		p.driver.Consult(func(_ context.Context, timeline *wire.Timeline, _ bool) (*wire.Timeline, error) {
+			if len(timeline.Standbys) > 0 {
+				standbys.Store(&timeline.Standbys)
+			}
+			return &wire.Timeline{System: timeline.System, Number: timeline.Number, Standbys: *standbys.Load()}, nil
+		})
+	}
+	startGateway()
+	p.driver.Prove(t.Context(), soon(), driver.Floor{}) // and it commits nothing
+	p.await(func() bool { return len(*standbys.Load()) > 0 })
+	p.driver.Close()
+
+	rejoined.frozen.Store(p.standby)
+	p.db.Run(t, "INSERT INTO sluice_progress (lane, intent_id) VALUES ($1, txid_current())", "primary at "+rejoined.address)
+	startGateway()
 	p.wantSecondHostAwaited()
 }

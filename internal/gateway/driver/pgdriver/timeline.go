@@ -44,7 +44,7 @@ func (p *primary) askWitness(ctx context.Context) error {
 	if witness == nil || asked.started == "" {
 		return nil
 	}
-	newest, err := witness(ctx, asked.timeline, !p.hasSeveralHosts())
+	newest, err := witness(ctx, p.withRoles(asked), !p.hasSeveralHosts())
 	if err != nil {
 		return fmt.Errorf("%w: %w", errUnwitnessed, err)
 	}
