@@ -15,7 +15,7 @@ import (
 func registerCallers(ctx context.Context, g *gateway.Gateway, tokens *auth.Tokens) error {
 	serving := !g.View.AtLevel(5)
 	ask := func(entries []auth.Entry) (known []string, _ error) {
-		callers := &wire.Callers{Anyone: tokens == nil, Serving: serving}
+		callers := &wire.Callers{Anyone: tokens == nil, Serving: serving, File: tokens.File()}
 		for _, e := range entries {
 			callers.Owners = append(callers.Owners, &wire.TokenOwner{Fingerprint: e.Fingerprint, Name: e.Name, Owner: e.Owner})
 		}

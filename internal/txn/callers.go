@@ -31,12 +31,13 @@ func (m *Machine) admitCallers(callers *wire.Callers) *wire.Reply {
 		return &wire.Reply{Error: err}
 	}
 	row, announced := m.configurations.Edit(0), ownersByToken(callers)
+	owners := m.followFile(row.Callers.GetOwners(), callers)
 	former := slices.DeleteFunc(slices.Clone(row.Callers.GetOwners()), func(t *wire.TokenOwner) bool {
 		_, isAnnounced := announced[t.Fingerprint]
 		return isAnnounced
 	})
 	former = former[max(0, len(former)-keptFormerTokens):]
-	row.Callers = &wire.Callers{Anyone: callers.Anyone, Owners: append(former, wire.Copy(callers).Owners...)}
+	row.Callers = &wire.Callers{Anyone: callers.Anyone, Owners: append(former, owners...)}
 	return &wire.Reply{Configuration: row}
 }
 

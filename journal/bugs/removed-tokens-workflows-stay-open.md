@@ -12,6 +12,6 @@ A first fix had each gateway abort the attempts that it knew, which missed those
 **Test.** `TestARemovedTokensUnaryWorkflowAborts` and `TestARemovedTokenEndsJustItsOwnWorkflowsOnAnyGateway`.
 
 **Cost.** 11 bytes in each command of a unary attempt. A removal on one gateway also aborts the token's unary attempts on the others.
-A gateway that starts without a token logs no removal, since files may differ on purpose. So some gateway must be running when the token leaves its file.
+A removal that no running gateway saw was missed: [token-removed-while-no-gateway-runs](token-removed-while-no-gateway-runs.md).
 
 **The attempt to break it,** by a model that had not written it. Replaced a token as the guide says. A workflow that had moved to the new token aborts, which 0.3.0 committed: replaced-token-aborts-a-moved-workflow.

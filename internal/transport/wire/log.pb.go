@@ -8203,6 +8203,7 @@ type Callers struct {
 	Anyone        bool                   `protobuf:"varint,1,opt,name=anyone,proto3" json:"anyone,omitempty"`   // it has no tokens
 	Owners        []*TokenOwner          `protobuf:"bytes,2,rep,name=owners,proto3" json:"owners,omitempty"`    // of the workers' and signallers' tokens, the oldest first
 	Serving       bool                   `protobuf:"varint,3,opt,name=serving,proto3" json:"serving,omitempty"` // it has served them since before level 5
+	File          uint64                 `protobuf:"fixed64,8700,opt,name=file,proto3" json:"file,omitempty"`   // a digest of its host's name and the path of its tokens, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8258,11 +8259,19 @@ func (x *Callers) GetServing() bool {
 	return false
 }
 
+func (x *Callers) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
 type TokenOwner struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Fingerprint   string                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"` // the start of the token's hash
 	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`             // as in Grant
 	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Files         []uint64               `protobuf:"fixed64,8700,rep,packed,name=files,proto3" json:"files,omitempty"` // in the log: the last few that have had it, as in Callers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8316,6 +8325,13 @@ func (x *TokenOwner) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *TokenOwner) GetFiles() []uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return nil
 }
 
 // Original is the cluster whose backup was restored. Under another name, its configuration is not this cluster's to use.
@@ -13067,16 +13083,18 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\acallers\x18\xdc= \x01(\v2\x14.sluice.wire.CallersR\acallers\x122\n" +
 	"\boriginal\x18\xdd= \x01(\v2\x15.sluice.wire.OriginalR\boriginal\x12/\n" +
 	"\x13newly_ordered_roots\x18\xc4E \x03(\tR\x11newlyOrderedRoots\x12)\n" +
-	"\x10newly_ordered_at\x18\xc5E \x01(\x04R\x0enewlyOrderedAt\"l\n" +
+	"\x10newly_ordered_at\x18\xc5E \x01(\x04R\x0enewlyOrderedAt\"\x81\x01\n" +
 	"\aCallers\x12\x16\n" +
 	"\x06anyone\x18\x01 \x01(\bR\x06anyone\x12/\n" +
 	"\x06owners\x18\x02 \x03(\v2\x17.sluice.wire.TokenOwnerR\x06owners\x12\x18\n" +
-	"\aserving\x18\x03 \x01(\bR\aserving\"X\n" +
+	"\aserving\x18\x03 \x01(\bR\aserving\x12\x13\n" +
+	"\x04file\x18\xfcC \x01(\x06R\x04file\"o\n" +
 	"\n" +
 	"TokenOwner\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\tR\vfingerprint\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"8\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x15\n" +
+	"\x05files\x18\xfcC \x03(\x06R\x05files\"8\n" +
 	"\bOriginal\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\xd7\x02\n" +
