@@ -131,7 +131,8 @@ func (c *Catalog) addDocumentTools(file *table) {
 		add(name+".delete", map[string]any{"records": name, "op": "delete", "key": "{key...}", "schema": keySchema})
 		find := &Tool{Name: name + ".find", Service: records.Service, Searches: records, Unlisted: true, Rechecked: records.Service.HasLane}
 		find.schema, _ = compileSchema(findSchema) // a constant
-		find.maxArguments, c.Tools[find.Name] = c.Runtime.MaxArguments, find
+		find.unversioned, find.maxArguments = find.Name, c.Runtime.MaxArguments
+		c.Tools[find.Name] = find
 		if records.Table == nil {
 			continue
 		}

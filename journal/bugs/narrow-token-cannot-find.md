@@ -1,19 +1,19 @@
 # narrow-token-cannot-find: a token that names a collection's tools cannot search it
 
-**Open.** Found by a model that tested the operator's tools from outside.
+**Fixed.** Found by a model that tested the operator's tools from outside.
 
 ## How it showed
 
-A token with `orders.*`, or with `orders.get,orders.find`, got `UNKNOWN_TOOL` for every `orders.find`, over HTTP and in Python. Only `--tools '*'` could search. 0.3.0 has the bug too.
-
-## Promise
-
-N227.
+A token with `orders.*` or `orders.find` got `UNKNOWN_TOOL` for each search. Only `*` could search. 0.3.0 does the same.
 
 ## Cause
 
-internal/catalog/documents.go builds the tool without `unversioned`, so `Offer` asks whether the token permits an empty name.
+A collection's `find` is not built by `parseTool`, and so lacked the name that tokens know it by. `Offer` asked whether the token permits the empty name.
 
-## Tests
+## Fix
 
-The script is internal/lab/repro/scripts/operator/narrow_token_cannot_find.py.
+`addDocumentTools` gives it that name.
+
+## Test
+
+The script internal/lab/repro/scripts/operator/narrow_token_cannot_find.py, which failed before the fix.
