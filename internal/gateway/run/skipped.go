@@ -54,11 +54,19 @@ func (t *Attempt) checkRepeat(r *api.SkippedRepeat) *api.Error {
 		changed = append(changed, c.touches()...)
 	}
 	for _, index := range r.Calls {
-		if c := t.calls[index]; overlap.Any(c.touches(), changed) {
+		if c := t.calls[index]; overlap.Any(c.actedOn(), changed) {
 			return repeatInDoubt(fmt.Sprintf("the model asked again for call %d, %s, but the workflow had changed that call's resources since", index, c.Tool.Name))
 		}
 	}
 	return nil
+}
+
+// actedOn is as touches, but a call that is a snapshot by itself has its resources too.
+func (c *Call) actedOn() []string {
+	if c.apart != nil {
+		return c.apart.Resources
+	}
+	return c.touches()
 }
 
 func repeatInDoubt(cause string) *api.Error {
