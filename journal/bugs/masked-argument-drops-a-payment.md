@@ -1,19 +1,23 @@
-# masked-argument-drops-a-payment: two payments count as one if a serializer masks their difference
+# masked-argument-drops-a-payment: payments to two accounts are taken for one if a serializer masks their numbers
 
-**Open.** Found by a model that tested the clients and connectors from outside.
+**Fixed.** Found by a model that tested the clients and connectors from outside.
 
 ## How it showed
 
-A model paid two different IBANs, whose Pydantic `field_serializer` masks the number. The second call was answered as a repeat and one payment committed, in all three Python adapters.
-
-## Promise
-
-The contract's rule for a repeated call, which compares arguments by value.
+A model paid two IBANs. The argument's Pydantic serializer masked the number, so the second call was answered as a repeat, and one payment committed.
 
 ## Cause
 
-_agents/changes.py takes two calls for the same if their validated arguments serialize alike, though the given ones differ.
+`Arguments.same` took equal JSON after validation as proof of equal arguments. A serializer may hide any part of a value.
 
-## Tests
+## Fix
 
-The script is internal/lab/repro/scripts/clients/masked_argument_drops_a_payment.py.
+Such JSON only makes a call a candidate. The proof is that the model gave equal JSON, or that the tool was given equal values. Without it, [the rule for doubt](../repeats-in-doubt.md) applies.
+
+## Cost
+
+The two payments abort. They are not both made, since unequal values do not prove a new request: an excluded field may have a new id for its default. Each call's arguments are copied once.
+
+## Test
+
+The script internal/lab/repro/scripts/clients/masked_argument_drops_a_payment.py, which failed before the fix.

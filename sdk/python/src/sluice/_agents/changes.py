@@ -5,7 +5,7 @@ whether it was meant. Each run starts with no changes, or a repair would be told
 """
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any
@@ -48,6 +48,7 @@ class Arguments:
     code: object = None  # of the function, since the agents of one conversation may each have a tool of one name
     context: object = None  # the contents of what the framework supplied
     spelled: frozenset[object] = frozenset()  # the places of the values that its tool can tell from omitted ones
+    values: object = None  # a copy of what its tool was given, if one could be made
 
     def same(self, other: "Arguments") -> bool:
         if self.code is not other.code:
@@ -56,9 +57,17 @@ class Arguments:
             return True
         return same_value(self.given, other.given)
 
+    def have_equal_values(self, other: "Arguments") -> bool:
+        """Equal JSON after validation is no proof, since a serializer may mask an account's number."""
+        if same_value(self.given, other.given):
+            return True
+        with suppress(Exception):  # of the user's own __eq__
+            return self.values is not None and bool(self.values == other.values)
+        return False
+
     def surely_same(self, other: "Arguments") -> bool:
         """To a patch or a filter, a default that is spelled out is another request than one that is left out."""
-        return self.same(other) and self.spelled == other.spelled
+        return self.same(other) and self.have_equal_values(other) and self.spelled == other.spelled
 
 
 @dataclass(eq=False)

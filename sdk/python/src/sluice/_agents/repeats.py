@@ -45,6 +45,8 @@ async def what_has_changed(first: Change, arguments: Arguments, frame: Frame, st
         return "the context or state that it is given"
     if arguments.spelled != first.arguments.spelled:
         return "which of the defaults it spells out"
+    if not arguments.have_equal_values(first.arguments):
+        return "a value that their JSON does not show"
     states = [(write.record, write.document) for write in _writes_since(first, frame.run)]
     if not states and not frame.run.may_have_changed_records(first.calls_by_then):
         return None
@@ -63,6 +65,18 @@ async def what_has_changed(first: Change, arguments: Arguments, frame: Frame, st
             raise
         return "what can be read of its records"
     return next((f"the record {'/'.join(state[0])}" for state in states if not is_as_left(*state)), None)
+
+
+def what_may_have_added(first: Change, arguments: Arguments, effects: Effects) -> str | None:
+    """Follows a call that was made again. Returns None only if it cannot have built on the first.
+
+    A balance in the agent's state carries one deposit into the next, although the tool reads no record.
+    """
+    if effects.adds_to(first.effects):
+        return "the set of records that it writes"
+    if arguments.context != first.arguments.context and effects.written() != first.effects.written():
+        return "the context or state that it is given"
+    return None
 
 
 def left_to_prove(first: Change, run: Run) -> pb.SkippedRepeat | None:

@@ -8,6 +8,7 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Hashable, Iterator, Sequence
 from contextlib import asynccontextmanager, contextmanager, suppress
 from contextvars import ContextVar
+from copy import deepcopy
 from dataclasses import dataclass
 from typing import Any, NoReturn
 
@@ -29,7 +30,7 @@ from .effects import Effects
 from .functions import ABORT_TOOL, Work
 from .loan import Loan, kind_of
 from .outages import wait_asked_by
-from .repeats import left_to_prove, note_work_of_tools, what_has_changed
+from .repeats import left_to_prove, note_work_of_tools, what_has_changed, what_may_have_added
 from .responses import Responses
 
 RETRY_SECONDS = 60  # for which a model request is made again while its provider is failing
@@ -338,7 +339,7 @@ class AgentRun:
     async def make(self, style: Style, use: Use, work: Work) -> Any:
         """Does a tool's work with a `tx` of its own, unless that would make a change twice."""
         given, validated = describe(use.given), _exact_json(work.arguments)
-        arguments = Arguments(given, validated, work.code, _contents(work.context), work.spelled)
+        arguments = Arguments(given, validated, work.code, _contents(work.context), work.spelled, _copy(work.arguments))
         listed = self.loan.frame.listed(work.name) if work.configured else None
         repeat = work.repeat or bool(listed and listed.repeat)
         async with self._alone(style):
@@ -442,8 +443,9 @@ class AgentRun:
         if effects.stand():
             if self.all.changes.made_by(use.call, use.part):  # a hook has run it twice at once
                 self._refuse_second_run(use.call)
-            if (first := self._first_runs.get((use.call, use.part))) and effects.adds_to(first.effects):
-                self._refuse_doubt(use.call, "the set of records that it writes")
+            first = self._first_runs.get((use.call, use.part))
+            if first and (changed := what_may_have_added(first, arguments, effects)):
+                self._refuse_doubt(use.call, changed)
             value = getattr(value, "return_value", value)
             text, run = _exact_json(value) or describe(value), self.loan.run
             self.all.changes.add(
@@ -542,6 +544,13 @@ def describe(value: Any) -> str:
 def _exact_json(value: Any) -> str | None:
     with suppress(TypeError, ValueError):
         return encode(plain(value))
+    return None
+
+
+def _copy(value: Any) -> object:
+    """A tool may change its arguments in place."""
+    with suppress(Exception):
+        return deepcopy(value)
     return None
 
 
