@@ -26,7 +26,7 @@ func (r *run) checkRepeat(ctx context.Context, next *call) error {
 	case ctx.Value(repeatKey{}) != nil:
 	case tool == nil || tool.Tier == "read":
 		next.unchecked = true
-	case r.original(next, r.calls) != nil:
+	case r.original(next, r.calls, sameArguments) != nil:
 		return r.refuseUnlessStale(errCalledTwice(next))
 	}
 	return nil
@@ -36,7 +36,7 @@ func (r *run) checkRepeat(ctx context.Context, next *call) error {
 // had connected. Only its answer says that it changes something, so the check waits for the end of the run.
 func (r *run) checkLateRepeats() {
 	for i, c := range r.calls {
-		if c.unchecked && r.hasChanged(c) && r.original(c, r.calls[:i]) != nil {
+		if c.unchecked && r.hasChanged(c) && r.original(c, r.calls[:i], sameArguments) != nil {
 			_ = r.refuseUnlessStale(errCalledTwice(c))
 		}
 	}
@@ -46,21 +46,34 @@ func (r *run) checkLateRepeats() {
 // arguments, which has changed something, of a tool that does not declare `repeat`. Give that to a model which repeats itself.
 //
 // If the run has changed the call's resources since, the model may have meant a new call. The attempt then aborts at its commit.
+// It aborts at once if the two calls differ only in their nulls, which makes the same request of a charge, and another of a patch.
 func (tx *Tx) Repeated(tool string, arguments json.RawMessage) (first Answer, found bool) {
 	tx.locked(func() {
-		if c := tx.run.original(tx.run.newCall(signatureOf(tool, arguments)), tx.run.calls); c != nil && c.answer != nil {
+		r := tx.run
+		next := r.newCall(signatureOf(tool, arguments))
+		if c := r.original(next, r.calls, sameArguments); c != nil && c.answer != nil {
 			first, _ = c.result() // it has changed something, so it has no error
 			found = true
-			if after := uint32(len(tx.run.calls)); c.index+1 < after {
-				tx.run.skipped = append(tx.run.skipped, &api.SkippedRepeat{Calls: []uint32{c.index}, AfterCalls: after})
-				// A gateway of 0.2.0 does not list a put as `repeat`, so "put 5, put 6, put 5" would end at 6.
-				if t := tx.run.attempt; t.client.level.Load() < 4 && c.listed.GetTier() == "bufferable" {
-					_ = t.refuse("a second call of %s cannot be told from a repeat until `sluice upgrade finish`", tool)
-				}
-			}
+			r.skip(c)
+		} else if c == nil && r.original(next, r.calls, sameButForNulls) != nil {
+			_ = r.attempt.refuse("the model called %s again with other nulls, so that may be a repeat or a new call. "+
+				"Give all the nulls in one call, or declare the tool with repeat", tool)
 		}
 	})
 	return first, found
+}
+
+// skip has the gateway prove at the commit that a call was only repeated.
+func (r *run) skip(c *call) {
+	after := uint32(len(r.calls))
+	if c.index+1 == after {
+		return
+	}
+	r.skipped = append(r.skipped, &api.SkippedRepeat{Calls: []uint32{c.index}, AfterCalls: after})
+	// A gateway of 0.2.0 does not list a put as `repeat`, so "put 5, put 6, put 5" would end at 6.
+	if t := r.attempt; t.client.level.Load() < 4 && c.listed.GetTier() == "bufferable" {
+		_ = t.refuse("a second call of %s cannot be told from a repeat until `sluice upgrade finish`", c.tool)
+	}
 }
 
 // isCollectionTool reports whether a tool came with a collection. No list has those, and a repeat of one doubles nothing.
@@ -73,18 +86,23 @@ func isCollectionTool(name string) bool {
 }
 
 // original returns the earlier call whose change next would make again, or nil.
-func (r *run) original(next *call, earlier []*call) *call {
+func (r *run) original(next *call, earlier []*call, same func(a, b *call) bool) *call {
 	if next.listed.GetRepeat() || isCollectionTool(next.tool) {
 		return nil
 	}
 	for _, made := range earlier {
-		if made.tool == next.tool && r.hasChanged(made) &&
-			(made.arguments == next.arguments || made.normalArguments() == next.normalArguments()) {
+		if made.tool == next.tool && r.hasChanged(made) && same(made, next) {
 			return made
 		}
 	}
 	return nil
 }
+
+func sameArguments(a, b *call) bool {
+	return a.arguments == b.arguments || a.normalArguments() == b.normalArguments()
+}
+
+func sameButForNulls(a, b *call) bool { return jsonvalue.EqualButForNulls(a.arguments, b.arguments) }
 
 func errCalledTwice(c *call) error {
 	return api.Errorf(api.Error_INVALID, "%s was called twice with the same arguments, and both calls would take effect. "+

@@ -47,7 +47,6 @@ Their entries have the details. None has a test.
 
 | of | what remains |
 | --- | --- |
-| [swapped-nulls-charge-twice](bugs/swapped-nulls-charge-twice.md) | By reading, catalog tools, MCP and TypeScript still make both calls |
 | the simulator | Second readers found two checks weaker: consent and claims after a lost attempt |
 
 ## Seen at 1bd6e8ae

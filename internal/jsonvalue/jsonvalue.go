@@ -31,6 +31,14 @@ func EqualFunc[Text ~string | ~[]byte](a, b Text, matches func(a, b string) bool
 	return x.equals(&y, matches)
 }
 
+// EqualButForNulls is Equal for a service that takes a null member for an omitted one.
+func EqualButForNulls(a, b string) bool {
+	x, y := parse(a), parse(b)
+	x.dropNulls()
+	y.dropNulls()
+	return x.equals(&y, SameNumber)
+}
+
 // Normal returns a text's value in a spelling that two texts share exactly if they are Equal.
 // Digests of it are stored, so a change to that spelling needs a protocol level.
 func Normal[Text ~string | ~[]byte](text Text) []byte {
@@ -55,6 +63,15 @@ func (v *value) equals(other *value, matches func(a, b string) bool) bool {
 		}
 	}
 	return v.text == other.text || v.kind == '0' && matches(v.text, other.text)
+}
+
+func (v *value) dropNulls() {
+	if v.kind == '{' {
+		v.parts = slices.DeleteFunc(v.parts, func(member value) bool { return member.kind == 'n' })
+	}
+	for i := range v.parts {
+		v.parts[i].dropNulls()
+	}
 }
 
 func (v *value) appendTo(out []byte) []byte {

@@ -22,11 +22,17 @@ Two other tests took equal arguments as proof: that a call which raised has sinc
 ## Cost
 
 Two erasures by a service's PATCH abort unless their tool declares `repeat`. Nothing tells them from this charge. So the earlier bug's script now also passes on an abort that says why and has erased nothing.
-A tool with no declared defaults, such as one taken from the cluster's list, still has its arguments compared as JSON, in which a null differs from an omitted member.
+
+## The same mistake elsewhere
+
+The first fix covered only defaults that Python could see. A tool from the cluster's list, a `dict` argument, TypeScript and MCP compared JSON, in which a null differs from an omitted member, and so charged twice.
+Each now looks for an earlier call with the null members left out, and takes only equal JSON as proof of a repeat. The cost is the same: two erasures that 0.3.0 made now abort, unless the tool declares `repeat` or only writes records.
+Calls that code makes are compared as before, since code does not respell a retry.
 
 ## Tests
 
 `test_calls_that_erase_other_members_are_no_repeats` in sdk/python/tests/test_agent_values.py, which asserted the exception and now asserts the abort, and `test_a_tool_that_declares_repeat_erases_each_member`.
+`test_a_charge_of_the_catalog_that_spells_other_nulls_is_not_made_twice` there, "a charge that spells other nulls is not made twice" in sdk/typescript/test/repeats.test.ts, and `aChargeWithOtherNullsIsNotMadeTwice` in internal/tools/mcpserver.
 The script is internal/lab/repro/scripts/clients/swapped_nulls_charge_twice.py.
 
 ## The attempt to break it

@@ -83,6 +83,13 @@ func aRepeatThatMayBeMeantDoesNotCommit(s *stage) {
 	s.expect(10)
 }
 
+func aChargeWithOtherNullsIsNotMadeTwice(s *stage) {
+	s.call("charge", object{"order": s.name, "text": "a", "note": nil}, statusOK)
+	s.call("charge", object{"order": s.name, "text": "a", "note": nil}, statusRepeat)
+	s.call("charge", object{"order": s.name, "text": "a", "coupon": nil}, statusAborted, "a repeat or a new call")
+	s.expect(10, "charge(a)", "refund(a)")
+}
+
 // TestTheTableOfRepeats leaves out the rows that call a transactional function, since MCP offers none.
 func TestTheTableOfRepeats(t *testing.T) {
 	t.Parallel()

@@ -123,6 +123,14 @@ def test_calls_that_erase_other_members_are_no_repeats(adapter, play, app, order
     assert len(sent) == (calls or 1)
 
 
+@pytest.mark.parametrize("second", [{"coupon": None}, {}, {"note": None, "card": {"cvc": None}}], ids=str)
+def test_a_charge_of_the_catalog_that_spells_other_nulls_is_not_made_twice(adapter, play, order, second):
+    turns = [[("charge", {**order.text(), "card": {}, **nulls})] for nulls in ({"note": None}, second)]
+    with pytest.raises(sluice.AbortedError, match="a repeat or a new call"):
+        play(adapter.workflow(), *turns, "Done.")
+    assert order.settled() == (10, ["charge()", "refund()"])
+
+
 def test_a_tool_that_declares_repeat_erases_each_member(adapter, play, app, order, sent):
     @app.configured(repeat=True)
     def email(order: str, phone: str | None = None, fax: str | None = None) -> None: ...

@@ -155,6 +155,24 @@ test("a repeat may spell out a default", async () => {
   assert.equal(await stored(order), 1);
 });
 
+test("a charge that spells other nulls is not made twice", async () => {
+  const Charge = z.object({ order: z.string(), text: z.string(), note: z.string().nullish(), coupon: z.string().nullish() });
+  const bill = tools(app.transactional("bill", Charge, (tx, { order, text }) => tx.call("charge", { order, text })));
+  for (const tool of ["charge", "bill"]) {
+    const order = new Order();
+    const turns = ["note", "coupon"].map((name): Turn => [[tool, { order: order.id, text: "", [name]: null }]]);
+    await assert.rejects(play(scripted(...turns, "Done."), {}, bill), /a repeat or a new call/);
+    await order.settlesAs("charge()", "refund()");
+  }
+});
+
+test("a write that spells other nulls is made again", async () => {
+  const order = unique();
+  const label = app.transactional("label", z.object({ a: z.null().optional(), b: z.null().optional() }), (tx, given) => counts.set(tx, order, "a" in given ? 1 : 2));
+  await play(scripted([["label", { a: null }]], [["label", { b: null }]], "Done."), {}, tools(label));
+  assert.equal(await stored(order), 2);
+});
+
 test("a read and a refused call are run again", async () => {
   const order = new Order();
   const take: Turn = [["take", { order: order.id, n: 1 }]];

@@ -1,7 +1,7 @@
 // What the models of one run have asked for, and what came of it. It knows no framework.
 import type { Layer } from "../handle/layer.js";
 import type { Run } from "../run/run.js";
-import { sameValue } from "../values/json.js";
+import { sameButForNulls, sameValue } from "../values/json.js";
 import { isIdempotent, leftToProve, whatHasChanged } from "./repeats.js";
 
 /** A model's request for one call of a tool. */
@@ -103,10 +103,10 @@ export class Conversations {
 
   /** Finds the same call earlier in its conversation, if that has made a change which stands. */
   async standingTwin(use: ToolUse, now: Layer): Promise<ToolUse | undefined> {
-    const twin = [...this.#entered.values()].findLast((made) => hasChanged(made) && !this.isDropped(made) && use.turn.knows(made.turn) && isSameCall(made, use));
+    const twin = [...this.#entered.values()].findLast((made) => hasChanged(made) && !this.isDropped(made) && use.turn.knows(made.turn) && mayBeSameCall(made, use));
     const layer = twin?.done?.layer;
     if (!layer) return undefined;
-    const changed = await whatHasChanged(layer, now);
+    const changed = isSameCall(twin, use) ? await whatHasChanged(layer, now) : "which members are null";
     if (changed) {
       if (!isIdempotent(layer)) refuseDoubt(now.run, twin, changed);
       use.firstRun = layer;
@@ -135,7 +135,7 @@ export class Conversations {
   isARerun(use: ToolUse): boolean {
     if (!hasChanged(use) || this.isSeparate(use.done!.layer!)) return false;
     const unknown = [...this.#entered.values()].filter((made) => made.tool === use.tool && !use.turn.knows(made.turn) && hasChanged(made) && !this.isDropped(made));
-    return unknown.some((made) => isSameCall(made, use) || this.#startedSeparately(made, use));
+    return unknown.some((made) => mayBeSameCall(made, use) || this.#startedSeparately(made, use));
   }
 
   /** Finds where the paths to two calls part. Within one conversation, a model chose both, and not code. */
@@ -158,4 +158,9 @@ function refuseDoubt(run: Run, { tool }: ToolUse, changed: string): never {
 /** The given arguments are the same although a default is a new id each time. The validated ones are although one call spells a default. */
 function isSameCall(a: ToolUse, b: ToolUse): boolean {
   return a.tool === b.tool && (sameValue(a.argumentsJson, b.argumentsJson) || (!!a.validatedJson && !!b.validatedJson && sameValue(a.validatedJson, b.validatedJson)));
+}
+
+/** Other nulls are the same request to a charge, and another to a patch. */
+function mayBeSameCall(a: ToolUse, b: ToolUse): boolean {
+  return isSameCall(a, b) || (a.tool === b.tool && sameButForNulls(a.validatedJson ?? a.argumentsJson, b.validatedJson ?? b.argumentsJson));
 }

@@ -140,15 +140,21 @@ export function sameValue(a: string, b: string): boolean {
   return a === b || isDeepStrictEqual(comparable(a), comparable(b));
 }
 
+/** Is sameValue for a service that takes a null member for an omitted one. */
+export function sameButForNulls(a: string, b: string): boolean {
+  const withoutNulls = (_: string, value: unknown) => value ?? undefined;
+  return a === b || isDeepStrictEqual(comparable(a, withoutNulls), comparable(b, withoutNulls));
+}
+
 /** Is sameValue for decoded JSON. What is absent counts as null. */
 export function sameJson(a: unknown, b: unknown): boolean {
   return a === b || sameValue(encode(a, "a value"), encode(b, "a value"));
 }
 
 /** Turns each number into a string of its exact value, and marks the real strings to keep the two apart. */
-function comparable(json: string): unknown {
+function comparable(json: string, reviver?: (name: string, value: unknown) => unknown): unknown {
   const spell = (token: string) => (token.startsWith('"') ? `"'${token.slice(1)}` : `"${exactValue(token)}"`);
-  return JSON.parse(json.replace(stringOrNumber, spell));
+  return JSON.parse(json.replace(stringOrNumber, spell), reviver);
 }
 
 /** Spells all equal numbers alike, by their digits and the place of the first. */

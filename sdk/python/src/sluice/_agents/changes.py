@@ -10,7 +10,7 @@ from contextvars import ContextVar
 from dataclasses import dataclass
 from typing import Any
 
-from .._values.json import same_value
+from .._values.json import same_but_for_nulls, same_value
 from .calls import Call
 from .effects import Effects
 
@@ -38,9 +38,10 @@ def separate_tasks() -> Iterator[None]:
 
 @dataclass(frozen=True)
 class Arguments:
-    """A call's arguments as JSON, before and after validation. Two calls are the same if either form is.
+    """A call's arguments as JSON, before and after validation. Two calls may be the same if either form is.
 
-    The first is the same although a default is a new id each time. The second is although one call spells a default.
+    The first is the same although a default is a new id each time. The second is although one call spells a default,
+    or a null.
     """
 
     given: str
@@ -53,7 +54,7 @@ class Arguments:
     def same(self, other: "Arguments") -> bool:
         if self.code is not other.code:
             return False
-        if self.validated and other.validated and same_value(self.validated, other.validated):
+        if self.validated and other.validated and same_but_for_nulls(self.validated, other.validated):
             return True
         return same_value(self.given, other.given)
 

@@ -46,7 +46,7 @@ async def what_has_changed(first: Change, arguments: Arguments, frame: Frame, st
     if arguments.spelled != first.arguments.spelled:
         return "which of the defaults it spells out"
     if not arguments.have_equal_values(first.arguments):
-        return "a value that their JSON does not show"
+        return "which members are null, or a value that their JSON does not show,"
     states = [(write.record, write.document) for write in _writes_since(first, frame.run)]
     if not states and not frame.run.may_have_changed_records(first.calls_by_then):
         return None

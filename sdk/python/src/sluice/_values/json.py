@@ -181,11 +181,20 @@ def same_value(a: str, b: str) -> bool:
     return a == b or bool(_comparable(a) == _comparable(b))
 
 
-def _comparable(text: str) -> Any:
+def same_but_for_nulls(a: str, b: str) -> bool:
+    """Is `same_value` for a service that takes a null member for an omitted one."""
+
+    def without_nulls(members: dict[str, Any]) -> dict[str, Any]:
+        return {name: member for name, member in members.items() if member is not None}
+
+    return a == b or bool(_comparable(a, without_nulls) == _comparable(b, without_nulls))
+
+
+def _comparable(text: str, hook: Callable[[dict[str, Any]], Any] | None = None) -> Any:
     def number(digits: str) -> tuple[Decimal]:
         return (Decimal(digits),)  # in a tuple, because Python's True equals 1
 
-    return json.loads(text, parse_int=number, parse_float=number)
+    return json.loads(text, parse_int=number, parse_float=number, object_hook=hook)
 
 
 def _unique_members(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
