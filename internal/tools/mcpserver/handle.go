@@ -2,6 +2,7 @@ package mcpserver
 
 import (
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"strings"
 )
@@ -30,6 +31,18 @@ func parseHandle(text string) (h handle, ok bool) {
 	h.id = text[:i]
 	_, err := fmt.Sscanf(text[i:], "#%x.%d", &h.attempt, &h.run)
 	return h, err == nil && h.String() == text
+}
+
+// takeHandle removes the handle from a call's arguments. Under the longer name, it leaves the shorter to a tool whose schema does not list that.
+func takeHandle(arguments map[string]json.RawMessage, name string) (text string) {
+	var longer string
+	_ = json.Unmarshal(arguments[ownPrefix+name], &longer) // which may be another of the tool's own
+	if _, ok := parseHandle(longer); ok {
+		name = ownPrefix + name
+	}
+	_ = json.Unmarshal(arguments[name], &text) // ask explains a missing one
+	delete(arguments, name)
+	return text
 }
 
 func newID() string { return "mcp-" + strings.ToLower(rand.Text()[:16]) }

@@ -165,9 +165,7 @@ func (s *server) call(tool catalogTool, handleName string) handler {
 		if err := json.Unmarshal(arguments, &members); err != nil {
 			return invalid(err)
 		}
-		var handle string
-		_ = json.Unmarshal(members[handleName], &handle) // ask explains a missing one
-		delete(members, handleName)
+		handle := takeHandle(members, handleName)
 		return s.ask(handle, &request{ctx: ctx, do: doCall, call: call{tool: tool, arguments: encode(members)}})
 	}
 }

@@ -1,7 +1,7 @@
 package mcpserver
 
 import (
-	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -30,6 +30,9 @@ var tierNotes = map[string]string{
 	tierReversible:   "Takes effect at once, and is undone unless the workflow commits.",
 	tierIrreversible: "Cannot be taken back, so it is held until the workflow commits.",
 }
+
+// ownPrefix goes before the name of the handle, if a tool has an argument of that name.
+const ownPrefix = "sluice_"
 
 type object = map[string]any
 
@@ -96,12 +99,7 @@ type catalogTool struct {
 // offer describes one of the catalog's tools to MCP clients, and names the argument
 // that carries the handle. Either name gets a prefix if it is taken.
 func offer(tool *api.Tool, catalog []*api.Tool) (offered *mcp.Tool, handleName string) {
-	var schema object
-	decoder := json.NewDecoder(strings.NewReader(tool.SchemaJson))
-	decoder.UseNumber()
-	if decoder.Decode(&schema) != nil || schema == nil { // it is true, or missing
-		schema = object{}
-	}
+	schema := decodeSchema(tool.SchemaJson)
 	properties, _ := schema["properties"].(object)
 	for name, property := range properties {
 		switch property { // some clients refuse the whole list of tools for a schema that is not an object
@@ -111,8 +109,8 @@ func offer(tool *api.Tool, catalog []*api.Tool) (offered *mcp.Tool, handleName s
 			properties[name] = object{"not": object{}}
 		}
 	}
-	for handleName = "workflow"; properties[handleName] != nil; {
-		handleName = "sluice_" + handleName
+	for handleName = "workflow"; hasArgument(schema, handleName); {
+		handleName = ownPrefix + handleName
 	}
 	note := tierNotes[tool.Tier]
 	if tool.Snapshot {
@@ -121,11 +119,16 @@ func offer(tool *api.Tool, catalog []*api.Tool) (offered *mcp.Tool, handleName s
 	if tool.NeedsApproval {
 		note += approvalNote
 	}
+	withHandle(schema, handleName)
+	if properties == nil { // then its templates may name any argument
+		member(schema, "properties")[handleName] = object{"type": "string", "description": fmt.Sprintf(
+			"%s If the tool needs an argument of this name, give that here, and the handle as %s.", handleSchema["description"], ownPrefix+handleName)}
+	}
 	return &mcp.Tool{
 		Name:        freeName(tool, catalog),
 		Description: strings.TrimSpace(tool.Description + " " + note),
 		Annotations: &mcp.ToolAnnotations{ReadOnlyHint: tool.Tier == tierRead, DestructiveHint: new(false)}, // only commit is
-		InputSchema: withHandle(schema, handleName),
+		InputSchema: schema,
 	}, handleName
 }
 
