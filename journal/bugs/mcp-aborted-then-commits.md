@@ -28,6 +28,9 @@ It was read for the ways in which an attempt can end. The cluster reports an id 
 
 A model that had not written it then tried it from outside. Aborted under a second token of the same name, in five ways, beside a commit that awaited approval. No reply said aborted, but when both attempts' commits were waiting the first reply lacked the warning that the other may still commit.
 
+That is fixed too. The server took an unknown outcome for its own attempt's abort only if that attempt had never asked to commit. It now also does so for a commit that was withdrawn, and then asks the cluster about the others.
+`TestAbortingOneOfTwoCommitsThatWaitTellsOfTheOther` failed before.
+
 ## Who found it
 
 A reviewer of the operator's tools and the MCP server found it at 1ecd375.

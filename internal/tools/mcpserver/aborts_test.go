@@ -64,13 +64,19 @@ func TestAClientThatGivesUpDoesNotAbortAnotherClientsWorkflow(t *testing.T) {
 // startAskingShop returns a server that says at once that it is waiting, and a model with an open workflow.
 func startAskingShop(t *testing.T, more ...string) *stage {
 	rig, shop := scenarios.StartShop(t, scenarios.Build(t, "sluice/cmd/sluice"), time.Minute, more...)
+	return (&stage{model{t: t}, rig, shop, "", "order"}).onAnotherServer()
+}
+
+// onAnotherServer begins the same id on a new server, which says at once that it is waiting.
+func (s *stage) onAnotherServer() *stage {
+	t := s.t
 	ours, theirs := mcp.NewInMemoryTransports()
-	go Serve(t.Context(), Config{Client: client.Config{Gateways: rig.GatewayAddrs()}, MaxWait: 50 * time.Millisecond}, theirs)
+	go Serve(t.Context(), Config{Client: client.Config{Gateways: s.rig.GatewayAddrs()}, MaxWait: 50 * time.Millisecond}, theirs)
 	session, err := mcp.NewClient(&mcp.Implementation{Name: "test"}, nil).Connect(t.Context(), ours, nil)
 	must(t, err)
-	s := &stage{model{t: t, session: session}, rig, shop, "", "order"}
-	s.call("begin", object{"id": s.name}, statusOpen)
-	return s
+	other := &stage{model{t: t, session: session}, s.rig, s.shop, "", s.name}
+	other.call("begin", object{"id": s.name}, statusOpen)
+	return other
 }
 
 // statusWithin returns "" for a request that has no answer in time.
@@ -185,4 +191,16 @@ func TestPreviewDoesNotCallAnAbortedWorkflowOpenAfterItsIDWasBegunAgain(t *testi
 	s.call("preview", first, statusOpen, "may have aborted")
 	s.call("abort", second, statusAborted)
 	s.call("preview", first, statusAborted)
+}
+
+func TestAbortingOneOfTwoCommitsThatWaitTellsOfTheOther(t *testing.T) {
+	t.Parallel()
+	s := startAskingShop(t, scenarios.WireTool)
+	other := s.onAnotherServer()
+	for _, each := range []*stage{s, other} {
+		each.call("wire", s.text("10"), statusHeld)
+		each.call("commit", nil, statusWaiting)
+		s.rig.Asked(t, s.name)
+	}
+	other.call("abort", nil, statusUnknown, "MAY STILL COMMIT")
 }

@@ -136,7 +136,7 @@ func (w *workflow) run(ctx context.Context, c *client.Client, begun func()) {
 		w.givenUp = err
 		return result, err
 	})
-	if e, ok := errors.AsType[*client.UnknownOutcomeError](err); ok && w.givenUp != nil && errors.Is(e.Cause, w.givenUp) {
+	if e, ok := errors.AsType[*client.UnknownOutcomeError](err); ok && w.isOwnAbort(e.Cause) {
 		err = e.Cause // only another attempt can still commit, of which confirmAbort tells
 	}
 	if _, doubt := errors.AsType[*client.UnknownOutcomeError](err); doubt {
@@ -146,6 +146,12 @@ func (w *workflow) run(ctx context.Context, c *client.Client, begun func()) {
 	} else {
 		w.ending = committed(w.spec.ID, out.Epoch, out.Value, out.Repeat)
 	}
+}
+
+// isOwnAbort reports whether an error shows that this attempt cannot commit: it never asked to, or its commit was withdrawn.
+func (w *workflow) isOwnAbort(err error) bool {
+	_, isAborted := errors.AsType[*client.AbortedError](err)
+	return isAborted || w.givenUp != nil && errors.Is(err, w.givenUp)
 }
 
 // serve does what the model asks until that is to commit, and returns the result to commit with.
