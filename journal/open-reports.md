@@ -22,7 +22,6 @@ Models that tested 79299325 from outside saw each of these once, on a busy host.
 
 | where | what is reported |
 | --- | --- |
-| a collection's approval (N80) | A worker can shorten it to 1 s |
 | `retry_for` | With 16 s, parking took 27 to 30 s |
 
 ## Checks that are still weak

@@ -10,7 +10,8 @@ import (
 )
 
 // A worker's declaration of a collection only ever adds to what the cluster has. In a rolling change the old
-// workers would otherwise drop the index that the new ones search by, and any worker could drop an approval.
+// workers would otherwise drop the index that the new ones search by, and any worker could drop an approval,
+// or leave a person no time to give it.
 
 func describeCollection(c *api.CollectionDeclaration) Declared {
 	index := []any{}
@@ -27,7 +28,7 @@ func describeCollection(c *api.CollectionDeclaration) Declared {
 	return d
 }
 
-// growCollection adds a worker's declaration to the cluster's i-th. Only a worker that has just started replaces a setting.
+// growCollection adds a worker's declaration to the cluster's i-th. Only a worker that has just started replaces queue_reads.
 func (m *Merge) growCollection(i int, own *api.CollectionDeclaration, starting bool) {
 	present := m.Declarations[i].GetCollection()
 	grown := proto.CloneOf(present)
@@ -36,7 +37,7 @@ func (m *Merge) growCollection(i int, own *api.CollectionDeclaration, starting b
 			grown.Index = append(grown.Index, field)
 		}
 	}
-	if own.ApprovalMs != 0 && (starting || grown.ApprovalMs == 0) {
+	if grown.ApprovalMs == 0 || own.ApprovalMs > grown.ApprovalMs {
 		grown.ApprovalMs = own.ApprovalMs
 	}
 	if own.QueueReads != nil && (starting || grown.QueueReads == nil) {

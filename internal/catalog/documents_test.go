@@ -56,7 +56,12 @@ func TestADeclarationOfACollectionTakesNothingAway(t *testing.T) {
 	if again := MergeDeclarations(grown.Declarations, declare(0), true); !grown.Changed || again.Changed {
 		t.Fatalf("a new index gives %v, and an old worker %v", grown, again)
 	}
+	shorter, longer := MergeDeclarations(grown.Declarations, declare(1000), true), MergeDeclarations(grown.Declarations, declare(90_000), true)
+	if shorter.Changed || !longer.Changed {
+		t.Fatalf("a shorter approval gives %v, and a longer one %v", shorter, longer)
+	}
 	for text, want := range map[string]string{
+		"[records.orders]\napproval = '2s'":  "[by state] 2s",
 		"":                                   "[by state] 1m0s",
 		"[records.orders]\nindex = [\"n\"]":  "[by n state] 1m0s",
 		"[records.orders]\napproval = false": "[by state] 0s",

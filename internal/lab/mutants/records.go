@@ -31,6 +31,6 @@ func init() {
 		one("intent-of-old-indexes-is-passed", "internal/txn/intents/indexes.go", "if !older || ", "if true || !older || "),
 		one("declines-search-is-a-snapshot", "internal/txn/decline.go", "len(seal.Searches)+len(seal.Refusals) == 0", "len(seal.Refusals) == 0"),
 		one("add-changes-an-indexed-field", "internal/catalog/documents.go", "slices.Contains(r.Index, field))", `field == "")`),
-		one("worker-drops-an-approval", "internal/catalog/collections.go", "own.ApprovalMs != 0 && (starting", "(starting"),
+		one("worker-drops-an-approval", "internal/catalog/collections.go", "own.ApprovalMs > grown.ApprovalMs", "starting"),
 	)
 }
