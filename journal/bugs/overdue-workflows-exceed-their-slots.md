@@ -1,19 +1,28 @@
 # overdue-workflows-exceed-their-slots: overdue workflows exceed a worker's slots
 
-**Open.** Found by a model that tested the clients and connectors from outside.
+**Fixed.** Found by a model that tested the clients and connectors from outside.
 
 ## How it showed
 
-With `workflow_slots=2`, plain Python workflows blocked past their timeout. After 4 s, 10 ran at once.
-
-## Promise
-
-N36.
+With `workflow_slots=2`, plain Python workflows blocked past their timeout. After 4 s, 10 ran at once. That broke N36.
 
 ## Cause
 
-Not traced. By reading, a deadline seems to free the slot while its thread runs, and _worker/server.py keeps asking for all slots.
+The worker left the counting to the cluster, which counts grants. A deadline or a cancellation ends a grant, but nothing can stop a thread.
+
+## Fix
+
+The worker counts its own functions. It sends no `Take` while its slots are full. A `Take` for one free slot may still bring more, since the cluster does not count the overdue ones. Those wait for a slot, and are handed back after 2 s, at no cost in tries.
+
+## Rejected
+
+To ask for fewer slots by the number of overdue functions. The worker learns of a deadline only at its next heartbeat, and by then the cluster has granted the slot again.
+
+## Cost
+
+A worker whose functions all hang for good takes no more work, where it used to start threads without limit. A full worker asks for work only once a slot is free, which costs that slot one round trip.
+Go and TypeScript are unchanged. They signal the function at its deadline, but by reading, one that ignores the signal can still exceed the bound.
 
 ## Tests
 
-The script is internal/lab/repro/scripts/clients/overdue_workflows_exceed_their_slots.py.
+`test_a_function_that_outlives_its_grant_keeps_its_slot` in sdk/python/tests/test_durable.py, and the script internal/lab/repro/scripts/clients/overdue_workflows_exceed_their_slots.py.

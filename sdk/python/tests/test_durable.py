@@ -504,3 +504,26 @@ def test_a_sale_returns_its_steps_result_or_fails_with_its_refusal(name):
             sell.start("crate", 8).result(MAX_WAIT_SECONDS)
     assert failure.value.reason == "Refused: there are too few of crate"
     assert f"{failure.value.code} {failure.value.code!s}" == "FAILED FAILED"
+
+
+def test_a_function_that_outlives_its_grant_keeps_its_slot(name):
+    app, running, free = new_app(workflow_slots=2), [], threading.Event()
+
+    @app.workflow(name=name)
+    def hang(tx, n: int) -> None:
+        running.append(n)
+        free.wait(2 * MAX_WAIT_SECONDS)
+
+    with app, contextlib.ExitStack() as stack:
+        stack.callback(free.set)
+        first = hang.start(0)
+        until(lambda: running)
+        first.cancel()  # which frees its slot in the cluster, as a deadline does
+        ids = [f"{name}/{n}" for n in (1, 2)]
+        app.run(lambda tx: [hang.options(id=id).submit(tx, 1) for id in ids] and None)
+        until(lambda: len(running) > 1)
+        until(lambda: len(running) > 2 or any("slots are taken" in app.status(id).reason for id in ids))
+        assert running == [0, 1]
+        free.set()
+        for id in ids:
+            app.result(id, MAX_WAIT_SECONDS)

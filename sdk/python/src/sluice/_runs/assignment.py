@@ -2,6 +2,7 @@
 
 import hashlib
 import secrets
+import time
 from functools import partial
 from json.encoder import encode_basestring_ascii
 
@@ -77,7 +78,7 @@ class Assignment:
     """The link's lock guards `unsaved` and `question`."""
 
     def __init__(self, given: pb.Assignment):
-        self.given = given
+        self.given, self.granted_at = given, time.monotonic()
         self.attempt = given.attempt  # the one that its release is about
         self.recorded = {step.key: step.result_json for step in given.steps}
         self.saw_refusal = False  # as in Release

@@ -4,6 +4,7 @@ import asyncio
 import contextvars
 import inspect
 import threading
+import time
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
@@ -75,7 +76,7 @@ class Server:
         self._changed = threading.Condition(link.lock)
         self._offers: dict[str, Offer] = {}
         self._held: dict[int, Assignment] = {}  # by grant, until it is being released
-        self._unstarted: list[Assignment] = []  # those of them that wait for the functions to be accepted
+        self._unstarted: list[Assignment] = []  # those that wait for a slot, or for the functions to be accepted
         self._releasing = 0
         self._heard = 0  # the highest grant
         self._taking: tuple[Stream, int] | None = None  # where the present Take is, and under which lease
@@ -130,13 +131,12 @@ class Server:
         self.stop()
 
     def advance(self) -> None:
-        """Keeps one Take waiting, on the present stream and under the present lease."""
+        """Keeps one Take waiting while there is a free slot, on the present stream and under the present lease."""
         self._changed.notify_all()
-        # A worker may wake after a function's contract has changed, and its calls would then fail for good.
-        while self._unstarted and (self._stopping or self._link.outdated or not self._link.is_registering()):
+        while self._unstarted and (self._stopping or self._link.outdated or self._may_start()):
             self._start(self._unstarted.pop(0))
         stream, lease = self._link.stream, self._link.lease
-        wants_none = self._stopping or self._link.outdated
+        wants_none = self._stopping or self._link.outdated or len(self._held) >= self._slots
         if stream is None or not lease or self._taking == (stream, lease) or (wants_none and self._announced):
             return
         self._taking, self._takes = (stream, lease), self._takes + 1
@@ -145,7 +145,18 @@ class Server:
         take.offers.extend(offer.terms for offer in self._offers.values())
         stream.send(pb.Request(take=take), partial(self._handle_take, self._takes))
 
+    def _may_start(self) -> bool:
+        """A worker may wake after a function's contract has changed, and its calls would then fail for good."""
+        return not self._link.is_registering() and not self._is_full()
+
+    def _is_full(self) -> bool:
+        """The cluster frees a slot at a deadline, but nothing can stop a plain function's thread."""
+        return len(self._held) - len(self._unstarted) >= self._slots
+
     def tick(self) -> None:
+        due = time.monotonic() - HAND_BACK_SECONDS
+        while self._unstarted and self._is_full() and self._unstarted[0].granted_at < due:
+            self._release(self._unstarted.pop(0), ClosedError("its worker's slots are taken by overdue workflows"))
         self.advance()
 
     def is_on(self, stream: Stream) -> bool:
@@ -211,6 +222,8 @@ class Server:
         finally:
             with self._changed:
                 self._release(assignment, failure)
+                if not self._stopping:
+                    self.advance()
 
     def _release(self, assignment: Assignment, failure: Exception | None) -> None:
         """Sends the steps that the cluster lacks, and then ends the grant. A commit has done that already."""
