@@ -138,6 +138,29 @@ def test_an_undo_takes_an_argument_that_has_lapsed(app):
     assert refunded == charged
 
 
+@pytest.mark.parametrize(
+    ("kind", "given", "loaded"),
+    [
+        (pydantic.FutureDate, "2020-01-02", date(2020, 1, 2)),
+        (list[pydantic.FutureDate] | None, ["2020-01-02"], [date(2020, 1, 2)]),
+        (
+            Annotated[pydantic.FutureDate, pydantic.AfterValidator(lambda day: day.replace(day=1))],
+            "2020-01-02",
+            date(2020, 1, 1),
+        ),
+    ],
+)
+def test_an_undo_with_no_hints_takes_a_time_that_has_passed(kind, given, loaded):
+    app, refunded = sluice.App(), []
+
+    @app.reversible(undo=lambda _, day: refunded.append(day), **REVERSIBLE)
+    def charge(day: kind) -> None: ...
+
+    arguments = json.dumps({"day": given})
+    app._handlers["charge"](sluice.sluice_pb2.Invocation(undo=True, arguments_json=arguments, result_json="null"))
+    assert refunded == [loaded]
+
+
 def test_a_refusal_of_the_arguments_is_marked_as_the_sdks():
     app = sluice.App()
 
