@@ -16,6 +16,7 @@ from langchain_openai import ChatOpenAI
 from langgraph.types import interrupt
 from test_agent_contract import LangChain, OpenAIAgents, adapter, play, provider  # noqa: F401
 from test_agent_functions import app, paused, submit  # noqa: F401
+from test_agents import chat_model
 
 import sluice
 from sluice._tx.held import as_history, explain, with_explanations
@@ -44,6 +45,30 @@ def test_no_amount_is_rounded(adapter, play, settings):
     text = f'{{"amounts": [{", ".join(AMOUNTS)}], "share": 0.33333333333333333333}}'
     play(adapter.workflow(pay, **settings), [("pay", text)], "Done.")
     assert paid == [*AMOUNTS, 1 / 3]
+
+
+def test_an_amount_that_only_looks_rounded_is_taken_from_its_text(adapter, play):
+    paid = []
+
+    def pay(tx, amount: Decimal) -> None:
+        paid.append(str(amount))
+
+    play(adapter.workflow(pay), [("pay", '{"amount": 1.1234567890123457}')], "Done.")
+    assert paid == ["1.1234567890123457"]
+
+
+def test_a_model_whose_client_keeps_no_text_is_asked_for_a_long_amount_as_a_string(app):
+    paid = []
+
+    def pay(tx, amount: Decimal, share: float) -> None:
+        paid.append(str(amount))
+
+    turns = [[("pay", {"amount": amount, "share": 1 / 3})] for amount in (float(AMOUNTS[0]), AMOUNTS[0], 19.99)]
+    middleware = SluiceMiddleware()
+    agent = create_agent(chat_model([*turns, "Done."]), tools(pay), middleware=[middleware])
+    told = app.run(lambda tx: middleware.invoke(tx, agent, {"messages": "Pay."})["messages"][2].content).value
+    assert paid == [AMOUNTS[0], "19.99"]
+    assert "write it as a string" in told
 
 
 def test_nor_for_a_tool_of_the_catalog_in_a_repair(adapter, play, order, sent):

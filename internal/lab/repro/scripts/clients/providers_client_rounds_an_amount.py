@@ -1,4 +1,5 @@
 """A provider's client parses its model's arguments itself, so 1.123456789012345678 reaches a Decimal as 1.1234567890123457.
+The model writes it as a string only if it is told to.
 
 --control has the client pass the text on.
 """
@@ -19,6 +20,8 @@ AMOUNT = "1.123456789012345678"
 
 
 def respond(messages, _):
+    if len(messages) == 3 and "write it as a string" in str(messages[-1].parts[0].content):
+        return ModelResponse([ToolCallPart("pay", {"amount": AMOUNT})], finish_reason="tool_call")
     if len(messages) > 1:
         return ModelResponse([TextPart("Done.")], finish_reason="stop")
     written = f'{{"amount": {AMOUNT}}}'

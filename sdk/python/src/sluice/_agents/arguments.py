@@ -2,12 +2,15 @@
 
 import inspect
 import json
+import math
+import sys
 from contextlib import suppress
 from decimal import Decimal
 from typing import Any
 
 import pydantic
 
+from .._errors import Refused
 from .._values.binary import Places, Schemas, with_parts
 from .._values.json import decode
 from .._values.parts import members, parts
@@ -78,6 +81,19 @@ def restore_scales_of_fields(bound: inspect.BoundArguments, name: str, text: Any
 def float_loses_digits(text: str) -> bool:
     numbers = (part for _, part in parts(_with_decimals(text)) if isinstance(part, Decimal))
     return any(str(number) != str(_by_float(number)) for number in numbers)
+
+
+def long_floats(parsed: Any) -> list[Decimal]:
+    """Lists the floats with more digits than every float keeps. A parser may have made each of a longer number."""
+    floats = (part for _, part in parts(parsed) if type(part) is float and math.isfinite(part))
+    return [Decimal(repr(number)) for number in floats if float(f"{number:.{sys.float_info.dig}g}") != number]
+
+
+def require_exact_amounts(parsed: Any, validated: Any) -> None:
+    """Is for a provider's client that keeps no text. Only its model knows the digits, and a string carries them."""
+    for number in long_floats(parsed):
+        if any(isinstance(part, Decimal) and part == number for _, part in parts(validated)):
+            raise Refused(f"The number {number} may have been rounded. Call again, and write it as a string")
 
 
 def _with_decimals(text: str) -> Any:

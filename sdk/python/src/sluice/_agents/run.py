@@ -23,7 +23,7 @@ from .._values.json import encode
 from .._wire import level3
 from .._wire.event import Event
 from .._wire.style import Style
-from .arguments import as_written
+from .arguments import as_written, require_exact_amounts
 from .calls import BY_CODE, NOTHING_CHANGED, Asked, Call, OpenCalls, Prompt, State, Turn, Where, identities, nearest
 from .changes import Arguments, Change, Changes, Path, tasks_are_separate
 from .effects import Effects
@@ -117,6 +117,10 @@ class AgentRun:
 
     def where(self) -> Where:
         return (self, "")
+
+    def as_asked(self, call: Call) -> Any:
+        """Returns a call's arguments as text, unless its provider's client has kept only an object."""
+        return call.arguments
 
     def spells(self, content: Any, call: Call) -> bool:
         """Reports whether a tool result in a prompt is what the call returned."""
@@ -338,6 +342,8 @@ class AgentRun:
 
     async def make(self, style: Style, use: Use, work: Work) -> Any:
         """Does a tool's work with a `tx` of its own, unless that would make a change twice."""
+        if use.call.id != BY_CODE:
+            require_exact_amounts(self.as_asked(use.call), work.arguments)
         given, validated = describe(use.given), _exact_json(work.arguments)
         arguments = Arguments(given, validated, work.code, _contents(work.context), work.spelled, _copy(work.arguments))
         listed = self.loan.frame.listed(work.name) if work.configured else None

@@ -191,6 +191,9 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         calls += [call for call in alike if self._made_in.get(call) == here]
         return calls[0].id if calls else BY_CODE
 
+    def as_asked(self, call: Call) -> Any:
+        return self.written.get(call) or call.arguments
+
     def spells(self, content: Any, call: Call) -> bool:
         return bool(content == self._told.get(call, content))
 
