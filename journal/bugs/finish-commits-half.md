@@ -14,8 +14,20 @@ A LangGraph loop hit its recursion limit after its first change. The next node c
 
 Half of it is mended. `finish()` raises if a model that has changed something has asked for another of Sluice's tools, and that call was never made or answered.
 
-A limit that comes after the calls were made remains. That graph does just what a sound one does which asks a model once, makes its calls and finishes, as in `test_a_graph_that_gives_its_word_commits`. No rule over calls and messages can refuse the one and commit the other.
+LangGraph's own `GraphRecursionError` ends the run too, even if a node catches it. A count of turns that the graph keeps itself, and tests after the calls were made, remains.
+
+## Why no fix is possible
+
+Take one graph that makes the calls of two turns and then calls `finish()`. In one history its author knows that the job takes two turns, such as a reservation and a booking. In the other, two is a limit, and the model had a third call to make.
+The code, the prompts, the responses and the calls are the same. The third call exists nowhere, since the model was never asked again.
+
+- Waiting brings nothing, as the graph has returned.
+- To ask the model again would send a request that the program never made, and a model may go on after a job that its graph knows to be done.
+- To refuse or park both stops the first, which follows the documents of 0.3.0. That was built, and was reported as [finished-graphs-now-abort](finished-graphs-now-abort.md).
+
+A graph that passes its last message to `finish`, or names its tools in `require`, tells Sluice which history it is in.
 
 ## Tests
 
+The script internal/lab/repro/scripts/clients/finish_commits_half.py is expected to fail. The mended half has
 `test_a_bare_finish_does_not_commit_a_loop_that_was_cut_off` in sdk/python/tests/test_agent_graphs.py. It replaces a test that asserted the commit.
