@@ -13,11 +13,20 @@ import (
 
 // The neighbour needs 3 s of its 15. The drain holds its worker for 20 s, for the sake of another workflow's call.
 func TestADrainDoesNotTimeOutANeighbourThatMakesAKeylessCall(t *testing.T) {
-	if knownbug.Open(t, "drain-times-out-a-keyless-neighbour", "the neighbour has run out of time") {
+	drainBesideANeighbour(t, "25s")
+}
+
+// The drain has a minute, so it cannot be sure of the answer to the neighbour's call.
+func TestADrainDoesNotTimeOutANeighbourWhoseCallMayOutlastIt(t *testing.T) {
+	if knownbug.Open(t, "drain-times-out-a-neighbour-that-must-move", "the neighbour has run out of time") {
 		return
 	}
+	drainBesideANeighbour(t, "55s")
+}
+
+func drainBesideANeighbour(t *testing.T, timeout string) {
 	onFakeClock(t, func(t *testing.T) {
-		c := drainable(t, "[tools.sit]", "[tools.sit]\ndedupe = 'none'", "[services.shop]", "[services.shop]\ntimeout = '25s'")
+		c := drainable(t, "[tools.sit]", "[tools.sit]\ndedupe = 'none'", "[services.shop]", "[services.shop]\ntimeout = '"+timeout+"'")
 		arrived, release := c.shop.stall("/sit")
 		defer release()
 		address, switchOver := c.switchboard()

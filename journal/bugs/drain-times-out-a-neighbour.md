@@ -11,4 +11,4 @@ A gateway gets SIGTERM during a call with no key, which takes 22 s. Another work
 
 **Test.** The script `operator/drain_times_out_a_neighbour.py`.
 
-**Cost.** A new workflow still waits for the move. So does an open one that calls a worker's function, or makes a call that cannot be resent, and its deadline runs meanwhile.
+**Cost.** A new workflow still waits for the move. So does an open one that calls a worker's function, and its deadline runs meanwhile. A call that cannot be resent [waits less](drain-times-out-a-keyless-neighbour.md).

@@ -23,7 +23,7 @@ The code, the prompts, the responses and the calls are the same. The third call 
 
 - Waiting brings nothing, as the graph has returned.
 - To ask the model again would send a request that the program never made, and a model may go on after a job that its graph knows to be done.
-- To refuse or park both stops the first, which follows the documents of 0.3.0. That was built, and was reported as [finished-graphs-now-abort](finished-graphs-now-abort.md).
+- To refuse or park both stops the first, which follows the documents of 0.3.0. A rule that judged a graph's loops was built earlier, and was withdrawn for [aborting sound graphs](finished-graphs-now-abort.md). `finish()` is their only way to commit.
 
 A graph that passes its last message to `finish`, or names its tools in `require`, tells Sluice which history it is in.
 

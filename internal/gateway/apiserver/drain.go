@@ -23,7 +23,7 @@ var errDraining = api.Errorf(api.Error_UNAVAILABLE, "this gateway is shutting do
 func (s *server) drain() {
 	ctx, cancel := context.WithTimeout(s.life, s.Drain)
 	defer cancel()
-	s.gateway.Runner.StopNonIdempotent()
+	s.gateway.Runner.StopNonIdempotent(time.Now().Add(s.Drain - leaveTimeout))
 	s.Workers.Leave()
 	s.drains.Store(true)
 	for idle := false; ; time.Sleep(drainEvery) {

@@ -6,12 +6,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"sluice/internal/catalog"
 	"sluice/internal/transport/wire"
 )
 
 // drain is what a gateway that is about to stop must know of its workers' non-idempotent calls.
 type drain struct {
-	leaving atomic.Bool
+	endsAt atomic.Pointer[time.Time] // is set once it drains
 	// answered counts the non-idempotent calls that services have answered, and logged those whose reports the log is
 	// known to have.
 	answered, logged atomic.Uint64
@@ -21,8 +22,30 @@ type drain struct {
 }
 
 // StopNonIdempotent keeps workers' non-idempotent calls from being sent from now on. They are made
-// on the gateway that their attempt moves to.
-func (rn *Runner) StopNonIdempotent() { rn.leaving.Store(true) }
+// on the gateway that their attempt moves to, unless a slow one keeps their worker here, and they will have ended by a given time.
+func (rn *Runner) StopNonIdempotent(by time.Time) { rn.endsAt.Store(&by) }
+
+// movePatience is how long a call waits for its worker to move. Without it, a busy worker's quick calls would overlap, and keep it here.
+const movePatience = 3 * time.Second
+
+// mustMove reports whether a drain leaves a non-idempotent call to another gateway.
+func (t *Attempt) mustMove(stream context.Context, c *Call) bool {
+	if t.runner.endsAt.Load() == nil {
+		return false
+	}
+	var err error
+	t.unlocked(func() { err = t.runner.Relay.Sleep(stream, movePatience) })
+	calls := streamCallsOf(stream)
+	calls.mu.Lock()
+	defer calls.mu.Unlock()
+	return err != nil || !t.runner.maySend(calls, c.reversible.Tool.Service)
+}
+
+// maySend needs the lock of calls. A stream with an unanswered call cannot have been sent away, so the new one is not cut off.
+func (rn *Runner) maySend(calls *streamCalls, service *catalog.Service) bool {
+	end := rn.endsAt.Load()
+	return end == nil || calls.unanswered > 0 && service.Driver != catalog.DriverWorker && service.Timeout < time.Until(*end)
+}
 
 // streamCalls is the non-idempotent calls of one worker's stream.
 type streamCalls struct {
@@ -75,11 +98,11 @@ func (rn *Runner) AwaitNonIdempotent(ctx, stream context.Context) {
 const answerPollEvery = 50 * time.Millisecond
 
 // startNonIdempotent reports whether such a call may be sent. If so, endNonIdempotent must follow.
-func (rn *Runner) startNonIdempotent(stream context.Context) bool {
+func (rn *Runner) startNonIdempotent(stream context.Context, c *Call) bool {
 	calls := streamCallsOf(stream)
 	calls.mu.Lock()
 	defer calls.mu.Unlock()
-	if rn.leaving.Load() {
+	if !rn.maySend(calls, c.reversible.Tool.Service) {
 		return false
 	}
 	calls.unanswered++

@@ -3,6 +3,7 @@ package run_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"sluice/api"
 	"sluice/internal/catalog"
@@ -55,7 +56,7 @@ func TestADrainGivesBackAnUnsentCallOnceItsAttemptHasEnded(t *testing.T) {
 	})
 	must(err)
 	stream, hangUp := context.WithCancel(t.Context())
-	w.drain = func() { g.Runner.StopNonIdempotent(); hangUp() }
+	w.drain = func() { g.Runner.StopNonIdempotent(time.Now().Add(time.Hour)); hangUp() }
 	lease, err := g.Grant(stream, "worker", "")
 	must(err)
 	attempt, _, err := g.Runner.Begin(stream, &api.BeginRequest{Workflow: "w", Attempt: 1, Lease: lease.Id}, nil)

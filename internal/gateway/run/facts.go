@@ -270,7 +270,7 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 		}
 	}
 	nonIdempotent := c.nonIdempotent() && t.id.Lease != 0 // an attempt without a lease cannot move
-	if nonIdempotent && t.runner.leaving.Load() {
+	if nonIdempotent && t.mustMove(ctx, c) {
 		return t.awaitMove(ctx)
 	}
 	p := t.newPendingCall(c, t.name(c))
@@ -291,7 +291,7 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 	}
 	if made.Result == nil {
 		if nonIdempotent {
-			if !t.runner.startNonIdempotent(ctx) {
+			if !t.runner.startNonIdempotent(ctx, c) {
 				t.runner.keepUnsent(logCall)
 				return t.awaitMove(ctx)
 			}
