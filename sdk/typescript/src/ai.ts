@@ -26,7 +26,7 @@ export function tools(...functions: HostedFunction<any, any>[]): ToolSet {
     const isObject = own.type === "object";
     const schema = { ...(isObject ? own : { type: "object", properties: { input: own }, required: ["input"] }), $defs };
     const inputOf = (given: any) => (isObject ? given : given.input);
-    const more = { changesNothing: fn.changesNothing, validate: async (given: unknown) => parse(fn.schema, inputOf(given)) };
+    const more = { changesNothing: fn.changesNothing, listedAs: fn.isConfigured ? fn.tool : undefined, validate: async (given: unknown) => parse(fn.schema, inputOf(given)) };
     return [fn.tool, sluiceTool(fn, schema, (tx, given) => fn(tx, inputOf(given)), more)];
   });
   return Object.fromEntries(entries);

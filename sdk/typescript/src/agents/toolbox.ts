@@ -23,6 +23,8 @@ export interface Marks {
   kind: "sluice" | "recorded" | "pure";
   repeat?: boolean;
   changesNothing?: boolean;
+  /** Its name in the cluster's configuration, which may say repeat too. An agent may know it by another. */
+  listedAs?: string;
   /** Resolves with what a function's own schema makes of a model's arguments. */
   validate?: (given: any) => Promise<unknown>;
 }
@@ -107,7 +109,8 @@ export class Toolbox {
       [use.tool, use.argumentsJson] = [name, encode(given, `the arguments of ${name}`)];
       const { misfit, json } = await validated(tool, given);
       use.validatedJson = json;
-      const repeat = this.repeatable.has(name) || tool[marks]?.repeat;
+      const listed = tool[marks]?.listedAs ? state.listed(tool[marks].listedAs) : undefined;
+      const repeat = this.repeatable.has(name) || tool[marks]?.repeat || listed?.repeat;
       const twin = repeat ? undefined : await conversations.standingTwin(use, tx.layer);
       if (twin) {
         use.done = { value: twin.done!.value };

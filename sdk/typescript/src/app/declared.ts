@@ -83,7 +83,7 @@ export function defineConfigured(name: string, schema: Schema<any, unknown>, res
       });
     });
   };
-  return Object.assign(call, { tool: name, description, schema, repeat });
+  return Object.assign(call, { tool: name, description, schema, repeat, isConfigured: true });
 }
 
 export function defineStep(name: string, schema: Schema<any, any>, fn: (input: any, context: StepContext<any>) => unknown, options: StepOptions = {}): RecordedFunction<any, any, any> {

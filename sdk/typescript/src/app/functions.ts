@@ -97,6 +97,8 @@ export interface HostedFunction<Input, Result> {
   readonly repeat: boolean;
   /** It is a read or a step. */
   readonly changesNothing?: boolean;
+  /** It stands for a tool of the cluster's configuration, which may say repeat too. */
+  readonly isConfigured?: boolean;
 }
 
 type Tier = "read" | "reversible" | "irreversible";
