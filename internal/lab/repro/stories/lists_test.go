@@ -123,7 +123,6 @@ var slow = []string{
 	"two-services-one-database",
 	"undo-is-refused-by-its-calls-validator",
 	"untyped-undo-is-parked",
-	"validator-parks-an-untyped-undo",
 	"unused-home-blocks-all-homes",
 	"unvalidated-not-null",
 	"upgrade-silently-changes-bytes",

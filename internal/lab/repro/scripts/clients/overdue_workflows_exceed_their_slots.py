@@ -23,6 +23,9 @@ def trial():
     app.start()
     for n in range(8):
         ask.start(n)
+    deadline = time.monotonic() + 20
+    while len(running) < 2 and time.monotonic() < deadline:  # on a slow host
+        time.sleep(0.05)
     time.sleep(4)
     return "2 running at once", f"{len(running)} running at once"
 

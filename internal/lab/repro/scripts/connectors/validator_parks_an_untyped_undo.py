@@ -1,10 +1,7 @@
-"""No fault. A reversible function charges for a quote that must not have expired
-(by a validator of its own). The workflow thinks until it has,
-and aborts. The undo has no hints of its own. The control's quote lasts an hour."""
+"""No fault. A reversible function charges for a quote that its own validator takes only until it has been used.
+The workflow aborts, and the undo has no hints of its own. The control's quote stays valid."""
 
 import contextlib
-import datetime
-import time
 from typing import Annotated
 
 from _rig import main, until
@@ -18,23 +15,22 @@ def test(rig):
     rig.cluster("[records.orders]\n")
     app, charges = sluice.App(rig.gateway), set()
 
-    def unexpired(until):
-        assert until > datetime.datetime.now(datetime.UTC), "the quote has expired"
-        return until
+    def unused(quote):
+        assert rig.control or not charges, "the quote has been used"
+        return quote
 
-    def refund(receipt, customer, valid_until):
+    def refund(receipt, customer, quote):
         charges.discard(receipt)
 
     @app.reversible(undo=refund, undo_leaves_trace=False, dedupe="key", resources=["customer/{customer}"])
-    def charge(customer: str, valid_until: Annotated[datetime.datetime, AfterValidator(unexpired)]) -> str:
+    def charge(customer: str, quote: Annotated[str, AfterValidator(unused)]) -> str:
         charges.add(sluice.idempotency_key())
         return sluice.idempotency_key()
 
     with app:
-        valid_until = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=3600 if rig.control else 3)
         with contextlib.suppress(ZeroDivisionError):
-            app.run(lambda tx: [charge(tx, "ada", valid_until), time.sleep(3.5), 1 / 0])
-        until(lambda: not charges, 8)
+            app.run(lambda tx: [charge(tx, "ada", "q7"), 1 / 0])
+        until(lambda: not charges or rig.parked(), 120)
         return (
             not charges,
             "the charge refunded",
