@@ -1,10 +1,11 @@
 """A cluster whose leader can be cut off, and then recovered as the lone survivor."""
 
+import contextlib
 import shutil
 import socket
 import threading
 
-from _lab import NEW, Cluster, Node, run, spawn, write
+from _lab import NEW, Cluster, Node, parked, run, spawn, write
 from ports import free_port
 
 
@@ -74,3 +75,39 @@ class CuttableCluster(Cluster):
             n.start()
         for n in self.nodes:
             n.wait()
+
+    def commit_unanswered(self, **request):
+        """Sends a Commit to the leader, which has been cut off."""
+        with contextlib.suppress(TimeoutError):
+            raise AssertionError(self.post("Commit", self.leader, timeout=0.15, **request))
+
+    def notices(self):
+        return {e["workflow"]: e for e in parked(self) if e["service"] == "(recovery)"}
+
+
+def shop(url):
+    """A configuration with a charge, a mail and an embedded record."""
+    return f'''
+[services.s]
+url = "{url}"
+dedupe = "key"
+done = "2xx"
+[tools.charge]
+service = "s"
+tier = "reversible"
+undo_leaves_trace = false
+resources = []
+request.path = "/charge"
+undo = {{ path = "/refund", body.id = "{{@result.id}}" }}
+[tools.mail]
+service = "s"
+never_refuses = true
+resources = []
+request.path = "/mail"
+[records.notes]
+[tools.put]
+records = "notes"
+op = "put"
+key = "{{key}}"
+value = "value"
+'''
