@@ -20,6 +20,17 @@ Sluice did not store it. Putting it in the write-ahead log's own records would h
 notes it in each entry, where an old replica skips it. By Raft's log matching, the note is true even if its own entry never commits. It costs 4 to 8 bytes an entry,
 and no write. The cost in speed was not measured.
 
+## Nothing follows from an unconfirmed commit
+
+The first fix withheld a commit's outcome and its records. Models that tested it from outside then found five other things that a commit leaves: a woken join, children, an ended submission, a tombstone, and a place among a record's writers.
+
+| option | why, or why not |
+| --- | --- |
+| do not apply the commit, and keep its seal for the operator's verdict | would leave nothing to take back. But after an ordinary crash the homes have seen these commits, and later entries name their effects, so the log must replay as it ran. Not built |
+| **one row lists all that the commit has made, and answers for its id** | whatever would follow from the commit asks that row. `done` deletes it. `give-up` unmakes what it lists, and leaves the failure in it |
+
+So whoever has `Machine.commit` make something new must add that to the row. Reversible calls are only listed in the notice, since the lost replicas have usually undone them.
+
 ## What `resend` may send
 
 `--none-resolved` is the operator's word that no person changed an effect's fate in the lost time. It makes a resend safe only if all of these hold.

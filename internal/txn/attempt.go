@@ -132,8 +132,8 @@ func (m *Machine) find(id *wire.Attempt) (*attempts.Attempt, *wire.Reply) {
 	if m.submittedWithOtherInput(id) {
 		return nil, m.otherInput(id)
 	}
-	if m.unconfirmed.Get(id.Workflow) != nil {
-		return nil, withheld(id.Workflow)
+	if row := m.unconfirmed.Get(id.Workflow); row != nil {
+		return nil, answerForUnconfirmed(row, id)
 	}
 	return nil, m.dispatch.Ended(id)
 }

@@ -193,6 +193,8 @@ func (m *Machine) resolve(r *api.ResolveRequest, timeoutsMs, lifetimesMs map[str
 		if err := m.resolveUnconfirmed(e.Workflow, r); err != nil {
 			return &wire.Reply{Error: err}
 		}
+	case retry && m.refuseUnconfirmedEffect(e) != nil:
+		return m.refuseUnconfirmedEffect(e)
 	case e.Links.Proxy:
 		if givesUp(r.Action) {
 			m.noteGivenUp(e)

@@ -49,7 +49,8 @@ func (m *Machine) checkID(submit *wire.Submit, lookup *wire.Lookup) (idState, *a
 }
 
 func (m *Machine) hasEnded(submit *wire.Submit) bool {
-	return submit.Ended || outcome.Final(m.dispatch.LastOutcome(submit.Request.Workflow).GetOutcome())
+	workflow := submit.Request.Workflow
+	return submit.Ended || outcome.Final(m.dispatch.LastOutcome(workflow).GetOutcome()) || m.unconfirmed.Get(workflow) != nil
 }
 
 // minOutcomeMemoryMs is the least that a configuration may set.

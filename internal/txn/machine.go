@@ -295,6 +295,7 @@ func (m *Machine) passTime() {
 		if m.log.SweptUs/grantSweepEveryUs != m.log.ClockUs/grantSweepEveryUs {
 			m.forgetOldGiveUps()
 			m.tail.Trim()
+			m.unconfirmed.Sweep(m.log.ClockUs)
 			m.expireGrants()
 			m.rates.Sweep(m.log.ClockUs)
 			m.submissions.WakeRefused(m.hasEased)

@@ -105,8 +105,8 @@ func (m *Machine) outcomeOf(workflow string) *api.Outcome {
 	if open := m.attempts.Branches(workflow); len(open) > 0 {
 		return &api.Outcome{State: api.Outcome_OPEN, Attempt: open[0].Id.Attempt}
 	}
-	if m.unconfirmed.Get(workflow) != nil {
-		return &api.Outcome{State: api.Outcome_OPEN}
+	if row := m.unconfirmed.Get(workflow); row != nil {
+		return cmp.Or(row.Commit.Outcome, &api.Outcome{State: api.Outcome_OPEN})
 	}
 	if row := m.dispatch.LastOutcome(workflow); row != nil {
 		return row.Outcome

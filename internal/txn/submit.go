@@ -20,6 +20,9 @@ func (m *Machine) serveSubmission(gateway uint64, command *wire.Command) (reply 
 	case *wire.Command_Signal:
 		return m.signal(command.Attempt, body.Signal, command.Lookup), true
 	case *wire.Command_Watch:
+		if withheld := m.withheldSubmission(body.Watch.Workflow); withheld != nil {
+			return &wire.Reply{Submission: withheld}, true
+		}
 		return m.submissions.Watch(body.Watch, &wire.Waiter{Gateway: gateway, Command: command.Id}), true
 	case *wire.Command_Take:
 		return m.take(body.Take, &wire.Waiter{Gateway: gateway, Command: command.Id}), true
@@ -210,6 +213,9 @@ func (m *Machine) hasIntent(workflow string) bool {
 
 // steer takes a person's word about a submission. The reply has no submission if that has ended.
 func (m *Machine) steer(r *api.SteerRequest) *wire.Reply {
+	if withheld := m.withheldSubmission(r.Workflow); withheld != nil {
+		return cluster.Failure(api.Error_INVALID, "%s", withheld.Reason)
+	}
 	allowed := r.Action == api.SteerRequest_RETRY && (!r.InBulk || m.trustsBulkRetries()) && m.allowCalls(r.Workflow)
 	row := m.submissions.Get(r.Workflow)
 	if row == nil {

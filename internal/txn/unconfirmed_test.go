@@ -94,3 +94,92 @@ func TestAJoinHearsWhatBecomesOfItsChildsUnconfirmedCommit(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEqualValueDoesNotLetAnOlderCommitBeTakenBackFirst(t *testing.T) {
+	for name, test := range map[string]struct {
+		word  api.ResolveRequest_Action // on the newer
+		state api.Outcome_State         // of the older, once it is given up too
+		value string
+	}{
+		"the newer is given up": {api.ResolveRequest_GIVE_UP, api.Outcome_ABORTED, "10"},
+		"the newer stands":      {api.ResolveRequest_DONE, api.Outcome_OPEN, "7"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.playSeam("embed", "sure: put kept/1 10", "sure: seal")
+			notices := w.recoverAfter("a: put kept/1 7", "a: seal", "b: put kept/1 7", "b: seal")
+			w.resolve(notices["a"], api.ResolveRequest_GIVE_UP)
+			w.wantState("a", api.Outcome_OPEN)
+			w.resolve(notices["b"], test.word)
+			w.resolve(notices["a"], api.ResolveRequest_GIVE_UP)
+			w.wantState("a", test.state)
+			if got := string(w.machine.embedded.Get("kept/1")); got != test.value {
+				t.Errorf("the record is %s, want %s", got, test.value)
+			}
+		})
+	}
+}
+
+func TestWhatAnUnconfirmedCommitHasSubmittedRunsOnlyIfItStands(t *testing.T) {
+	for state, word := range map[api.Outcome_State]api.ResolveRequest_Action{
+		api.Outcome_UNKNOWN: api.ResolveRequest_DONE, api.Outcome_ABORTED: api.ResolveRequest_GIVE_UP,
+	} {
+		t.Run(word.String(), func(t *testing.T) {
+			w := newWorld(t)
+			w.playSeam("grant w", "take w slots=0", "submit older")
+			notices := w.recoverAfter("p: submits older", "p: submits child", "p: submits join after=CHILDREN children=child", "p: seal")
+			retryAll := func() string {
+				for _, workflow := range []string{"older", "child", "join"} {
+					if err := w.logSteer(&api.SteerRequest{Workflow: workflow, Action: api.SteerRequest_RETRY, InBulk: true}); err != nil {
+						t.Errorf("a retry of all ends at %s: %v", workflow, err)
+					}
+				}
+				return w.playSeam("submissions")
+			}
+			if got := retryAll(); !strings.Contains(got, "child is PARKED") || !strings.Contains(got, "older is WAITING") {
+				t.Fatalf("only what the commit has not made may run:\n%s", got)
+			}
+			w.wantStory("INVALID", "retry child")
+
+			w.resolve(notices["p"], word)
+			w.wantState("older", api.Outcome_UNKNOWN)
+			w.wantState("child", state)
+			w.wantState("join", state)
+			if got := retryAll(); strings.Contains(got, "child is WAITING") != (word == api.ResolveRequest_DONE) {
+				t.Errorf("the child must run if and only if its parent stands:\n%s", got)
+			}
+		})
+	}
+}
+
+func TestWhatAnUnconfirmedCommitOwesIsSentOnlyIfItStands(t *testing.T) {
+	for then, word := range map[string]api.ResolveRequest_Action{"is to send e1": api.ResolveRequest_DONE, "INVALID": api.ResolveRequest_GIVE_UP} {
+		t.Run(word.String(), func(t *testing.T) {
+			w := newWorld(t)
+			notices := w.recoverAfter("p: hold email/p", "p: seal")
+			w.wantStory("INVALID", "tick 1s", "resolve e1 RETRY")
+			w.resolve(notices["p"], word)
+			w.wantStory(then, "resolve e1 RETRY")
+		})
+	}
+}
+
+func TestASubmissionWhoseCommitIsWithheldIsParked(t *testing.T) {
+	w := newWorld(t)
+	w.playSeam("embed", "grant w", "take w slots=0", "submit job")
+	w.recoverAfter("job: put kept/1 7", "job: seal")
+	watch := &wire.Command{Body: &wire.Command_Watch{Watch: &api.GetSubmissionRequest{Workflow: "job", WaitMs: 1000}}}
+	if reply, _ := w.machine.serveSubmission(1, watch); reply.GetSubmission().GetState() != api.Submission_PARKED {
+		t.Errorf("its caller is told %v", reply)
+	}
+	w.wantStory("INVALID", "cancel job")
+}
+
+func TestAnIDThatWasTakenBackIsFailedUntilItsTombstoneHasExpired(t *testing.T) {
+	w := newWorld(t).withIDMemory(0)
+	w.playSeam("embed")
+	notices := w.recoverAfter("a: put kept/1 7", "a: seal")
+	w.resolve(notices["a"], api.ResolveRequest_GIVE_UP)
+	w.wantStory("FAILED", "tick 48h", "tick 1s", "a.2: seal")
+	w.wantStory("a.3: committed", "tick 720h", "tick 1s", "a.3: seal")
+}

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -134,7 +135,8 @@ func (o *Operator) ResolveMatching(ctx context.Context, f Filter, action, listed
 }
 
 // resolveAll returns the effects that it has settled, and why the first of the others is not.
-// Those that fail side by side are tried again in order, since a database's lost commits are taken only oldest first.
+// Those that fail side by side are tried again in both orders, since a recovery's unconfirmed commits are given up only newest first,
+// and a database's lost commits are taken only oldest first.
 func (o *Operator) resolveAll(ctx context.Context, all []*api.Parked, action, by string) (settled *api.ListParkedResponse, first error) {
 	resolve := func(e *api.Parked) error {
 		_, err := o.admin.Resolve(ctx, &api.ResolveRequest{
@@ -152,11 +154,15 @@ func (o *Operator) resolveAll(ctx context.Context, all []*api.Parked, action, by
 		})
 	}
 	_ = resolving.Wait()
+	for _, order := range []iter.Seq2[int, *api.Parked]{slices.Backward(all), slices.All(all)} {
+		for i, e := range order {
+			if failures[i] != nil {
+				failures[i] = resolve(e)
+			}
+		}
+	}
 	settled = new(api.ListParkedResponse)
 	for i, e := range all {
-		if failures[i] != nil {
-			failures[i] = resolve(e)
-		}
 		first = cmp.Or(first, failures[i])
 		if failures[i] == nil {
 			settled.Parked = append(settled.Parked, e)

@@ -5543,13 +5543,15 @@ func (x *OutcomeRow) GetTombstoneNumber() uint64 {
 	return 0
 }
 
-// UnconfirmedRow is a commit that may never have reached a majority. See package txn/unconfirmed.
+// UnconfirmedRow is a commit that may never have reached a majority, or has been taken back. See package txn/unconfirmed.
 type UnconfirmedRow struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Workflow      string                  `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
-	Commit        *OutcomeRow             `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"` // only its digests and its name
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Workflow string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	// Its digests, the name under which it was submitted, and when its tombstone expires. Once it is taken back, its failure too.
+	Commit        *OutcomeRow             `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
 	Writes        []*UnconfirmedRow_Write `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
 	Joins         []*Listener             `protobuf:"bytes,4,rep,name=joins,proto3" json:"joins,omitempty"` // that have heard of it
+	Children      []*UnconfirmedRow_Child `protobuf:"bytes,5,rep,name=children,proto3" json:"children,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5608,6 +5610,13 @@ func (x *UnconfirmedRow) GetWrites() []*UnconfirmedRow_Write {
 func (x *UnconfirmedRow) GetJoins() []*Listener {
 	if x != nil {
 		return x.Joins
+	}
+	return nil
+}
+
+func (x *UnconfirmedRow) GetChildren() []*UnconfirmedRow_Child {
+	if x != nil {
+		return x.Children
 	}
 	return nil
 }
@@ -6709,12 +6718,12 @@ func (x *PhaseRow_Use) GetMode() uint32 {
 	return 0
 }
 
-// Write is what the commit did to an embedded record. An empty value stands for no record.
+// Write is what the commit did to an embedded record.
 type UnconfirmedRow_Write struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
-	Before        []byte                 `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
-	After         []byte                 `protobuf:"bytes,3,opt,name=after,proto3" json:"after,omitempty"`
+	Before        []byte                 `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`                                    // empty for no record
+	OverwrittenBy string                 `protobuf:"bytes,4,opt,name=overwritten_by,json=overwrittenBy,proto3" json:"overwritten_by,omitempty"` // the workflow that wrote it next, unless that has been taken back
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6763,11 +6772,64 @@ func (x *UnconfirmedRow_Write) GetBefore() []byte {
 	return nil
 }
 
-func (x *UnconfirmedRow_Write) GetAfter() []byte {
+func (x *UnconfirmedRow_Write) GetOverwrittenBy() string {
 	if x != nil {
-		return x.After
+		return x.OverwrittenBy
 	}
-	return nil
+	return ""
+}
+
+// Child is a submission that the commit made.
+type UnconfirmedRow_Child struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Born          uint64                 `protobuf:"varint,2,opt,name=born,proto3" json:"born,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnconfirmedRow_Child) Reset() {
+	*x = UnconfirmedRow_Child{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnconfirmedRow_Child) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnconfirmedRow_Child) ProtoMessage() {}
+
+func (x *UnconfirmedRow_Child) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnconfirmedRow_Child.ProtoReflect.Descriptor instead.
+func (*UnconfirmedRow_Child) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{54, 1}
+}
+
+func (x *UnconfirmedRow_Child) GetWorkflow() string {
+	if x != nil {
+		return x.Workflow
+	}
+	return ""
+}
+
+func (x *UnconfirmedRow_Child) GetBorn() uint64 {
+	if x != nil {
+		return x.Born
+	}
+	return 0
 }
 
 var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
@@ -7371,16 +7433,20 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\x121\n" +
 	"\x14tombstone_expires_us\x18\xc4E \x01(\x03R\x12tombstoneExpiresUs\x121\n" +
 	"\x14tombstone_is_counted\x18\xc5E \x01(\bR\x12tombstoneIsCounted\x12*\n" +
-	"\x10tombstone_number\x18\xc6E \x01(\x04R\x0ftombstoneNumber\"\x98\x02\n" +
+	"\x10tombstone_number\x18\xc6E \x01(\x04R\x0ftombstoneNumber\"\xa1\x03\n" +
 	"\x0eUnconfirmedRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12/\n" +
 	"\x06commit\x18\x02 \x01(\v2\x17.sluice.wire.OutcomeRowR\x06commit\x129\n" +
 	"\x06writes\x18\x03 \x03(\v2!.sluice.wire.UnconfirmedRow.WriteR\x06writes\x12+\n" +
-	"\x05joins\x18\x04 \x03(\v2\x15.sluice.wire.ListenerR\x05joins\x1aQ\n" +
+	"\x05joins\x18\x04 \x03(\v2\x15.sluice.wire.ListenerR\x05joins\x12=\n" +
+	"\bchildren\x18\x05 \x03(\v2!.sluice.wire.UnconfirmedRow.ChildR\bchildren\x1ab\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x16\n" +
-	"\x06before\x18\x02 \x01(\fR\x06before\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\fR\x05after\"5\n" +
+	"\x06before\x18\x02 \x01(\fR\x06before\x12%\n" +
+	"\x0eoverwritten_by\x18\x04 \x01(\tR\roverwrittenBy\x1a7\n" +
+	"\x05Child\x12\x1a\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
+	"\x04born\x18\x02 \x01(\x04R\x04born\"5\n" +
 	"\aPointer\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\rR\x04home\"\xf4\x02\n" +
@@ -7489,7 +7555,7 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_internal_transport_wire_state_proto_goTypes = []any{
 	(Turn_Phase)(0),              // 0: sluice.wire.Turn.Phase
 	(Promise_Stage)(0),           // 1: sluice.wire.Promise.Stage
@@ -7563,118 +7629,120 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*Watermark)(nil),            // 69: sluice.wire.Watermark
 	(*PhaseRow_Use)(nil),         // 70: sluice.wire.PhaseRow.Use
 	(*UnconfirmedRow_Write)(nil), // 71: sluice.wire.UnconfirmedRow.Write
-	(*Identity)(nil),             // 72: sluice.wire.Identity
-	(*Settings)(nil),             // 73: sluice.wire.Settings
-	(*Mark)(nil),                 // 74: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 75: sluice.v1.Resolution
-	(*LostPromises)(nil),         // 76: sluice.wire.LostPromises
-	(*ErasingTools)(nil),         // 77: sluice.wire.ErasingTools
-	(*Digest)(nil),               // 78: sluice.wire.Digest
-	(*Attempt)(nil),              // 79: sluice.wire.Attempt
-	(*Standing)(nil),             // 80: sluice.wire.Standing
-	(api.Priority)(0),            // 81: sluice.v1.Priority
-	(api.Submission_State)(0),    // 82: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 83: sluice.v1.Question
-	(api.After)(0),               // 84: sluice.v1.After
-	(*Signal)(nil),               // 85: sluice.wire.Signal
-	(*api.Offer)(nil),            // 86: sluice.v1.Offer
-	(*Told)(nil),                 // 87: sluice.wire.Told
-	(PendingCall_IdRule)(0),      // 88: sluice.wire.PendingCall.IdRule
-	(*BuriedRead)(nil),           // 89: sluice.wire.BuriedRead
-	(*api.Ending)(nil),           // 90: sluice.v1.Ending
-	(*api.ApprovalDecision)(nil), // 91: sluice.v1.ApprovalDecision
-	(*Payload)(nil),              // 92: sluice.wire.Payload
-	(*Base)(nil),                 // 93: sluice.wire.Base
-	(*Watched)(nil),              // 94: sluice.wire.Watched
-	(*api.Error)(nil),            // 95: sluice.v1.Error
-	(*Verdict)(nil),              // 96: sluice.wire.Verdict
-	(*ParticipantMark)(nil),      // 97: sluice.wire.ParticipantMark
-	(*Ask)(nil),                  // 98: sluice.wire.Ask
-	(*Op)(nil),                   // 99: sluice.wire.Op
-	(*Command)(nil),              // 100: sluice.wire.Command
-	(*api.Outcome)(nil),          // 101: sluice.v1.Outcome
-	(*Effect)(nil),               // 102: sluice.wire.Effect
-	(Result_Kind)(0),             // 103: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 104: sluice.wire.Offers
+	(*UnconfirmedRow_Child)(nil), // 72: sluice.wire.UnconfirmedRow.Child
+	(*Identity)(nil),             // 73: sluice.wire.Identity
+	(*Settings)(nil),             // 74: sluice.wire.Settings
+	(*Mark)(nil),                 // 75: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 76: sluice.v1.Resolution
+	(*LostPromises)(nil),         // 77: sluice.wire.LostPromises
+	(*ErasingTools)(nil),         // 78: sluice.wire.ErasingTools
+	(*Digest)(nil),               // 79: sluice.wire.Digest
+	(*Attempt)(nil),              // 80: sluice.wire.Attempt
+	(*Standing)(nil),             // 81: sluice.wire.Standing
+	(api.Priority)(0),            // 82: sluice.v1.Priority
+	(api.Submission_State)(0),    // 83: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 84: sluice.v1.Question
+	(api.After)(0),               // 85: sluice.v1.After
+	(*Signal)(nil),               // 86: sluice.wire.Signal
+	(*api.Offer)(nil),            // 87: sluice.v1.Offer
+	(*Told)(nil),                 // 88: sluice.wire.Told
+	(PendingCall_IdRule)(0),      // 89: sluice.wire.PendingCall.IdRule
+	(*BuriedRead)(nil),           // 90: sluice.wire.BuriedRead
+	(*api.Ending)(nil),           // 91: sluice.v1.Ending
+	(*api.ApprovalDecision)(nil), // 92: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 93: sluice.wire.Payload
+	(*Base)(nil),                 // 94: sluice.wire.Base
+	(*Watched)(nil),              // 95: sluice.wire.Watched
+	(*api.Error)(nil),            // 96: sluice.v1.Error
+	(*Verdict)(nil),              // 97: sluice.wire.Verdict
+	(*ParticipantMark)(nil),      // 98: sluice.wire.ParticipantMark
+	(*Ask)(nil),                  // 99: sluice.wire.Ask
+	(*Op)(nil),                   // 100: sluice.wire.Op
+	(*Command)(nil),              // 101: sluice.wire.Command
+	(*api.Outcome)(nil),          // 102: sluice.v1.Outcome
+	(*Effect)(nil),               // 103: sluice.wire.Effect
+	(Result_Kind)(0),             // 104: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 105: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	72,  // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	73,  // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
 	69,  // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
-	73,  // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	74,  // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	75,  // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	76,  // 5: sluice.wire.ClusterRow.lost_promises:type_name -> sluice.wire.LostPromises
-	77,  // 6: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
-	78,  // 7: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	74,  // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	75,  // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	76,  // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	77,  // 5: sluice.wire.ClusterRow.lost_promises:type_name -> sluice.wire.LostPromises
+	78,  // 6: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
+	79,  // 7: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
 	13,  // 8: sluice.wire.ClusterRow.unclaimed:type_name -> sluice.wire.Unclaimed
 	4,   // 9: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
 	5,   // 10: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	79,  // 11: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	80,  // 11: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
 	45,  // 12: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	80,  // 13: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	81,  // 14: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
-	82,  // 15: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	81,  // 13: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	82,  // 14: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
+	83,  // 15: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
 	32,  // 16: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
-	83,  // 17: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	84,  // 17: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
 	15,  // 18: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
 	11,  // 19: sluice.wire.SubmissionRow.stage:type_name -> sluice.wire.Stage
 	14,  // 20: sluice.wire.SubmissionRow.joins:type_name -> sluice.wire.Listener
-	84,  // 21: sluice.wire.Stage.after:type_name -> sluice.v1.After
-	85,  // 22: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
+	85,  // 21: sluice.wire.Stage.after:type_name -> sluice.v1.After
+	86,  // 22: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
 	15,  // 23: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	86,  // 24: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
-	87,  // 25: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	87,  // 24: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	88,  // 25: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
 	19,  // 26: sluice.wire.TraceRow.undone:type_name -> sluice.wire.UndoneCall
-	88,  // 27: sluice.wire.UndoneCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
+	89,  // 27: sluice.wire.UndoneCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
 	21,  // 28: sluice.wire.CoverRow.covers:type_name -> sluice.wire.Cover
 	21,  // 29: sluice.wire.CoverRow.changes:type_name -> sluice.wire.Cover
-	89,  // 30: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	90,  // 31: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
+	90,  // 30: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	91,  // 31: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
 	14,  // 32: sluice.wire.BlobRow.listener:type_name -> sluice.wire.Listener
 	44,  // 33: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
 	44,  // 34: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
 	53,  // 35: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
 	43,  // 36: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	91,  // 37: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	92,  // 37: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
 	53,  // 38: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
 	28,  // 39: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
 	31,  // 40: sluice.wire.ApprovalRow.unused:type_name -> sluice.wire.ExpiredRequest
 	0,   // 41: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
 	31,  // 42: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	91,  // 43: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	92,  // 44: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	91,  // 45: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	92,  // 43: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	93,  // 44: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	92,  // 45: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
 	54,  // 46: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	93,  // 47: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	94,  // 48: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	95,  // 49: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	94,  // 47: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	95,  // 48: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	96,  // 49: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
 	45,  // 50: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	96,  // 51: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	97,  // 51: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
 	37,  // 52: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
 	1,   // 53: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
-	96,  // 54: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
+	97,  // 54: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
 	70,  // 55: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
 	41,  // 56: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	97,  // 57: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
-	98,  // 58: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	99,  // 59: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	100, // 60: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	98,  // 57: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
+	99,  // 58: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	100, // 59: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	101, // 60: sluice.wire.Wait.command:type_name -> sluice.wire.Command
 	52,  // 61: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	101, // 62: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	102, // 62: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
 	42,  // 63: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
 	18,  // 64: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
 	55,  // 65: sluice.wire.UnconfirmedRow.commit:type_name -> sluice.wire.OutcomeRow
 	71,  // 66: sluice.wire.UnconfirmedRow.writes:type_name -> sluice.wire.UnconfirmedRow.Write
 	14,  // 67: sluice.wire.UnconfirmedRow.joins:type_name -> sluice.wire.Listener
-	102, // 68: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	103, // 69: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	104, // 70: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	64,  // 71: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	72,  // [72:72] is the sub-list for method output_type
-	72,  // [72:72] is the sub-list for method input_type
-	72,  // [72:72] is the sub-list for extension type_name
-	72,  // [72:72] is the sub-list for extension extendee
-	0,   // [0:72] is the sub-list for field type_name
+	72,  // 68: sluice.wire.UnconfirmedRow.children:type_name -> sluice.wire.UnconfirmedRow.Child
+	103, // 69: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	104, // 70: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	105, // 71: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	64,  // 72: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	73,  // [73:73] is the sub-list for method output_type
+	73,  // [73:73] is the sub-list for method input_type
+	73,  // [73:73] is the sub-list for extension type_name
+	73,  // [73:73] is the sub-list for extension extendee
+	0,   // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }
@@ -7692,7 +7760,7 @@ func file_internal_transport_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   70,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

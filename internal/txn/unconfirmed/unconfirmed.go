@@ -3,11 +3,14 @@
 //	a leader logs a commit, and is cut off     the majority aborts that attempt, refunds its charge, and is lost
 //	the old leader is recovered                its log has the commit, and no refund
 //
-// The same disk would be left had the majority confirmed the commit. So a recovery applies it, and gives it a row here until
-// an operator has looked. Meanwhile nobody learns its outcome or commits on its embedded records, and no join that has heard of it runs.
-// So it can still be taken back.
+// The same disk would be left had the majority confirmed the commit. So a recovery applies it, and lists all that it has made in a row here.
+// Nothing may follow from a commit that has a row, and the row answers for its id in place of the homes.
 //
-// The package owns the table with the prefix '?'. Package txn calls it, from unconfirmed.go.
+//	withheld       until an operator has looked
+//	it stands      the row goes
+//	taken back     the row has the id's failure, and stays for as long as a home could remember the commit
+//
+// The package owns the table with the prefix '?'. Package txn calls it, from recovery.go and unconfirmed.go.
 package unconfirmed
 
 import (
@@ -18,10 +21,10 @@ import (
 	"sluice/internal/txn/table"
 )
 
-// Table has a row for each commit that no operator has settled.
+// Table has a row for each commit that is withheld or taken back.
 type Table struct {
 	rows    *table.Table[string, wire.UnconfirmedRow, *wire.UnconfirmedRow]
-	writers map[string][]string // the workflows that have written each embedded record
+	writers map[string][]string // the withheld workflows that have written each embedded record
 }
 
 // Load opens it.
@@ -39,32 +42,72 @@ func (t *Table) index(row *wire.UnconfirmedRow) {
 	}
 }
 
-// Add takes a commit that a recovery has applied.
+func (t *Table) unindex(row *wire.UnconfirmedRow) {
+	for _, w := range row.Writes {
+		t.writers[w.Resource] = slices.DeleteFunc(t.writers[w.Resource], func(writer string) bool { return writer == row.Workflow })
+		if len(t.writers[w.Resource]) == 0 {
+			delete(t.writers, w.Resource)
+		}
+	}
+}
+
+// Add withholds a commit that a recovery has applied.
 func (t *Table) Add(commit *wire.UnconfirmedRow) {
 	row := t.rows.Insert(commit.Workflow)
-	row.Workflow, row.Commit, row.Writes, row.Joins = commit.Workflow, commit.Commit, commit.Writes, commit.Joins
+	row.Workflow, row.Commit, row.Writes, row.Joins, row.Children = commit.Workflow, commit.Commit, commit.Writes, commit.Joins, commit.Children
 	t.index(row)
 }
 
 // Get returns a workflow's row for reading, or nil.
 func (t *Table) Get(workflow string) *wire.UnconfirmedRow { return t.rows.Get(workflow) }
 
-// Remove takes a workflow that has a row.
-func (t *Table) Remove(workflow string) {
-	for _, w := range t.Get(workflow).Writes {
-		t.writers[w.Resource] = slices.DeleteFunc(t.writers[w.Resource], func(writer string) bool { return writer == workflow })
-		if len(t.writers[w.Resource]) == 0 {
-			delete(t.writers, w.Resource)
-		}
-	}
+// IsWithheld takes a row, or nil.
+func IsWithheld(row *wire.UnconfirmedRow) bool { return row != nil && row.Commit.Outcome == nil }
+
+// LetStand takes a workflow that is withheld.
+func (t *Table) LetStand(workflow string) {
+	t.unindex(t.Get(workflow))
 	t.rows.Delete(workflow)
 }
 
-// HeardBy returns a workflow of whose commit the join with this birth has heard, or "".
-func (t *Table) HeardBy(born uint64) string {
+// TakeBack takes a workflow that is withheld, once all that it made has been unmade. The commits that it had overwritten can then follow.
+func (t *Table) TakeBack(workflow string, failure *wire.OutcomeRow) {
+	row := t.rows.Edit(workflow)
+	t.unindex(row)
+	for _, undone := range row.Writes {
+		isUncovered := func(w *wire.UnconfirmedRow_Write) bool {
+			return w.Resource == undone.Resource && w.OverwrittenBy == workflow
+		}
+		for _, earlier := range t.writers[undone.Resource] {
+			if i := slices.IndexFunc(t.Get(earlier).Writes, isUncovered); i >= 0 {
+				t.rows.Edit(earlier).Writes[i].OverwrittenBy = ""
+			}
+		}
+	}
+	row.Commit.Outcome, row.Commit.ExpiresUs = failure.Outcome, max(failure.ExpiresUs, row.Commit.TombstoneExpiresUs)
+	row.Writes, row.Joins, row.Children = nil, nil, nil
+}
+
+// Sweep forgets the commits that have been taken back, and that no home remembers.
+func (t *Table) Sweep(nowUs int64) {
+	var expired []string
+	for row := range t.rows.All() {
+		if !IsWithheld(row) && row.Commit.ExpiresUs <= nowUs {
+			expired = append(expired, row.Workflow)
+		}
+	}
+	slices.Sort(expired)
+	for _, workflow := range expired {
+		t.rows.Delete(workflow)
+	}
+}
+
+// FollowedBy returns a withheld workflow that has made the submission with this birth, or of whose commit that has heard. Or else it returns "".
+func (t *Table) FollowedBy(born uint64) string {
 	var found []string
 	for row := range t.rows.All() {
-		if slices.ContainsFunc(row.Joins, func(join *wire.Listener) bool { return join.Born == born }) {
+		if slices.ContainsFunc(row.Joins, func(join *wire.Listener) bool { return join.Born == born }) ||
+			slices.ContainsFunc(row.Children, func(child *wire.UnconfirmedRow_Child) bool { return child.Born == born }) {
 			found = append(found, row.Workflow)
 		}
 	}

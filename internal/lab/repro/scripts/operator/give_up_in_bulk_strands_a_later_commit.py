@@ -31,10 +31,10 @@ def story():
     until("the refunds", lambda: len(s.at("/refund")) == 2)
     c.recover_old_leader()
     assert len(c.notices()) == 2
-    for id in ("first", "second", "first"):
-        if e := c.notices().get(id):
-            last = c.cli("resolve", f"{e['effect']}.{e['round']}", "give-up", check=False).text
-            say(id, last)
+    first = c.notices()["first"]
+    say(c.cli("resolve", f"{first['effect']}.{first['round']}", "give-up", check=False).text)
+    digest = c.cli("parked", "--service", "(recovery)").stdout.split()[-1]
+    last = c.cli("resolve", "--service", "(recovery)", "--listed", digest, "give-up", check=False).text
     states = [c.post("GetOutcome", workflow=id)["state"] for id in values]
     return states == ["ABORTED"] * 2, "both refunded workflows to be taken back", f"{states}: {last}"
 
