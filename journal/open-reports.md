@@ -45,11 +45,11 @@ Their entries have the details. None has a test.
 
 | of | what remains |
 | --- | --- |
+| [overdue-workflows-exceed-their-slots](bugs/overdue-workflows-exceed-their-slots.md) | By reading, a Go or TypeScript function that ignores its cancellation still frees its slot |
 | the simulator | Second readers found two checks weaker: consent and claims after a lost attempt |
 
 ## Seen at 1bd6e8ae
 
 | of | what remains |
 | --- | --- |
-| [overdue-workflows-exceed-their-slots](bugs/overdue-workflows-exceed-their-slots.md) | By reading, a Go or TypeScript function that ignores its cancellation still frees its slot |
 | [two-booked-checks-wait-for-each-other](bugs/two-booked-checks-wait-for-each-other.md) | By reading, a trigger that updates a row only in the second pass can cause the same wait |
