@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -170,7 +171,8 @@ func (k stepKey) digest() []byte {
 // runStep gives produce the JSON of the input.
 func runStep[T any](ctx context.Context, tx *Tx, s declaredStep, input any, produce func(context.Context, string) (T, error)) (value T, err error) {
 	err = tx.step(ctx, s, input, func(input string, recorded []byte) (result, record []byte, err error) {
-		if recorded != nil && decode(recorded, &value) == nil { // newer code may want another type
+		if kept, fits := decodeRecord[T](recorded); fits {
+			value = kept
 			return recorded, nil, nil
 		}
 		if value, err = produce(ctx, input); err == nil {
@@ -182,6 +184,21 @@ func runStep[T any](ctx context.Context, tx *Tx, s declaredStep, input any, prod
 		return *new(T), err
 	}
 	return value, nil
+}
+
+// decodeRecord reports whether a step's record, if any, fits T. Newer code may want another type.
+// One that has renamed a field would drop the recorded member, and give the field a zero.
+func decodeRecord[T any](recorded []byte) (value T, fits bool) {
+	if recorded == nil || decode(recorded, &value) != nil {
+		return value, false
+	}
+	known, _ := json.Marshal(&value) // without it, checkInput decides
+	if bytes.Equal(known, recorded) {
+		return value, true
+	}
+	// A type may write a member that it never reads, such as a total, or read one that it does not write, such as an omitted zero.
+	unwritten := eachUnwritten(valueOf(recorded), valueOf(known), "", func(map[string]any, string, string) error { return errUnfit })
+	return value, unwritten == nil || checkInput[T](recorded) == nil
 }
 
 // A resolver is given the JSON of a step's input, and what an earlier run has recorded in its place, if anything.

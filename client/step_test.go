@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"testing"
 
 	"sluice/client"
@@ -102,4 +103,51 @@ func TestAStepIsReusedWhateverAGlobalHolds(t *testing.T) {
 	if stored := r.contents(t)["crate"]; global != 2 || stored != 1 {
 		t.Errorf("run %d stored %d", global, stored)
 	}
+}
+
+func TestAStepRunsAgainIfItsTypeWouldDropAPartOfItsRecord(t *testing.T) {
+	type refund struct{ Cents, Tax int }
+	type renamed struct{ Amount, Tax int }
+	type wider struct{ Cents, Tax, Fee int }
+	type terser struct {
+		Cents int
+		Tax   int `json:",omitempty"`
+	}
+	old := refund{Cents: 4200}
+	for name, right := range map[string]bool{
+		"a renamed field":        !isReusedAs[renamed](t, old),
+		"a renamed inner field":  !isReusedAs[map[string][]renamed](t, map[string][]refund{"ada": {old}}),
+		"a new field":            isReusedAs[wider](t, old),
+		"a field now left out":   isReusedAs[terser](t, old),
+		"a member never decoded": isReusedAs[withTotal](t, withTotal{4200}),
+	} {
+		if !right {
+			t.Errorf("the step was wrongly reused, or wrongly run again, with %s", name)
+		}
+	}
+}
+
+type withTotal struct{ Cents int }
+
+func (w withTotal) MarshalJSON() ([]byte, error) {
+	return json.Marshal(map[string]int{"Cents": w.Cents, "Total": w.Cents + 100})
+}
+
+// isReusedAs reports whether a repair that wants a New is given the first run's result.
+func isReusedAs[New, Old any](t *testing.T, result Old) bool {
+	r, reused := startReuseRig(t, nil), true
+	wantError(t, r.run(t, func(ctx context.Context, tx *client.Tx) (err error) {
+		if tx.Run() == 1 {
+			_, err = client.PureStep(ctx, tx, "assess", nil, func(context.Context) (Old, error) { return result, nil })
+		} else {
+			_, err = client.PureStep(ctx, tx, "assess", nil, func(context.Context) (fresh New, _ error) { reused = false; return })
+		}
+		_, _, getErr := r.store.Get(ctx, tx, "crate")
+		r.meddle()
+		return cmp.Or(err, getErr, r.store.Set(ctx, tx, "crate", tx.Run()))
+	}), "")
+	if runs := r.contents(t)["crate"]; runs != 2 {
+		t.Fatalf("run %d committed", runs)
+	}
+	return reused
 }

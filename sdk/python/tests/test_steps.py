@@ -328,3 +328,43 @@ def test_a_step_whose_type_has_changed_is_run_again():
     with new:
         new.answer(status, True)
         assert new.result(status.id, MAX_WAIT_SECONDS) == {"cents": "9", "currency": "EUR"}
+
+
+@pytest.mark.parametrize(
+    ("fields", "reused"), [(["amount"], False), (["cents", "tax"], True), (["cents"], True)], ids=str
+)
+@pytest.mark.parametrize("more", [{}, {"id": "a member of the provider's own"}], ids=["", "a dict with more members"])
+def test_renamed_field_of_a_step_is_zero(fields, reused, more):
+    def release(fields):
+        kind = pydantic.create_model("Refund", **dict.fromkeys(fields, (int, 0)))
+
+        def assess() -> list[kind]:
+            runs.append(fields)
+            return [{fields[0]: 4200, **more}]
+
+        return new_app().recorded(pure=True)(assess)
+
+    async def refund(tx):
+        [assessed] = await (old if tx.run == 1 else new)(tx)
+        return next(iter(assessed.model_dump().values()))
+
+    runs, old, new = [], release(["cents"]), release(fields)
+    assert with_a_repair(refund) == [4200, 4200]
+    assert len(runs) == (1 if reused else 2)
+
+
+def test_a_step_is_reused_if_a_validator_reads_a_member_under_another_name():
+    class Quote(pydantic.BaseModel):
+        cents: int
+
+        @pydantic.model_validator(mode="before")
+        @classmethod
+        def from_the_provider(cls, given):
+            return {"cents": given["price"]}
+
+    @new_app().recorded(pure=True)
+    def quote() -> Quote:
+        return {"price": next(serial)}
+
+    first, second = with_a_repair(quote)
+    assert first == second

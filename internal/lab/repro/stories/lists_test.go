@@ -85,6 +85,7 @@ var slow = []string{
 	"rejoined-standby-is-forgotten",
 	"removed-tokens-workflows-stay-open",
 	"rename-cannot-mend-models-in-a-dict",
+	"renamed-field-of-a-step-is-zero",
 	"replay-repeats-what-a-dump-has",
 	"report-stalls-orders",
 	"reports-stall-the-whole-cluster",

@@ -1,5 +1,6 @@
 """Steps: declared functions from JSON to JSON, whose results a later run reuses."""
 
+import contextlib
 import functools
 import inspect
 from collections.abc import Callable, Coroutine, Sequence
@@ -8,6 +9,7 @@ from typing import Any, ParamSpec, TypeVar, overload
 from .._tx.handle import BaseTx
 from .._tx.steps import Step
 from .._values.codec import contents_of
+from .._values.difference import has_unknown
 from .._values.json import decode_stored, encode
 from .._values.signature import Members, Signature, with_own_defaults
 from .._wire.style import AWAITING, on_own_thread
@@ -80,18 +82,17 @@ class _RecordedFunction:
 
         async def run() -> Any:
             with Step(tx._frame, self._name, text + unset, self._pure, arguments) as step:
-                if step.result is not None:
-                    try:
-                        value = self._load(step.result)
-                    except ValueError:  # a release has changed its type
-                        step.forget()
-                    else:
-                        for event in step.events:
-                            show(event)
-                        step.close(value)
-                        return value
+                if step.result is not None and (reused := self._reuse(step.result)):
+                    for event in step.events:
+                        show(event)
+                    step.close(reused[0])
+                    return reused[0]
+                step.forget()
                 record = self._dump(await self._produce(tx, step, self._signature.load(text, unset), show))
                 value = self._load(record)
+                if self._drops_a_member(record, value):  # as of a provider's dict. A later run would not reuse that
+                    with contextlib.suppress(TypeError, ValueError):
+                        record = self._dump(value)
                 step.store(record, value)
                 return value
 
@@ -126,6 +127,26 @@ class _RecordedFunction:
         if misfit:
             raise TypeError(f"the result of {self._name} does not fit its return hint: {misfit}")
         return encode([sent.members["result"], sent.unset], ordered=True)
+
+    def _reuse(self, record: str) -> tuple[Any] | None:
+        """Returns a record's value, unless a release has changed its type. A renamed field would get its default."""
+        try:
+            value = self._load(record)
+        except ValueError:
+            return None
+        return None if self._drops_a_member(record, value) else (value,)
+
+    def _drops_a_member(self, record: str, value: Any) -> bool:
+        """A type may write a member that it never reads, or have a validator read one that it does not write."""
+        codec, stored = self._result.codecs["result"], decode_stored(record)[0]
+        try:
+            if has_unknown(stored, codec.whole(value)):
+                codec.require_whole(encode(stored, ordered=True))
+        except ValueError:
+            return True
+        except TypeError:  # a validator has made something that has no JSON
+            pass
+        return False
 
     def _load(self, record: str) -> Any:
         result, unset = decode_stored(record)
