@@ -92,6 +92,7 @@ type Function[In, Out any] struct {
 	app    *App // nil if it is configured
 	name   string
 	repeat bool
+	schema *jsonschema.Schema // nil unless it follows from In
 }
 
 // Configured gives types to a tool of the cluster's configuration, or to another worker's function. Out is [Placeholder] if it is held.
@@ -99,7 +100,7 @@ func Configured[In, Out any](name string) Function[In, Out] { return Function[In
 
 // Read makes a tool of a function that changes nothing. It runs at once, and may run again. In is a struct.
 func Read[In, Out any](app *App, tool Tool, fn func(context.Context, In) (Out, error)) Function[In, Out] {
-	return Function[In, Out]{app, declare(app, tool, "read", fn, nil), tool.Repeat}
+	return declare(app, tool, "read", fn, nil)
 }
 
 // Reversible makes a tool of a function that runs at once, and is undone unless its workflow commits.
@@ -108,12 +109,12 @@ func Reversible[In, Out any](app *App, tool Tool, fn func(context.Context, In) (
 	if undo == nil {
 		app.mistakes = append(app.mistakes, fmt.Errorf("%s is reversible, so it needs an undo", tool.Name))
 	}
-	return Function[In, Out]{app, declare(app, tool, "reversible", fn, undo), tool.Repeat}
+	return declare(app, tool, "reversible", fn, undo)
 }
 
 // Irreversible makes a tool of a function that runs only after its workflow has committed, in any worker.
 func Irreversible[In, Out any](app *App, tool Tool, fn func(context.Context, In) (Out, error)) Function[In, Placeholder] {
-	return Function[In, Placeholder]{app, declare(app, tool, "irreversible", fn, nil), tool.Repeat}
+	return Function[In, Placeholder](declare(app, tool, "irreversible", fn, nil))
 }
 
 // Call is [Call] for this function.
@@ -133,14 +134,15 @@ func (f Function[In, Out]) Call(ctx context.Context, tx *Tx, input In) (value Ou
 	if err != nil {
 		return value, fmt.Errorf("the arguments of %s: %w", f.name, err)
 	}
-	return Call[Out](ctx, tx, f.name, json.RawMessage(arguments))
+	return Call[Out](ctx, tx, f.name, json.RawMessage(withEmptyMaps(document(arguments), f.schema)))
 }
 
-func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context, In) (Out, error), undo func(context.Context, Out, In) error) (name string) {
-	if name = t.Name; t.Version > 1 {
+func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context, In) (Out, error), undo func(context.Context, Out, In) error) Function[In, Out] {
+	name := t.Name
+	if t.Version > 1 {
 		name += fmt.Sprint("-v", t.Version)
 	}
-	schema, err := schemaOf[In](t)
+	schemaJSON, derived, err := schemaOf[In](t)
 	if err != nil {
 		app.mistakes = append(app.mistakes, fmt.Errorf("the input of %s: %w", name, err))
 	}
@@ -153,7 +155,7 @@ func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context
 		tier = "deciding"
 	}
 	app.declarations = append(app.declarations, &api.Declaration{Kind: &api.Declaration_Tool{Tool: &api.ToolDeclaration{
-		Name: t.Name, Version: uint32(t.Version), Description: t.Description, Tier: tier, SchemaJson: schema, Resources: t.Resources,
+		Name: t.Name, Version: uint32(t.Version), Description: t.Description, Tier: tier, SchemaJson: schemaJSON, Resources: t.Resources,
 		Keyed: t.Keyed, Unkeyed: t.Unkeyed, RemembersRefusals: t.RemembersRefusals,
 		NoResources: t.Resources != nil && len(t.Resources) == 0, NeverRefuses: t.NeverRefuses, MayRefuse: t.MayRefuse,
 		UndoLeavesTrace: t.UndoLeavesTrace, Repeat: t.Repeat, Isolation: t.Isolation,
@@ -216,7 +218,7 @@ func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context
 		}
 		return value, nil
 	}
-	return name
+	return Function[In, Out]{app, name, t.Repeat, derived}
 }
 
 func runUndo[In, Out any](ctx context.Context, invocation *api.Invocation, undo func(context.Context, Out, In) error, input In) ([]byte, error) {
@@ -228,27 +230,6 @@ func runUndo[In, Out any](ctx context.Context, invocation *api.Invocation, undo 
 		return nil, Refuse(fmt.Sprintf("the call's result does not fit a %T: %v", result, err), nil)
 	}
 	return []byte("null"), undo(ctx, result, input)
-}
-
-// schemaOptions describes bytes as encoding/json writes them, which is not as a list of numbers.
-var schemaOptions = &jsonschema.ForOptions{TypeSchemas: map[reflect.Type]*jsonschema.Schema{
-	reflect.TypeFor[[]byte]():          {Types: []string{"null", "string"}, ContentEncoding: "base64"},
-	reflect.TypeFor[json.RawMessage](): {},
-}}
-
-func schemaOf[In any](t Tool) (string, error) {
-	if t.Schema != "" {
-		return t.Schema, nil
-	}
-	schema, err := jsonschema.For[In](schemaOptions)
-	if err != nil {
-		return "", err
-	}
-	if schema.Type != "object" {
-		return "", errors.New("it must be a struct, since a tool's arguments have names")
-	}
-	text, err := json.Marshal(schema)
-	return string(text), err
 }
 
 // Start connects as [Dial] does, declares the app's functions to the cluster, and offers to run them. It returns the worker,

@@ -146,11 +146,8 @@ func checkHiddenFields(v reflect.Value, path string) error {
 	}
 	fields := jsonFields(v, nil)
 	for i, field := range fields {
-		for j, other := range fields {
-			wins := field.depth < other.depth || field.depth == other.depth && field.tagged && !other.tagged
-			if field.set && i != j && field.name == other.name && !wins {
-				return fmt.Errorf("%s embeds a struct whose field %s has the name of another, and would be lost in JSON: give the struct a name", path, field.name)
-			}
+		if field.set && isHidden(fields, i) {
+			return fmt.Errorf("%s embeds a struct whose field %s has the name of another, and would be lost in JSON: give the struct a name", path, field.name)
 		}
 	}
 	return nil
@@ -162,6 +159,18 @@ type jsonField struct {
 	depth       int
 	tagged, set bool
 	declared    reflect.StructField
+}
+
+// isHidden reports whether another of a struct's fields keeps the i-th out of its JSON.
+func isHidden(fields []jsonField, i int) bool {
+	field := fields[i]
+	for j, other := range fields {
+		wins := field.depth < other.depth || field.depth == other.depth && field.tagged && !other.tagged
+		if i != j && field.name == other.name && !wins {
+			return true
+		}
+	}
+	return false
 }
 
 // jsonFields lists a struct's fields, with those of the structs that it inlines. It is inlined in the outer ones.

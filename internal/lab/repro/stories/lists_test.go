@@ -44,6 +44,7 @@ var slow = []string{
 	"fresh-holds-undo-is-parked-as-late",
 	"full-standby-stops-every-commit",
 	"give-up-in-bulk-strands-a-later-commit",
+	"go-schema-is-not-its-json",
 	"hex-id-runs-twice-with-a-home",
 	"holds-trigger-starves-behind-readers",
 	"home-outage-makes-a-timely-signal-late",
