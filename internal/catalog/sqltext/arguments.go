@@ -137,6 +137,11 @@ func (w Write) Row(columns []string, a Arguments) Arguments {
 			row["new."+column] = params
 		}
 	}
+	for _, assignment := range w.Text.assignments() {
+		if column, value := assignment.cut("="); len(column) == 1 && a.of(value) != nil && !w.Text.startsWith("merge") {
+			row["new."+column[0].name()] = a.of(value)
+		}
+	}
 	return row
 }
 

@@ -183,17 +183,16 @@ func (t Text) OnlyAdds() bool {
 	if change := t.Change(); change != nil {
 		isTarget = func(qualifier token) bool { return qualifier.name() == token{text: change.Alias}.name() }
 	}
-	_, assignments := t.cut("set")
+	return !slices.ContainsFunc(t.assignments(), func(assignment Text) bool { return !adds(assignment, isTarget) })
+}
+
+// assignments returns the items of a SET clause.
+func (t Text) assignments() []Text {
+	_, t = t.cut("set")
 	for _, clause := range []string{"returning", "where", "from"} {
-		assignments, _ = assignments.cut(clause)
+		t, _ = t.cut(clause)
 	}
-	for len(assignments) > 0 {
-		var assignment Text
-		if assignment, assignments = assignments.cut(","); !adds(assignment, isTarget) {
-			return false
-		}
-	}
-	return true
+	return t.split(",")
 }
 
 // adds reports whether a value is its column plus or minus some arithmetic, or is the present time.

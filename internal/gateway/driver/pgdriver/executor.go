@@ -64,9 +64,18 @@ func (t *transaction) readRowsApart(ctx context.Context, reads ...rowRead) error
 }
 
 func (t *transaction) writeRow(ctx context.Context, w rowWrite, into *stored) error {
+	hidden, err := t.driver.hiddenTargetsOf(ctx, t.send, w)
+	if err != nil {
+		return err
+	}
 	b := w.u.build()
-	_, err := t.send(ctx, b.query(w.sql(b)), w.u.read(noLock, into))
-	return err
+	q := b.query(w.sql(b))
+	var bound query
+	if hidden != nil {
+		bound.params = w.arguments()
+		t.subtransactions++
+	}
+	return hidden.write(ctx, t.send, bound, func() query { return q }, w.u.read(noLock, into))
 }
 
 func (t *transaction) runCall(ctx context.Context, call *driver.Call) error {
@@ -74,17 +83,13 @@ func (t *transaction) runCall(ctx context.Context, call *driver.Call) error {
 	if err != nil {
 		return err
 	}
-	least, err := t.driver.lockTargets(ctx, t.send, call.Request().Statement, q)
-	if err != nil {
-		return err
-	}
 	var count int64
 	q.count = &count
-	if _, err := t.send(ctx, q); err != nil {
+	if err := t.driver.writeTargets(ctx, t.send, call.Request().Statement, func() query { return q }); err != nil {
 		return err
 	}
-	if count < least {
-		return lockError{}
+	if known := t.driver.knownTargets(call.Request().Statement.SQL); known == nil || known.hidden != nil {
+		t.subtransactions++
 	}
 	return checkCount(call, count)
 }

@@ -18,6 +18,7 @@ type write struct {
 	sqltext.Write
 	table   *relation // nil if no text shows it
 	cause   driver.Cause
+	site    site
 	adds    bool             // it is an insert or an add, and so overwrites nothing
 	columns []string         // that it may set
 	fixed   map[string][]int // as in driver.Cells
@@ -39,7 +40,7 @@ func (s *sources) eachWrite(c code, after write, visit func(write)) {
 	}
 	for _, statement := range append(statements, c) {
 		for _, w := range statement.Writes() {
-			s.follow(w, statement.arguments, after, visit)
+			s.follow(w, statement, after, visit)
 		}
 	}
 }
@@ -54,15 +55,15 @@ func (w write) causeOfNext() driver.Cause {
 	return max(w.cause, driver.Fired)
 }
 
-func (s *sources) follow(text sqltext.Write, arguments sqltext.Arguments, after write, visit func(write)) {
+func (s *sources) follow(text sqltext.Write, in code, after write, visit func(write)) {
 	for _, r := range s.relations(text.Table) {
 		rewritten := s.setBeforeWrites(r)
 		w := write{
-			Write: text, table: r, cause: after.causeOfNext(), adds: text.Verb == sqltext.Insert || text.Text.OnlyAdds(),
-			columns: r.columnsAmong(text.Assigned()), fixed: text.Fixed(r.columnsInOrder(), arguments),
+			Write: text, table: r, site: in.site, cause: after.causeOfNext(), adds: text.Verb == sqltext.Insert || text.Text.OnlyAdds(),
+			columns: r.columnsAmong(text.Assigned()), fixed: text.Fixed(r.columnsInOrder(), in.arguments),
 		}
 		if w.amends(after) {
-			w.cause, w.adds, w.fixed = after.cause, w.adds || after.adds, maps.Clone(after.fixed)
+			w.site, w.cause, w.adds, w.fixed = underLock, after.cause, w.adds || after.adds, maps.Clone(after.fixed)
 		}
 		if w.cause != driver.Direct {
 			w.columns = slices.Concat(w.columns, slices.DeleteFunc(r.columnsInOrder(), func(column string) bool { return !rewritten(column) }))
@@ -70,12 +71,12 @@ func (s *sources) follow(text sqltext.Write, arguments sqltext.Arguments, after 
 		if text.IsUpsert() {
 			maps.DeleteFunc(w.fixed, func(column string, _ []int) bool { return rewritten(column) })
 		}
-		row := text.Row(r.columnsInOrder(), arguments)
+		row := text.Row(r.columnsInOrder(), in.arguments)
 		maps.DeleteFunc(row, func(name string, _ []int) bool {
 			column, isNew := strings.CutPrefix(name, "new.")
 			return (isNew || text.IsUpsert()) && rewritten(strings.TrimPrefix(column, "old."))
 		})
-		if s.isNew(r.OID, text, w.cause, w.adds, w.fixed, row) {
+		if s.isNew(r.OID, text, w.site, w.cause, w.adds, w.fixed, row) {
 			visit(w)
 			s.fire(w, row, visit)
 		}
@@ -119,7 +120,7 @@ func (s *sources) fire(w write, row sqltext.Arguments, visit func(write)) {
 	}
 	if view := sqltext.Scan(r.View); view != nil {
 		for _, base := range s.relations(view.Words()...) {
-			s.follow(w.Through(view, base.Name), nil, w, visit)
+			s.follow(w.Through(view, base.Name), code{}, w, visit)
 		}
 	}
 	for _, rule := range r.Rules {
@@ -127,12 +128,12 @@ func (s *sources) fire(w write, row sqltext.Arguments, visit func(write)) {
 	}
 	for _, trigger := range r.Triggers {
 		if trigger.firesOn(w) {
-			s.eachWrite(code{sqltext.Scan(trigger.Call), row}, w, visit)
+			s.eachWrite(code{sqltext.Scan(trigger.Call), row, inCode}, w, visit)
 		}
 	}
 	for _, child := range r.Children {
 		for _, cascade := range sqltext.Scan(child.statementAfter(w)).Writes() {
-			s.follow(cascade, row, w, visit)
+			s.follow(cascade, code{arguments: row, site: underLock}, w, visit)
 		}
 	}
 }

@@ -168,7 +168,7 @@ func (s *script) firstSurprise(ctx context.Context, end int) int {
 }
 
 func (r request) isUnexpected() bool {
-	return r.u != nil && (r.answer.actual.spelling != r.u.id || !slices.Equal(r.answer.actual.value, r.answer.forecast.value))
+	return !r.quiet.holds() || r.u != nil && (r.answer.actual.spelling != r.u.id || !slices.Equal(r.answer.actual.value, r.answer.forecast.value))
 }
 
 // firstPresent is stepper.confirmAbsent for the entries before end. It returns the first whose row another session finds, or else end.
@@ -281,7 +281,7 @@ func (r *replay) next(u *usage, writes bool) (request, error) {
 	switch {
 	case r.end.err != nil && next.query == r.end.query:
 		return next, errReplayed
-	case u != nil && (next.answer.actual.spelling != u.id || (next.answer.actual.value == nil) != (next.answer.forecast.value == nil)):
+	case !next.quiet.holds(), u != nil && (next.answer.actual.spelling != u.id || (next.answer.actual.value == nil) != (next.answer.forecast.value == nil)):
 		return next, errUnforeseen
 	}
 	return next, nil

@@ -8,8 +8,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
+
 	"sluice/internal/gateway/driver"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -67,7 +68,9 @@ func TestAReplacedRowIsNotTakenForOneThatAPolicyKeepsFromBeingLocked(t *testing.
 // replaceDuring has another program replace all rows of stock while a statement that takes one from each is held up in its condition.
 func replaceDuring(l *lab, tier, sql string, grants ...string) {
 	l.start(stockSchema+gateSchema+`CREATE FUNCTION passes(text) RETURNS bool STABLE LANGUAGE plpgsql AS $$ BEGIN PERFORM wait(); RETURN true; END $$;
-		CREATE FUNCTION take(int) RETURNS void LANGUAGE sql AS $$ UPDATE stock SET n = n - $1 WHERE passes(k) $$`,
+		CREATE FUNCTION take(int) RETURNS void LANGUAGE sql AS $$ UPDATE stock SET n = n - $1 WHERE passes(k) $$;
+		CREATE VIEW passing AS SELECT * FROM stock WHERE passes(k); CREATE TABLE takes (n int);`+
+		trigger("taken", "AFTER INSERT ON takes", "PERFORM take(new.n)"),
 		statement("take", tier, sql, "params = ['{n}']"))
 	for _, grant := range grants {
 		l.asRole("GRANT SELECT ON gate TO who; GRANT " + grant + " ON stock TO who")
@@ -135,10 +138,94 @@ func TestALockTakesTheTypesOfItsStatementsParameters(t *testing.T) {
 }
 
 func TestAFunctionMissesNoRowThatIsDeletedAndInsertedAgain(t *testing.T) {
-	if knownbug.Sometimes(t, "function-misses-a-replaced-row", `want "99;99"`) { // a first try that runs out of time is made again
-		return
+	cases := map[string]func(*lab){"by itself": func(l *lab) { replaceDuring(l, "irreversible", "SELECT take($1)") }}
+	for name, sql := range map[string]string{
+		"in the lane":          "SELECT take($1)",
+		"a trigger":            "INSERT INTO takes VALUES ($1)",
+		"a view":               "UPDATE passing SET n = n - $1",
+		"a merge":              "MERGE INTO stock USING (SELECT $1::int) v (taken) ON passes(k) WHEN MATCHED THEN UPDATE SET n = n - taken",
+		"a volatile condition": "UPDATE stock SET n = n - $1 WHERE passes(k) AND random() < 2",
+	} {
+		cases[name] = func(l *lab) { replaceDuring(l, "bufferable", sql) }
 	}
-	runAll(t, map[string]func(*lab){"in the lane": func(l *lab) { replaceDuring(l, "bufferable", "SELECT take($1)") }})
+	runBothWays(t, cases)
+}
+
+// Another program keeps a write to the table open, so no lock on that table could be had.
+func TestAFunctionLocksNoTableWhileOthersOnlyUpdateIt(t *testing.T) {
+	runBothWays(t, map[string]func(*lab){"that deletes a row itself": func(l *lab) {
+		l.start(`CREATE TABLE bins AS SELECT generate_series(1, 9) k, 0 n;
+			CREATE FUNCTION drop_bin(int) RETURNS void LANGUAGE sql AS 'DELETE FROM bins WHERE k = $1; SELECT pg_sleep(0.03)'`,
+			statement("drop_bin", "bufferable", "SELECT drop_bin($1)", "params = ['{k}']"))
+		open, err := l.db.Begin(l.Context())
+		if err != nil {
+			l.Fatal(err)
+		}
+		defer open.Rollback(l.Context())
+		if _, err := open.Exec(l.Context(), "UPDATE bins SET n = 1 WHERE k = 9"); err != nil {
+			l.Fatal(err)
+		}
+		var other sync.WaitGroup
+		defer other.Wait()
+		var decided atomic.Bool
+		defer decided.Store(true)
+		other.Go(func() {
+			for !decided.Load() {
+				if _, err := l.db.Exec(l.Context(), "UPDATE bins SET n = n + 1 WHERE k = 8"); err != nil {
+					l.Error(err)
+					return
+				}
+			}
+		})
+		for _, k := range []string{"1", "2", "3"} {
+			l.one("accepted", l.call("drop_bin", `{"k":`+k+`}`))
+		}
+		l.want("SELECT count(*) FROM bins", "6")
+	}})
+}
+
+// The trigger's table is too large for a scan, and another program's open write keeps it from being locked.
+func TestATriggerMissesNoReplacedRowOfALargeAndBusyTable(t *testing.T) {
+	story := func(write func(l *lab, n string) driver.Step) func(*lab) {
+		return func(l *lab) {
+			l.start(`CREATE TABLE stock (k text PRIMARY KEY, n int); CREATE TABLE totals (k int PRIMARY KEY, hits int, padding text);
+				INSERT INTO totals SELECT k, 0, repeat('x', 1000) FROM generate_series(1, 10000) k;`+
+				trigger("counted", "AFTER INSERT ON stock", "UPDATE totals SET hits = hits + 1 WHERE k = new.n"),
+				stockConfig+statement("note", "bufferable", "INSERT INTO stock (n, k) VALUES ($1, random())", "params = ['{n}']"))
+			begin := func(sql string) pgx.Tx {
+				tx, err := l.db.Begin(l.Context())
+				if err == nil {
+					_, err = tx.Exec(l.Context(), sql)
+				}
+				if err != nil {
+					l.Fatal(err)
+				}
+				return tx
+			}
+			open := begin("UPDATE totals SET hits = 1 WHERE k = 9")
+			defer open.Rollback(l.Context())
+			l.one("accepted", write(l, "1"))
+			replacing := begin("WITH gone AS (DELETE FROM totals WHERE k = 2 RETURNING *) INSERT INTO totals TABLE gone")
+			var other sync.WaitGroup
+			other.Go(func() {
+				if _, err := replacing.Exec(l.Context(), `DO $$ BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks
+					WHERE NOT granted AND transactionid = pg_current_xact_id()::xid) LOOP PERFORM pg_sleep(0.0005); END LOOP; END $$`); err != nil {
+					l.Error(err)
+				}
+				if err := replacing.Commit(l.Context()); err != nil {
+					l.Error(err)
+				}
+			})
+			for l.finish(l.batch(steps{write(l, "2")}))[0].Kind == wire.Verdict_BUSY {
+			}
+			other.Wait()
+			l.want("SELECT hits FROM totals WHERE k = 2", "1")
+		}
+	}
+	runBothWays(t, map[string]func(*lab){
+		"of a put":       story(func(l *lab, n string) driver.Step { return l.put("stock/"+n, `{"n":`+n+`}`) }),
+		"of a statement": story(func(l *lab, n string) driver.Step { return l.call("note", `{"n":`+n+`}`) }),
+	})
 }
 
 // Nobody else uses the table, so no statement may take a difference between two scans for a replaced row.

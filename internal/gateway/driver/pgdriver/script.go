@@ -64,6 +64,7 @@ type request struct {
 	writes bool
 	pin    *stored  // the version that a write must find, or nil
 	answer *reading // of u
+	quiet  *quiet   // of a write with hidden targets
 }
 
 // reading is what one statement says about a row.
@@ -261,6 +262,10 @@ func (s *script) writeRow(ctx context.Context, w rowWrite, into *stored) error {
 	if w.u.Rules { // most rules allow no RETURNING
 		return errUnforeseen
 	}
+	hidden, err := s.t.driver.hiddenTargetsOf(ctx, s.send, w)
+	if err != nil {
+		return err
+	}
 	r, e := s.rows[w.u.rowName()], s.last()
 	provesItself := r.reliant == len(s.entries)-1 && (w.before == nil || r.last.actual.writer != "")
 	var pin *stored
@@ -269,6 +274,7 @@ func (s *script) writeRow(ctx context.Context, w rowWrite, into *stored) error {
 	} else if !provesItself && r.reliant >= 0 {
 		s.observe(r, w.u.lock())
 	}
+	quiet := s.startQuiet(hidden)
 	next := &reading{query: len(s.queries), forecast: stored{value: s.foresee(w), address: strconv.Itoa(len(s.queries)), spelling: r.id}}
 	q := scriptedWrite(w, s.stepper.Steps[s.stepper.step].Op, pin)
 	q.onRow = func(_ []pgconn.FieldDescription, columns [][]byte) {
@@ -278,15 +284,25 @@ func (s *script) writeRow(ctx context.Context, w rowWrite, into *stored) error {
 			next.actual = stored{value: scanValue(columns[2:]), address: string(columns[1]), spelling: w.u.id}
 		}
 	}
-	e.requests = append(e.requests, request{u: w.u, query: next.query, writes: true, pin: pin, answer: next})
+	e.requests = append(e.requests, request{u: w.u, query: next.query, writes: true, pin: pin, answer: next, quiet: quiet})
 	s.follow(r, next, true)
 	r.locked = true
-	s.appendWrite(q, !w.u.Plain)
-	_, err := s.readRows(ctx, rowRead{w.u, noLock, into}) // RETURNING comes before the AFTER triggers
+	s.appendWrite(q, quiet, !w.u.Plain)
+	_, err = s.readRows(ctx, rowRead{w.u, noLock, into}) // RETURNING comes before the AFTER triggers
 	return err
 }
 
-func (s *script) appendWrite(q query, hasEffects bool) {
+// startQuiet comes just before a write. A script can hold no other proof for hidden targets.
+func (s *script) startQuiet(hidden hiddenTargets) *quiet {
+	if hidden == nil {
+		return nil
+	}
+	q := &quiet{}
+	s.queries = append(s.queries, readSnapshot(&q.before))
+	return q
+}
+
+func (s *script) appendWrite(q query, quiet *quiet, hasEffects bool) {
 	if e := s.last(); e.firstWrite == 0 {
 		e.firstWrite = len(s.queries)
 	}
@@ -294,6 +310,9 @@ func (s *script) appendWrite(q query, hasEffects bool) {
 		s.effects++
 	}
 	s.queries = append(s.queries, q)
+	if quiet != nil {
+		s.queries = append(s.queries, readSnapshot(&quiet.after))
+	}
 }
 
 // foresee returns what a write will most likely store: what the run has read back, or else what it has written.
@@ -356,13 +375,14 @@ func (w rowWrite) onlyAdds(op *wire.Op) bool {
 
 func (s *script) runCall(_ context.Context, call *driver.Call) error {
 	q, err := s.t.driver.callQuery(call, s.t.driver.knownTypes(call))
-	known := s.t.driver.knownTargets(call.Request().Statement)
+	known := s.t.driver.knownTargets(call.Request().Statement.SQL)
 	if err != nil || known == nil || known.count != nil || call.Request().Statement.MinRows > 0 {
 		return errUnforeseen
 	}
 	s.queries = append(s.queries, known.scriptedLocks(q)...)
-	s.last().requests = append(s.last().requests, request{query: len(s.queries), writes: true})
-	s.appendWrite(q, true)
+	quiet := s.startQuiet(known.hidden)
+	s.last().requests = append(s.last().requests, request{query: len(s.queries), writes: true, quiet: quiet})
+	s.appendWrite(q, quiet, true)
 	return nil
 }
 

@@ -91,11 +91,21 @@ type function struct {
 type code struct {
 	sqltext.Text
 	arguments sqltext.Arguments
+	site      site
 }
+
+// site is where a write stands.
+type site int
+
+const (
+	inCode      site = iota // of a function, a trigger, a rule or a view
+	inStatement             // a step's own
+	underLock               // its rows go with one that the step has locked, by a foreign key or by being that row
+)
 
 func codeOf(sql string) code {
 	text := sqltext.Scan(sql)
-	return code{text, text.Parameters()}
+	return code{text, text.Parameters(), inStatement}
 }
 
 // argumentsFrom returns those of each call that some statements make.
@@ -119,6 +129,7 @@ type sources struct {
 	ctx     context.Context
 	send    sender
 	visited map[string]bool
+	bodies  []string // of the functions that it has met
 	err     error
 }
 
@@ -166,9 +177,9 @@ func (s *sources) called(c code) (statements []code, known bool) {
 				if followed[call] {
 					continue
 				}
-				followed[call] = true
+				followed[call], s.bodies = true, append(s.bodies, f.Body)
 				for _, text := range sqltext.Statements(f.Body) {
-					statements, known = append(statements, code{text, arguments}), known && f.Body != "" && !text.IsOpaque()
+					statements, known = append(statements, code{text, arguments, inCode}), known && f.Body != "" && !text.IsOpaque()
 				}
 			}
 		}

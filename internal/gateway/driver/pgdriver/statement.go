@@ -107,19 +107,19 @@ func (d *Driver) run(ctx context.Context, conn *pgconn.PgConn, call *driver.Call
 	if err := requote(ctx, conn, call, types, &q); err != nil {
 		return driver.Answer{}, err
 	}
-	var least int64
-	if call.Tool.Tier != catalog.Read {
-		if least, err = d.lockTargets(ctx, sendOn(conn), call.Request().Statement, q); err != nil {
-			return driver.Answer{}, err
-		}
-	}
 	result := d.newResult(call)
 	q.onRow, q.count = result.add, &result.count
-	if err := q.receive(conn.ExecParams(ctx, q.sql, q.params, types.oids, nil, nil)); err != nil {
-		return driver.Answer{}, err
+	if call.Tool.Tier == catalog.Read {
+		err = q.receive(conn.ExecParams(ctx, q.sql, q.params, types.oids, nil, nil))
+	} else {
+		q.parseAgain, q.types, q.onTypes = true, types.oids, nil
+		err = d.writeTargets(ctx, sendOn(conn), call.Request().Statement, func() query {
+			result.list = nil
+			return q
+		})
 	}
-	if result.count < least {
-		return driver.Answer{}, lockError{}
+	if err != nil {
+		return driver.Answer{}, err
 	}
 	if err := checkCount(call, result.count); err != nil {
 		return d.failed(driver.Refused, err), nil

@@ -25,6 +25,7 @@ type targets struct {
 	locks []targetLock
 	// count is for a DELETE whose role may not lock rows. It returns how many the statement must find, or else be tried again.
 	count     *targetLock
+	hidden    hiddenTargets
 	types     []uint32 // of the statement's parameters
 	described time.Time
 }
@@ -86,31 +87,40 @@ type targetTraits struct {
 }
 
 // knownTargets returns a recent description, or nil.
-func (d *Driver) knownTargets(statement *catalog.Statement) *targets {
-	if cached, ok := d.targets.Load(statement.SQL); ok && time.Since(cached.(*targets).described) <= descriptionLifetime {
+func (d *Driver) knownTargets(sql string) *targets {
+	if cached, ok := d.targets.Load(sql); ok && time.Since(cached.(*targets).described) <= descriptionLifetime {
 		return cached.(*targets)
-	}
-	if len(statement.Text.Changes()) == 0 {
-		return &targets{}
 	}
 	return nil
 }
 
-// lockTargets comes before a statement, in its transaction. It returns the least number of rows that the statement must then affect.
-func (d *Driver) lockTargets(ctx context.Context, send sender, statement *catalog.Statement, bound query) (least int64, err error) {
+// writeTargets makes a statement so that it misses none of its targets. next binds it for each try, with a place for its count.
+func (d *Driver) writeTargets(ctx context.Context, send sender, statement *catalog.Statement, next func() query) error {
 	known, err := d.describeTargets(ctx, send, statement)
 	if err != nil {
-		return 0, err
+		return err
 	}
+	bound := next()
+	least, err := known.lock(ctx, send, bound)
+	if err != nil {
+		d.targets.Delete(statement.SQL)
+		return err
+	}
+	if err := known.hidden.write(ctx, send, bound, next); err != nil || *bound.count >= least {
+		return err
+	}
+	return lockError{}
+}
+
+// lock comes before a statement, in its transaction. It returns the least number of rows that the statement must then affect.
+func (t *targets) lock(ctx context.Context, send sender, bound query) (least int64, err error) {
 	ask := func(lock targetLock) (answer string, err error) {
 		q := lock.query(bound)
 		q.onRow = scan(&answer)
-		if _, err = send(ctx, q); err != nil {
-			d.targets.Delete(statement.SQL)
-		}
+		_, err = send(ctx, q)
 		return answer, err
 	}
-	for _, lock := range known.locks {
+	for _, lock := range t.locks {
 		for try, before := 1, ""; ; try++ {
 			skipped, err := ask(lock)
 			if err != nil {
@@ -125,10 +135,10 @@ func (d *Driver) lockTargets(ctx context.Context, send sender, statement *catalo
 			before, lock.sql = skipped, cmp.Or(lock.again, lock.sql)
 		}
 	}
-	if known.count == nil {
+	if t.count == nil {
 		return 0, nil
 	}
-	count, err := ask(*known.count)
+	count, err := ask(*t.count)
 	if err != nil {
 		return 0, err
 	}
@@ -136,8 +146,8 @@ func (d *Driver) lockTargets(ctx context.Context, send sender, statement *catalo
 }
 
 func (d *Driver) describeTargets(ctx context.Context, send sender, statement *catalog.Statement) (*targets, error) {
-	known := d.knownTargets(statement)
-	if known != nil && len(known.types) == 0 {
+	known := d.knownTargets(statement.SQL)
+	if known != nil && (len(known.types) == 0 || known.locks == nil && known.count == nil && known.hidden == nil) {
 		return known, nil
 	}
 	types, err := d.describe(ctx, send, statement.SQL) // each time, since a column may have been given another type
@@ -153,6 +163,15 @@ func (d *Driver) describeTargets(ctx context.Context, send sender, statement *ca
 			return nil, err
 		}
 	}
+	sites := []site{inCode}
+	if known.count == nil && len(known.locks) < len(statement.Text.Changes()) || statement.Text.Names("merge") {
+		sites = append(sites, inStatement)
+	}
+	if statement.Params() == len(types.oids) { // or else the server refuses it
+		if known.hidden, err = findHiddenTargets(ctx, send, statement.SQL, types.oids, sites...); err != nil {
+			return nil, err
+		}
+	}
 	d.targets.Store(statement.SQL, known)
 	return known, nil
 }
@@ -164,13 +183,7 @@ func (t *targets) add(ctx context.Context, send sender, change *sqltext.Change, 
 		lock.sql = fmt.Sprintf(lockAndCountSQL, change.Source, change.Locking)
 	}
 	var text string
-	_, failure := send(ctx, query{sql: "SAVEPOINT describing"},
-		query{sql: targetTraitsSQL, params: texts(change.Table.String(), jsonList(change.Source.Functions())), onRow: scan(&text)},
-		query{sql: lock.sql, types: lock.types, onlyParse: true, onTypes: func([]uint32) error { return nil }})
-	if failure != nil && causeOf(failure) != causeIntent {
-		return failure
-	}
-	if _, err := send(ctx, query{sql: "ROLLBACK TO describing"}, query{sql: "RELEASE describing"}); err != nil || failure != nil {
+	if ok, err := parses(ctx, send, lock, query{sql: targetTraitsSQL, params: texts(change.Table.String(), jsonList(change.Source.Functions())), onRow: scan(&text)}); !ok {
 		return err
 	}
 	var traits targetTraits
@@ -190,6 +203,17 @@ func (t *targets) add(ctx context.Context, send sender, change *sqltext.Change, 
 		t.count = &lock
 	}
 	return nil
+}
+
+// parses reports whether the server takes a lock's text, and some queries before it.
+func parses(ctx context.Context, send sender, lock targetLock, first ...query) (bool, error) {
+	parse := query{sql: lock.sql, types: lock.types, onlyParse: true, onTypes: func([]uint32) error { return nil }}
+	_, failure := send(ctx, slices.Concat([]query{{sql: "SAVEPOINT describing"}}, first, []query{parse})...)
+	if failure != nil && causeOf(failure) != causeIntent {
+		return false, failure
+	}
+	_, err := send(ctx, query{sql: "ROLLBACK TO describing"}, query{sql: "RELEASE describing"})
+	return err == nil && failure == nil, err
 }
 
 func jsonList(names []string) string {

@@ -1,0 +1,185 @@
+package pgdriver
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"sluice/internal/catalog/sqltext"
+)
+
+// This file finds a write's hidden targets (hiddentargets.go). Where its code fixes an indexed column, they are only the rows with that value.
+
+const (
+	// hiddenTableSQL returns a hiddenTable for the OID in $1, or null if the role may not lock it. Of a name that many schemas have, only the search path's counts.
+	hiddenTableSQL = `SELECT coalesce((SELECT json_build_object('Name', format('%s.%I', relnamespace::regnamespace, relname),
+		'MayScan', NOT row_security_active(oid) AND (SELECT bool_and(has_table_privilege(part, 'SELECT')) FROM unnest(family) part),
+		'Bytes', (SELECT sum(pg_relation_size(part)) FROM unnest(family) part),
+		'Indexed', ARRAY(SELECT attname FROM pg_index JOIN pg_attribute ON (attrelid, attnum) = (indrelid, indkey[0]) WHERE indrelid = c.oid AND indpred IS NULL))
+		FROM pg_class c, LATERAL (SELECT c.oid || ARRAY` + partitionsSQL + `) parts (family)
+		WHERE oid = ($1::json->>0)::oid AND relkind IN ('r', 'p') AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(oid, 'UPDATE, DELETE')
+			AND (pg_table_is_visible(oid) OR (SELECT count(*) FROM pg_class WHERE relname = c.relname) <= 4)), 'null')`
+
+	// maxScanBytes bounds a table whose rows are all listed.
+	maxScanBytes = 8 << 20
+)
+
+// altering finds code that may do what no open cursor on its table allows.
+var altering = regexp.MustCompile(`(?i)\b(alter|truncate|drop|create|reindex|cluster)\b`)
+
+type hiddenTable struct {
+	Name    string
+	MayScan bool
+	Bytes   int64
+	Indexed []string // the columns with which an index starts
+}
+
+// findHiddenTargets returns those of the writes that a statement makes at some sites. types are its parameters'.
+func findHiddenTargets(ctx context.Context, send sender, sql string, types []uint32, sites ...site) (hiddenTargets, error) {
+	if _, err := send(ctx, query{sql: "SAVEPOINT surveying"}, query{sql: keepPlansSQL}); err != nil {
+		return nil, err
+	}
+	found, err := newSources(ctx, send).hiddenTargets(sql, types, sites)
+	if err == nil {
+		_, err = send(ctx, query{sql: "ROLLBACK TO surveying"}, query{sql: "RELEASE surveying"})
+	}
+	return found, err
+}
+
+func (s *sources) hiddenTargets(sql string, types []uint32, sites []site) (found hiddenTargets, err error) {
+	var writes []write
+	s.eachWrite(codeOf(sql), write{}, func(w write) {
+		if w.table != nil && w.Searches() && slices.Contains(sites, w.site) {
+			writes = append(writes, w)
+		}
+	})
+	alters := slices.ContainsFunc(s.bodies, altering.MatchString)
+	for _, w := range writes {
+		var table *hiddenTable
+		s.ask(hiddenTableSQL, []string{fmt.Sprint(w.table.OID)}, &table)
+		if table == nil {
+			continue
+		}
+		rows := hiddenRows{table: table.Name}
+		if table.MayScan && !alters {
+			if rows.touched, err = table.touchedRows(s.ctx, s.send, w.fixed, types); err != nil {
+				return nil, err
+			}
+		}
+		if !slices.ContainsFunc(found, rows.equal) {
+			found = append(found, rows)
+		}
+	}
+	slices.SortStableFunc(found, func(a, b hiddenRows) int { return strings.Compare(a.table, b.table) }) // the order of their locks
+	return found, s.err
+}
+
+func (r hiddenRows) equal(other hiddenRows) bool {
+	return r.table == other.table && r.touched.sql == other.touched.sql && slices.Equal(r.touched.params, other.touched.params)
+}
+
+// touchedRows returns hiddenRows.touched.
+func (t *hiddenTable) touchedRows(ctx context.Context, send sender, fixed map[string][]int, types []uint32) (targetLock, error) {
+	all := targetLock{sql: fmt.Sprintf(touchedRowsSQL, t.Name)}
+	some, indexed := all, false
+	for _, column := range slices.Sorted(maps.Keys(fixed)) {
+		var values []string
+		for _, i := range fixed[column] {
+			some.params, some.types = append(some.params, i), append(some.types, types[i])
+			values = append(values, fmt.Sprint("$", len(some.params)))
+		}
+		if values != nil {
+			some.sql += " AND " + pgx.Identifier{column}.Sanitize() + " IN (" + strings.Join(values, ", ") + ")"
+			indexed = indexed || slices.Contains(t.Indexed, column)
+		}
+	}
+	if small := t.Bytes <= maxScanBytes; indexed || small && some.params != nil {
+		if ok, err := parses(ctx, send, some); ok || err != nil {
+			return some, err
+		}
+	}
+	if t.Bytes <= maxScanBytes {
+		return all, nil
+	}
+	return targetLock{}, nil
+}
+
+// hiddenTargetsOf returns those of all that a record's write fires.
+func (d *Driver) hiddenTargetsOf(ctx context.Context, send sender, w rowWrite) (hiddenTargets, error) {
+	if !w.u.Triggers && !w.u.Rules && !w.u.Cascades {
+		return nil, nil
+	}
+	name := func(verb sqltext.Verb) string { return fmt.Sprint(verb, " ", w.u.records.Name, " ", w.u.Fingerprint) }
+	if known := d.knownTargets(name(w.verb())); known != nil {
+		return known.hidden, nil
+	}
+	var types []uint32
+	for _, c := range slices.Concat(w.u.key, w.u.columns, w.u.columns) {
+		types = append(types, c.OID)
+	}
+	hidden := map[sqltext.Verb]hiddenTargets{}
+	for verb, sql := range w.u.writesInGeneral() {
+		var err error
+		if hidden[verb], err = findHiddenTargets(ctx, send, sql, types, inCode); err != nil {
+			return nil, err
+		}
+		d.targets.Store(name(verb), &targets{hidden: hidden[verb], described: time.Now()})
+	}
+	return hidden[w.verb()], nil
+}
+
+func (w rowWrite) verb() sqltext.Verb {
+	switch {
+	case w.after == nil:
+		return sqltext.Delete
+	case w.before == nil:
+		return sqltext.Insert
+	}
+	return sqltext.Update
+}
+
+// writesInGeneral returns statements that fire all that the table's writes do. They are never run. Their parameters are rowWrite.arguments.
+func (t *table) writesInGeneral() map[sqltext.Verb]string {
+	var names, values, assignments, conditions []string
+	for i, c := range t.key {
+		names, values = append(names, c.quoted), append(values, fmt.Sprint("$", i+1))
+		conditions = append(conditions, c.quoted+" = "+values[i])
+	}
+	for i, c := range t.columns {
+		value := "DEFAULT"
+		if c.scalar() {
+			conditions = append(conditions, fmt.Sprint(c.quoted, " = $", len(t.key)+i+1))
+		}
+		if c.scalar() && (!c.HasDefault || c.DefaultsToNull) && !c.Identity {
+			value = fmt.Sprint("$", len(t.key)+len(t.columns)+i+1)
+		}
+		names, values, assignments = append(names, c.quoted), append(values, value), append(assignments, c.quoted+" = "+value)
+	}
+	where := " WHERE " + strings.Join(conditions, " AND ")
+	return map[sqltext.Verb]string{
+		sqltext.Insert: "INSERT INTO " + t.Qualified + " (" + strings.Join(names, ", ") + ") VALUES (" + strings.Join(values, ", ") + ")",
+		sqltext.Update: "UPDATE " + t.Qualified + " SET " + strings.Join(assignments, ", ") + where,
+		sqltext.Delete: "DELETE FROM " + t.Qualified + where,
+	}
+}
+
+// arguments returns the record's key, its columns before the write, and its columns after that.
+func (w rowWrite) arguments() [][]byte {
+	params := slices.Clone(w.u.segments)
+	for _, v := range []value{w.before, w.after} {
+		for i, c := range w.u.columns {
+			var text []byte
+			if v != nil && v[i] != "" && c.scalar() {
+				text = c.toText(v[i])
+			}
+			params = append(params, text)
+		}
+	}
+	return params
+}
