@@ -30,6 +30,9 @@ type balances struct {
 	first  bool                       // another program's entry has spoilt a decline whose decider went first
 
 	readings readings
+
+	unsteady map[string][]*Call // by account, the reads of rows that were not steady when its service was last asked
+	rowMoves int                // how often that has sent a seal back
 }
 
 // learnt identifies a call's answer, or else a record's value, from one run to the next.
@@ -123,9 +126,10 @@ func (t *Attempt) askForBalance(ctx context.Context, c *Call, position uint64, b
 			maps.DeleteFunc(had, func(l learnt, _ bool) bool { return !before[l] })
 		}
 	}
-	noteTime := t.rechecks.startLoad(c.Resources[0])
+	noteTime, endWatch := t.rechecks.startLoad(c.Resources[0]), t.watchRows(ctx, c)
 	loaded, err := t.loadFromService(ctx, c, position)
-	if err == nil {
+	if unsteady := endWatch(); err == nil {
+		note(&t.balances.unsteady, c.Resources[0], unsteady)
 		note(&t.balances.learnt, c.Resources[0], before)
 		noteTime()
 	}
@@ -175,6 +179,7 @@ func (c *Call) restsOnBalance() bool {
 }
 
 // learntSinceBalance reports whether the run has read a balance, or was refused for it, and has learnt something else since.
+// A row that was not steady then counts as later.
 func (t *Attempt) learntSinceBalance(account string) bool {
 	onAccount := func(c *Call) bool { return c.counts() && c.Op != nil && c.Resources[0] == account }
 	restsOnIt := func(c *Call) bool { return onAccount(c) && c.restsOnBalance() }
@@ -182,7 +187,7 @@ func (t *Attempt) learntSinceBalance(account string) bool {
 		all := t.learntBy(c)
 		return all != nil && !onAccount(c) && !slices.ContainsFunc(all, func(l learnt) bool { return t.balances.learnt[account][l] })
 	}
-	return slices.ContainsFunc(t.calls, restsOnIt) && slices.ContainsFunc(t.calls, isLater)
+	return slices.ContainsFunc(t.calls, restsOnIt) && (slices.ContainsFunc(t.calls, isLater) || len(t.balances.unsteady[account]) > 0)
 }
 
 // askDecider has a declining run's decider go before the services of its accounts, so that its records are not claimed while those
@@ -227,7 +232,7 @@ func (t *Attempt) confirmBalances(ctx context.Context, e *ending) (event, error)
 	}
 	switch {
 	case t.balances.moves == moves:
-		return passed, nil
+		return passed, t.requireSteadyRows(e, slices.Concat(e.accounts, compared))
 	case e.decline != nil && compared != nil:
 		return factsChanged, nil
 	case e.decline == nil && t.balances.moves > loops.MaxCommitMoves:
@@ -238,7 +243,7 @@ func (t *Attempt) confirmBalances(ctx context.Context, e *ending) (event, error)
 	for _, c := range compared {
 		e.seal.Unsteady = append(e.seal.Unsteady, c.Resources[0])
 	}
-	return passed, nil
+	return passed, t.requireSteadyRows(e, e.accounts)
 }
 
 // hasMoved reports whether a balance would change one of the run's answers.

@@ -91,13 +91,14 @@ type ending struct {
 	request *api.CommitRequest
 	decline *api.Error // with which the run aborts if it is valid, or nil if it is to commit
 
-	version  uint64      // of the configuration under which the run was last reviewed
-	seal     *wire.Seal  // of the run as it was then, with
-	reads    []callName  // the names of its opaque reads,
-	steps    []*Call     // the calls behind its decider's steps, and
-	accounts []*Call     // a call on each account whose balance must be confirmed
-	unsent   *wire.Seal  // seal, or the part of it that the decider has left
-	reply    *wire.Reply // with which it was sent back
+	version      uint64      // of the configuration under which the run was last reviewed
+	seal         *wire.Seal  // of the run as it was then, with
+	reads        []callName  // the names of its opaque reads,
+	steps        []*Call     // the calls behind its decider's steps, and
+	accounts     []*Call     // a call on each account whose balance must be confirmed
+	unsteadyRows []*Call     // the reads for which it must be sent back: see steadyrows.go
+	unsent       *wire.Seal  // seal, or the part of it that the decider has left
+	reply        *wire.Reply // with which it was sent back
 }
 
 // decide seals the run until it is decided or needs repair. If fresh facts give
@@ -267,6 +268,9 @@ func (t *Attempt) takeFreshFacts(ctx context.Context, e *ending) error {
 		}
 	}
 	if err := t.reloadBalances(ctx, reply); err != nil {
+		return err
+	}
+	if err := t.reloadUnsteadyRows(ctx, e); err != nil {
 		return err
 	}
 	for _, i := range reply.Stale.OpaqueReads {
