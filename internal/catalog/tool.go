@@ -280,6 +280,14 @@ func (c *Catalog) findHold(t *table, name string) *Tool {
 	return nil
 }
 
+// FirstSegments returns the literal segments with which the tool's resources start. As resources, they cover all of its calls'.
+func (t *Tool) FirstSegments() (segments []string) {
+	for _, resource := range t.resources {
+		segments = append(segments, resource.Leading()[0])
+	}
+	return segments
+}
+
 // namesUnder reports whether one of the tool's resources starts with this segment.
 func (t *Tool) namesUnder(first string) bool {
 	return slices.ContainsFunc(t.resources, func(resource *template.Text) bool {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
@@ -107,4 +108,18 @@ func (c *Relay) Cells(ctx context.Context, tool *catalog.Tool) []driver.Cells {
 		return surveyor.Cells(ctx, e.deadline(), tool)
 	}
 	return nil
+}
+
+// Tables is driver.Surveyor's, and is asked until there is an answer.
+func (c *Relay) Tables(ctx context.Context, tool *catalog.Tool) (tables driver.Tables, _ []*api.ServiceWait, failure *api.Error) {
+	e := c.newRead(tool.Service)
+	surveyor, ok := e.driver.(driver.Surveyor)
+	if !ok {
+		return driver.Tables{Known: true}, nil, nil
+	}
+	_, failure = e.read(ctx, func(deadline time.Time) (answer driver.Answer) {
+		tables, answer = surveyor.Tables(ctx, deadline, tool)
+		return answer
+	})
+	return tables, e.waits, failure
 }

@@ -163,12 +163,18 @@ func (t *Attempt) valueBefore(c *Call, b *base) []byte {
 func (t *Attempt) overtakes(c *Call, request *catalog.Call) *api.Answer {
 	for _, earlier := range t.calls[:c.index] {
 		held := earlier.stands() && earlier.Tool.Tier != catalog.Read && earlier.Tool.Tier != catalog.Reversible
-		if held && overlap.Any(request.Resources, earlier.Resources) && !request.Tool.Commutes(earlier.Tool) {
+		if held && t.meets(request, earlier) && !request.Tool.Commutes(earlier.Tool) {
 			return failed(api.Errorf(api.Error_INVALID, "%s cannot see the effect of call %d, %s, which is held until the commit: call it first",
 				request.Tool.Name, earlier.index, earlier.Tool.Name))
 		}
 	}
 	return nil
+}
+
+// meets goes only by names for a read, since the lane judges a SQL read in its place among the run's writes.
+func (t *Attempt) meets(request *catalog.Call, earlier *Call) bool {
+	return overlap.Any(request.Resources, earlier.Resources) ||
+		request.Tool.Tier != catalog.Read && isSQL(request.Tool) && goByTables(request, earlier.Call) && t.sharesATable(request.Tool, earlier.Tool)
 }
 
 func (t *Attempt) evaluateOpaqueRead(c *Call) (*api.Answer, need) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"sluice/api"
+	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/valid"
 	"sluice/internal/transport/wire"
@@ -30,10 +31,11 @@ type Attempt struct {
 	restedUs atomic.Int64 // likewise, the time that it has waited for a resource to rest, as last heard
 	timers   lateTimers
 
-	snapshot            *snapshot                 // nil unless it is one
-	restedOn            []*snapshotRead           // see unchanged.go
-	cells               map[string][]driver.Cells // by tool, for the same
-	changedSinceCovered []string                  // the covered resources on which another workflow may have committed
+	snapshot            *snapshot                       // nil unless it is one
+	restedOn            []*snapshotRead                 // see unchanged.go
+	cells               map[string][]driver.Cells       // by tool, for the same
+	tables              map[*catalog.Tool]driver.Tables // see unnamed.go
+	changedSinceCovered []string                        // the covered resources on which another workflow may have committed
 
 	// mu is held except while waiting for the leader, a service or another call.
 	mu              sync.Mutex

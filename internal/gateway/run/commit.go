@@ -303,7 +303,7 @@ func (t *Attempt) payload(c *Call, referenced ...string) []byte {
 
 func (t *Attempt) held(c *Call) *wire.Held {
 	held := &wire.Held{
-		Service: c.Tool.Service.Name, Resources: c.Resources, Index: uint32(c.index),
+		Service: c.Tool.Service.Name, Resources: t.heldResources(c), Index: uint32(c.index),
 		OrderingKey: c.OrderingKey, Ordered: c.Tool.Ordered, Irreversible: c.Tool.Tier == catalog.Irreversible,
 		Decided: c.Tool.Decider() != "", Refusable: c.Tool.Refusable(), TouchesRecords: c.Tool.TouchesPromises() && t.runner.makesPromises(),
 	}

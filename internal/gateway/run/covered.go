@@ -77,7 +77,8 @@ func (t *Attempt) checkSnapshots(c *Call) *api.Error {
 	earlier := t.calls[:c.index]
 	if c.apart != nil {
 		changes := func(e *Call) bool {
-			return e.stands() && e.Tool.Tier != catalog.Read && overlap.Any(e.touches(), c.apart.Resources)
+			return e.stands() && e.Tool.Tier != catalog.Read &&
+				(overlap.Any(e.touches(), c.apart.Resources) || goByTables(e.Call, c.apart) && t.tables[e.Tool].MayChange(t.tables[c.apart.Tool]))
 		}
 		if i := slices.IndexFunc(earlier, changes); i >= 0 {
 			return api.Errorf(api.Error_INVALID, "%s is a snapshot, which cannot show the effect of call %d, %s: call it first",

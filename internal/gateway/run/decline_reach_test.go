@@ -19,6 +19,10 @@ func (f *company) Reach(context.Context, time.Time, *catalog.Tool) driver.Reach 
 
 func (f *company) Cells(context.Context, time.Time, *catalog.Tool) []driver.Cells { return nil }
 
+func (f *company) Tables(context.Context, time.Time, *catalog.Tool) (driver.Tables, driver.Answer) {
+	return driver.Tables{Known: true}, driver.Answer{Kind: driver.Done}
+}
+
 var _ driver.Surveyor = (*company)(nil)
 
 func TestADeclineIsRehearsedOnlyIfAWriteCanReachAnAnswer(t *testing.T) {

@@ -17,6 +17,9 @@ import (
 // resolve gets facts until a call has an answer. Without mayLogCall it returns nil
 // for a call that needs a pending call, which only the workflow can ask for.
 func (t *Attempt) resolve(ctx context.Context, c *Call, mayLogCall bool) (*api.Answer, error) {
+	if err := t.askTablesFor(ctx, c); err != nil {
+		return nil, err
+	}
 	for range loops.MaxFactRounds {
 		answer, need := t.evaluate(c)
 		err := t.joinMoment(ctx, c, need)

@@ -104,9 +104,7 @@ func (t *Attempt) hasReadAgain(written, seen rows) bool {
 	})
 }
 
-func (c *Call) isSQL() bool {
-	return c.Tool.Records == nil && c.Tool.Searches == nil && c.Tool.Request != nil && c.Tool.Request.Statement != nil
-}
+func (c *Call) isSQL() bool { return isSQL(c.Tool) }
 
 // sparesRecords reports whether c is a statement with touches_records = false.
 func (c *Call) sparesRecords() bool { return c.isSQL() && c.Tool.InLane() && !c.Tool.TouchesPromises() }

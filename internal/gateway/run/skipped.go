@@ -1,11 +1,13 @@
 package run
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
 	"sluice/api"
 	"sluice/internal/catalog"
+	"sluice/internal/gateway/driver"
 	"sluice/internal/txn/overlap"
 )
 
@@ -35,27 +37,20 @@ func (t *Attempt) checkRepeat(r *api.SkippedRepeat) *api.Error {
 		r.FirstEnded > r.AfterCalls || int(r.AfterCalls) > len(t.calls) {
 		return api.Errorf(api.Error_INVALID, "an entry of skipped must name records, or calls that the run had made before its after_calls")
 	}
-	ended := r.FirstEnded
-	for _, index := range r.Calls {
-		ended = max(ended, index+1)
-	}
 	changed := slices.Clone(r.Written)
-	for _, c := range t.calls[ended:r.AfterCalls] {
-		if !c.stands() || c.Search != nil || c.Tool.Tier == catalog.Read {
-			continue
-		}
+	for _, c := range t.changesBefore(r) {
 		// A collection's own put may be a delayed write of the first request itself.
 		if c.Tool.Unlisted && overlap.Any(c.touches(), r.OwnWrites) {
 			continue
 		}
 		if !c.Tool.Unlisted && overlap.Any(c.touches(), r.Read) {
-			return repeatInDoubt("the model made a call again, but " + c.Tool.Name + " had since changed a record that it read")
+			return recordHasChanged(c)
 		}
 		changed = append(changed, c.touches()...)
 	}
 	for _, index := range r.Calls {
 		if c := t.calls[index]; overlap.Any(c.actedOn(), changed) {
-			return repeatInDoubt(fmt.Sprintf("the model asked again for call %d, %s, but the workflow had changed that call's resources since", index, c.Tool.Name))
+			return resourcesHaveChanged(c)
 		}
 	}
 	return nil
@@ -67,6 +62,74 @@ func (c *Call) actedOn() []string {
 		return c.apart.Resources
 	}
 	return c.touches()
+}
+
+// changesBefore returns the run's writes between a repeat and its first request.
+func (t *Attempt) changesBefore(r *api.SkippedRepeat) []*Call {
+	ended := r.FirstEnded
+	for _, index := range r.Calls {
+		ended = max(ended, index+1)
+	}
+	return slices.DeleteFunc(slices.Clone(t.calls[ended:r.AfterCalls]), func(c *Call) bool {
+		return !c.stands() || c.Search != nil || c.Tool.Tier == catalog.Read
+	})
+}
+
+// checkSkippedByTables follows checkSkipped, for the calls that may use one row under no common name (unnamed.go).
+func (t *Attempt) checkSkippedByTables(ctx context.Context, repeats []*api.SkippedRepeat) error {
+	for _, r := range repeats {
+		for _, change := range t.changesBefore(r) {
+			if read := t.tablesOfRecords(change, r.Read); read.Used != nil {
+				if err := t.askTables(ctx, change, change.Tool); err != nil {
+					return err
+				}
+				if t.tables[change.Tool].MayChange(read) {
+					return recordHasChanged(change)
+				}
+			}
+			for _, index := range r.Calls {
+				c := t.calls[index]
+				if c.invalid != nil || !haveNoCommonNames(c, change) {
+					continue
+				}
+				if err := t.askTables(ctx, c, c.Tool, change.Tool); err != nil {
+					return err
+				}
+				if t.tables[change.Tool].MayChange(t.tables[c.Tool]) {
+					return resourcesHaveChanged(c)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// haveNoCommonNames is true of an unnamed statement, and also of a statement and a record.
+func haveNoCommonNames(a, b *Call) bool {
+	if a.isSQL() != b.isSQL() {
+		return a.sharesDatabaseWith(b) && !a.sparesRecords() && !b.sparesRecords()
+	}
+	return goByTables(a.Call, b.Call)
+}
+
+// tablesOfRecords returns the tables of those among some records that c, if it is a statement, could reach.
+func (t *Attempt) tablesOfRecords(c *Call, resources []string) driver.Tables {
+	tables := driver.Tables{Known: true}
+	for _, resource := range resources {
+		records, _ := t.runner.View.Catalog().RecordsOf(resource)
+		if c.isSQL() && !c.sparesRecords() && records != nil && records.Table != nil && records.Service.Name == c.Tool.Service.Name {
+			tables.Used = append(tables.Used, records.Table.Name[len(records.Table.Name)-1])
+		}
+	}
+	return tables
+}
+
+func recordHasChanged(by *Call) *api.Error {
+	return repeatInDoubt("the model made a call again, but " + by.Tool.Name + " had since changed a record that it read")
+}
+
+func resourcesHaveChanged(of *Call) *api.Error {
+	return repeatInDoubt(fmt.Sprintf("the model asked again for call %d, %s, but the workflow had changed that call's resources since", of.index, of.Tool.Name))
 }
 
 func repeatInDoubt(cause string) *api.Error {

@@ -21,9 +21,7 @@ import (
 func (d *Driver) Cells(ctx context.Context, deadline time.Time, tool *catalog.Tool) []driver.Cells {
 	sql := statementLike(tool)
 	found := d.cells.get(ctx, deadline, d, fmt.Sprint(tool.Tier, sql), func(ctx context.Context, conn *pgconn.PgConn) (*[]driver.Cells, error) {
-		s := newSources(ctx, func(ctx context.Context, queries ...query) (int, error) {
-			return 0, exchangeAndRollBack(ctx, conn, append([]query{{sql: keepPlansSQL}}, queries...)...)
-		})
+		s := sourcesOn(ctx, conn)
 		if tool.Tier != catalog.Read {
 			cells := s.cellsOverwritten(codeOf(sql))
 			return &cells, s.err

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"sluice/internal/catalog/sqltext"
 )
 
@@ -135,6 +137,13 @@ type sources struct {
 
 func newSources(ctx context.Context, send sender) *sources {
 	return &sources{ctx: ctx, send: send, visited: map[string]bool{}}
+}
+
+// sourcesOn is for a connection that is in no transaction.
+func sourcesOn(ctx context.Context, conn *pgconn.PgConn) *sources {
+	return newSources(ctx, func(ctx context.Context, queries ...query) (int, error) {
+		return 0, exchangeAndRollBack(ctx, conn, append([]query{{sql: keepPlansSQL}}, queries...)...)
+	})
 }
 
 func (s *sources) ask(sql string, names []string, into any) {

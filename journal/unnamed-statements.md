@@ -1,0 +1,24 @@
+# A statement without resources touches its tables
+
+A bufferable SQL statement need not have `resources`, since its lane orders it with all else that goes through that lane. But four rules outside the lane compared only names, and so took such a statement to touch nothing:
+[the wait for an open reversible call](bugs/undo-overwrites-a-statement-without-resources.md), [a run's own reversible call](bugs/statement-overtakes-its-workflows-insert.md),
+[its snapshot tool](bugs/snapshot-tool-misses-its-workflows-insert.md) and [a model's repeat](bugs/reopening-by-sql-is-dropped.md).
+
+| option | verdict |
+| --- | --- |
+| require `resources` in a database that has reversible statements | weighed only: it breaks released configurations, and leaves the repeats |
+| take it to touch its whole database | weighed only: an insert into an audit table would wait for every open reversible call, and fail its own run's |
+| **take it to touch all of each table that it may use** | chosen. The driver already follows statements through functions, views, triggers and cascades |
+
+`gateway/run/unnamed.go` has the rule. In a seal, such a statement gets the first segments of the reversible statements with which it shares a table. So the log orders it as any other, and no format changes.
+
+## Cost
+
+- It waits for all open calls of those reversible tools, and not only for those on its row. Giving it `resources` ends that.
+- A reversible statement or a snapshot tool fails after it, even if they are about another row of its table.
+- A model's repeat aborts after such a statement on the first call's table. A statement and a record are compared by table too, even if the statement has resources.
+- A question to the catalog for each such tool, cached for a second. Nothing was timed.
+
+## What is left
+
+A reversible statement with `resources = []` is still isolated from no other workflow, as the manual says.
