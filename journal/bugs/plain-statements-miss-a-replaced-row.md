@@ -8,7 +8,7 @@ Another program replaced a row by an equal one. A statement missed it if it had 
 
 **Fix.** The scanner knows all of PostgreSQL's strings and comments. Where a row's version cannot be read, one query counts the rows that it sees and those that it locks.
 A role that may only delete cannot lock. So its rows are counted first, and the statement is made again if it finds fewer. A matching row that is inserted between those two could still hide a miss.
-[Functions](function-misses-a-replaced-row.md) are not mended.
+[Functions](function-misses-a-replaced-row.md) were mended later.
 
 **Test.** `TestAStatementMissesNoRowThatIsDeletedAndInsertedAgain` and `TestChange`.
 

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"sluice/internal/gateway/driver"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -69,6 +70,7 @@ func TestAReplacedRowIsNotTakenForOneThatAPolicyKeepsFromBeingLocked(t *testing.
 func replaceDuring(l *lab, tier, sql string, grants ...string) {
 	l.start(stockSchema+gateSchema+`CREATE FUNCTION passes(text) RETURNS bool STABLE LANGUAGE plpgsql AS $$ BEGIN PERFORM wait(); RETURN true; END $$;
 		CREATE FUNCTION take(int) RETURNS void LANGUAGE sql AS $$ UPDATE stock SET n = n - $1 WHERE passes(k) $$;
+		CREATE FUNCTION take_dynamically(int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT take($1)' USING $1; END $$;
 		CREATE VIEW passing AS SELECT * FROM stock WHERE passes(k); CREATE TABLE takes (n int);`+
 		trigger("taken", "AFTER INSERT ON takes", "PERFORM take(new.n)"),
 		statement("take", tier, sql, "params = ['{n}']"))
@@ -149,6 +151,13 @@ func TestAFunctionMissesNoRowThatIsDeletedAndInsertedAgain(t *testing.T) {
 		cases[name] = func(l *lab) { replaceDuring(l, "bufferable", sql) }
 	}
 	runBothWays(t, cases)
+}
+
+func TestDynamicSQLMissesNoRowThatIsDeletedAndInsertedAgain(t *testing.T) {
+	if knownbug.Sometimes(t, "dynamic-sql-misses-a-replaced-row", `want "99;99"`) { // a first try that runs out of time is made again
+		return
+	}
+	runAll(t, map[string]func(*lab){"in the lane": func(l *lab) { replaceDuring(l, "bufferable", "SELECT take_dynamically($1)") }})
 }
 
 // Another program keeps a write to the table open, so no lock on that table could be had.
