@@ -26,6 +26,8 @@ Workflows' commits move no version, since their entries were made earlier. So th
 
 ## What is not changed: a row and a balance
 
+This was [mended later](row-and-balance-never-true-together.md) for a `get`.
+
 A database's row that another program changes and changes back around the read of a balance is still not seen. That was listed with this bug, but it is a different case.
 A transfer is one transaction, so no serial order shows 200 in all. Changes to a row and to an account are separate transactions, and a serial order exists: both of the row's changes, the account's change, and then the workflow.
 It only differs from the order in which that program made them. No runtime can keep that order in general. The program may change the account just after the last load, and read the row just before the workflow's write, and then the workflow is both before the first and after the second.

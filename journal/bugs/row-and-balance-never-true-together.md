@@ -1,13 +1,16 @@
 # row-and-balance-never-true-together: if another program moves money from a row to a ledger's account and back, a workflow can commit having seen it in both
 
-**Open.** Found by a model that read the documents.
+**Fixed** for records, and not for [queries](query-and-balance-never-true-together.md). Found by a model that read the documents.
 
-A run reads 100 in a row. Another program moves it to an account, the run reads 100 there, and the program moves it back. The run commits on 200 in all.
+A run read 100 in a row. Another program moved it to an account, the run read 100 there, and the program moved it back. The run committed on 200 in all.
 
-**Cause.** The row is validated by its value at the commit, and the balance at its last load.
+**Cause.** The row was validated by its value at the commit, and the balance at its last load.
 
-No fix was built. [An earlier entry](changed-back-by-another-program.md) weighs three cures for a row that changes back, and shows that no runtime can keep the other program's order in general.
+**Fix.** The gateway reads the versions of the rows that a run has got, before and after it asks a ledger. A row that had another value, or changed its version, counts as learnt later, so the commit asks the ledger again.
+If that fails too, the seal is sent back. After two such seals the rows are locked while the ledger answers, or a busy column that the record lacks would starve the run. See `gateway/run/steadyrows.go`.
 
-One cure is left to try. A row that a run has read exactly must keep its value anyway, so a new `xmin` beside the same value is rare. Loads could return it as the row's version, and the row could then join the rule of `together.go` without starving a busy account. SQL reads and searches have no such version.
+**Test.** `TestNoRunCommitsOnMoneyThatItSawBothInARowAndInAnAccount`, `TestARunIsRepairedToTheRowThatWasTrueWithItsBalance` and `TestABusyColumnDoesNotStarveARunThatReadsARowAndABalance`.
 
-**Test.** `TestNoRunCommitsOnMoneyThatItSawBothInARowAndInAnAccount` is expected to fail.
+**Cost.** Two more queries for each load of a balance that a run reads beside a row. A run whose row is stale asks the ledger once more. Nothing was timed.
+
+**A wrong guess.** The design in this entry had loads return `xmin`, and the row join the rule of `together.go`. But a repair takes its rows from the log, which has no versions. And only the time of the ledger's answer matters.
