@@ -6,8 +6,6 @@
 
 The fixes of the bugs that the attempts to break the first fixes found have had no such attempt themselves. Nor has any fix whose entry records none.
 
-One thing was seen and not traced. A `get` was twice repaired to an outdated value, just after a statement had changed its row.
-
 ## Not taken up yet
 
 | name | what is reported |
