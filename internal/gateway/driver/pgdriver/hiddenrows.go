@@ -42,7 +42,7 @@ type hiddenTable struct {
 
 // findHiddenTargets returns those of the writes that a statement makes at some sites. types are its parameters'.
 func findHiddenTargets(ctx context.Context, send sender, sql string, types []uint32, sites ...site) (hiddenTargets, error) {
-	if _, err := send(ctx, query{sql: "SAVEPOINT surveying"}, query{sql: keepPlansSQL}); err != nil {
+	if _, err := send(ctx, query{sql: "SAVEPOINT surveying"}, withoutJIT); err != nil {
 		return nil, err
 	}
 	found, err := newSources(ctx, send).hiddenTargets(sql, types, sites)

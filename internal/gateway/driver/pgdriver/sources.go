@@ -49,6 +49,9 @@ const (
 			AND relname = ANY (ARRAY(SELECT json_array_elements_text($1::json))::name[])))`
 )
 
+// withoutJIT spares these queries a compilation that would take far longer than they do. It needs no right to call set_config.
+var withoutJIT = query{sql: "SET LOCAL jit = off"}
+
 // relation is a table or a view, with all that takes part in its reads and writes.
 type relation struct {
 	OID             uint32
@@ -142,7 +145,7 @@ func newSources(ctx context.Context, send sender) *sources {
 // sourcesOn is for a connection that is in no transaction.
 func sourcesOn(ctx context.Context, conn *pgconn.PgConn) *sources {
 	return newSources(ctx, func(ctx context.Context, queries ...query) (int, error) {
-		return 0, exchangeAndRollBack(ctx, conn, append([]query{{sql: keepPlansSQL}}, queries...)...)
+		return 0, exchangeAndRollBack(ctx, conn, append([]query{withoutJIT}, queries...)...)
 	})
 }
 
