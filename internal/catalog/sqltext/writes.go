@@ -30,7 +30,9 @@ func (w Write) Assigned() []string {
 func (w Write) IsUpsert() bool { return w.Verb == Update && w.Text.startsWith("insert") }
 
 // Searches reports whether the write looks for its rows, which an insert or an upsert does not.
-func (w Write) Searches() bool { return w.Verb != Insert && !w.IsUpsert() && !w.Text.startsWith("truncate") }
+func (w Write) Searches() bool {
+	return w.Verb != Insert && !w.IsUpsert() && !w.Text.startsWith("truncate")
+}
 
 // Through returns a write to a view as one to a table of that view's query.
 func (w Write) Through(view Text, table string) Write {
