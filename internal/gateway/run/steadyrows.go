@@ -16,9 +16,9 @@ import (
 //	a run reads 100 in a row             another program moves that to an account
 //	the run reads 100 in the account     the program moves it back, and the row is valid
 //
-// So each row that a run has got must be **steady** while a ledger is asked: it has the run's value, and keeps its version (I35).
+// So each row that a run has got must be **steady** while a balance is asked for: it has the run's value, and keeps its version (I35).
 
-// rowMovesBeforeLocks is how often rows may be unsteady at a commit before they are locked while the ledger is asked.
+// rowMovesBeforeLocks is how often rows may be unsteady at a commit before they are locked while a balance is asked for.
 // Otherwise a program that keeps writing another column would starve the run.
 const rowMovesBeforeLocks = 2
 
@@ -37,7 +37,7 @@ func (t *Attempt) rowsGot() (reads []*Call) {
 	return reads
 }
 
-// watchRows comes before the ledger is asked about c's account, and end after that. It returns the rows that are not known to have been steady.
+// watchRows comes before c's balance is asked for, and end after that. It returns the rows that are not known to have been steady.
 func (t *Attempt) watchRows(ctx context.Context, c *Call) (end func() []*Call) {
 	reads := t.rowsGot()
 	restsOnIt := func(e *Call) bool { return e.restsOnBalance() && e.Resources[0] == c.Resources[0] }
