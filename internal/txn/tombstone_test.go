@@ -59,3 +59,17 @@ func TestAnUpgradedClusterKeepsItsIDsByDefault(t *testing.T) {
 	w.withIDMemory(5*3600e6).wantStory("b.2: FORGOTTEN", "b: seal", "tick 2h", "b.2: seal")
 	w.wantStory("b.3: committed", "tick 4h", "b.3: seal")
 }
+
+func TestAnIDMemoryAlsoHoldsForIDsThatCommittedUnderTheDefault(t *testing.T) {
+	for homes := range 2 {
+		w := newWorld(t).withIDMemory(0)
+		for range homes {
+			w.step("add-home")
+		}
+		w.playSeam("a: seal", "b: seal")
+		w.withIDMemory(5*3600e6).wantStory("FORGOTTEN", "tick 2h", "tick 1s", "a.2: seal")
+		w.wantStory("a.3: committed", "tick 4h", "tick 1s", "a.3: seal")
+		w.wantStory("FORGOTTEN", "tick 2h", "tick 1s", "a.4: seal")
+		w.withIDMemory(0).wantStory("FORGOTTEN", "b.2: seal")
+	}
+}

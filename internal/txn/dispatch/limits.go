@@ -61,7 +61,7 @@ func (d *Dispatcher) share(s *wire.ServiceLimits) (concurrency, drainRate uint32
 func (d *Dispatcher) ShareSettings() {
 	d.Outbox.MarkAllDirty()
 	all := d.owner.Settings()
-	share := &wire.Settings{RelayLeaseUs: all.RelayLeaseUs, Level: all.Level, OutcomeExtensions: all.OutcomeExtensions}
+	share := &wire.Settings{RelayLeaseUs: all.RelayLeaseUs, Level: all.Level, OutcomeExtensions: all.OutcomeExtensions, IdMemoryUs: all.IdMemoryUs}
 	for _, s := range all.Services {
 		limits := &wire.ServiceLimits{Name: s.Name}
 		limits.Concurrency, limits.DrainRate = d.share(s)

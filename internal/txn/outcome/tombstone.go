@@ -49,10 +49,24 @@ func crowdedOut(row *wire.OutcomeRow, tombstones uint64) bool {
 	return row.TombstoneNumber != 0 && row.TombstoneNumber+maxDefaultTombstones <= tombstones
 }
 
+// hasTombstone lets an id_memory shorten the default's tombstones too. Otherwise:
+//
+//	an upgrade finishes     a program commits the id that it uses every day     id_memory is set, and that id is locked for a month
+//
+// The sweep leaves such a row until its own end, since it would count again if the setting were taken back.
+func (s *Store) hasTombstone(workflow string) bool {
+	row, idMemoryUs := s.Get(tombstoneKey(workflow)), s.settings().GetIdMemoryUs()
+	if row.GetTombstoneNumber() == 0 || idMemoryUs == 0 {
+		return row != nil
+	}
+	committedUs := row.ExpiresUs - defaultIDMemoryUs
+	return s.nowUs() < committedUs+idMemoryUs
+}
+
 // Ended is the function of that name, for a source that also has tombstones.
 // Those do not hold for a signal, which runs nothing.
 func (s *Store) Ended(id *wire.Attempt) *wire.Reply {
-	if ended := Ended(s, id); ended != nil || id.ForSignal || s.Get(tombstoneKey(id.Workflow)) == nil {
+	if ended := Ended(s, id); ended != nil || id.ForSignal || !s.hasTombstone(id.Workflow) {
 		return ended
 	}
 	return &wire.Reply{Error: api.Errorf(api.Error_FORGOTTEN, "workflow %q has committed, longer ago than outcome_memory, so its result is gone. "+

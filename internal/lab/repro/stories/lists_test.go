@@ -131,6 +131,7 @@ var slow = []string{
 	"untyped-undo-is-parked",
 	"unused-home-blocks-all-homes",
 	"unvalidated-not-null",
+	"upgrade-locks-an-id-that-is-used-again",
 	"upgrade-silently-changes-bytes",
 	"upgrade-starts-with-no-floor",
 	"wait-in-a-snapshot-counts-as-lost",
