@@ -116,10 +116,6 @@ func Dial(ctx context.Context, config Config) (*Client, error) {
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	if name := os.Getenv("SLUICE_CLUSTER"); name != "" {
 		c.cluster = strconv.Quote(name)
-	} else if len(config.Gateways) > 1 {
-		if c.cluster, err = agreeOnCluster(ctx, config); err != nil {
-			return nil, err
-		}
 	}
 	c.link.Store(&link{replaced: make(chan struct{})})
 	go c.stayConnected()
