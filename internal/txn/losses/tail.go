@@ -122,21 +122,10 @@ func (t *Tail) Trim() {
 		rest -= len(p.Entries)
 		t.forget(p)
 		if len(p.Reaches) == 0 {
-			t.keepOnlyNames(p)
+			t.drop(i)
+		} else {
+			i++
 		}
-		i++
-	}
-}
-
-// keepOnlyNames leaves a page with what names its entries, and nothing that could replay them.
-func (t *Tail) keepOnlyNames(p *wire.TailPage) {
-	names := &wire.ConfirmedList{Entries: p.Decode()}
-	for _, c := range names.Entries {
-		c.Steps, c.Payload, c.Overwritten = nil, nil, nil
-	}
-	if size := names.SizeVT(); size < len(p.Entries) {
-		t.bytes -= len(p.Entries) - size
-		t.rows.Edit(p.First).Entries, _ = names.MarshalVT()
 	}
 }
 
