@@ -434,3 +434,44 @@ A reader who wrote none of these changes compared the texts, and ran the unit te
 | 076a20df, `deliverAFullQueue` and `withoutCanceller` | Stricter. The reader waits 9 of the 10 s that are allowed. The unfolded run asserts what it did, and the folded run is added |
 | 076a20df, `noSecondSession` | Stricter than 28b68a7c, and as strict as before that unless a request is slow. One slow request excuses every later `BUSY` for a lock or a ration |
 | 076a20df, the heartbeats' test | It is new, and replaces nothing |
+
+## The last fixes at level 5
+
+A model that wrote none of these changes compared the texts, and ran nothing. It also read every line that was removed from a test or from `internal/lab` after e5696c85.
+
+### Weaker
+
+| change | what is lost |
+| --- | --- |
+| d4190cd4, `TestAllThatAListedStandbyLacksIsNamedHoweverFarItLags` | Its text is the same, but it no longer runs under the race detector |
+| 803af31a, `TestSeedsWithPromises` | It got 40 more seeds after the first 40 had stopped reaching a refused second pass. All 80 must pass, which is stricter. But each path now has twice as many seeds in which to be reached |
+| 803af31a and cbf0290e, the scripts of `done-is-refused-for-a-restored-tick` and `join-hears-a-commit-that-was-taken-back` | They demand what they did, but are now in `slow`, so CI plays only their bugs' Go tests. The first has its tick 6 to 66 s after it begins, where it had 4 |
+
+### Stricter
+
+| change | why |
+| --- | --- |
+| b6976bbd, the simulator's `unguardedRead` | It let a fixed seed fail with one message, and marked a scenario as expected to fail. Both must now pass. The model's guard also keeps the reads of a database that is only read, as the real one does |
+| 0b63551e, `TestAnUpgradedClusterKeepsItsIDsByDefault` | It wanted a second commit of one id, which was the bug, and now wants `FORGOTTEN` |
+| 8a12ed3f, `TestNoToolOverwritesARowThatOnlyASnapshotHasRead` | One story must now fail where it had to commit, since its function can overwrite a row. A new story demands that a sound function commits, and no story was removed |
+| c1b6d227, `TestACommitThatOnlyTheSurvivorHadIsNamedAndParkedOrDropped` | It wants `OPEN` where it wanted `COMMITTED`, which was the bug. The next test wants `COMMITTED` after `done` |
+| ca70e2c9, `recover_commits_an_aborted_workflow.py` | Anything parked used to excuse everything. It now excuses only a reader that does not commit |
+| d4190cd4, `recalled_verdicts_crash.py` | The 200 commits must wait for a verdict, and not merely be open. The longer `repair_queue` serves only to get them there, so the script no longer runs with the default |
+| e69e6782, the outside trial `stages` | Its operator says `done` of a stage that had committed, as the guide does, and a refused word now fails the trial. No rule differs. The trial no longer cancels such a stage, which `TestDoneEndsARestoredStageWhoseCancellationIsRefused` does |
+| `TestNoRunCommitsOnMoneyThatItSawBothInARowAndInAnAccount`, and four more that were expected to fail | The first now demands the very repair. The tests of a version in an undo (two), of a function's replaced row and of a drain's keyless neighbour keep their stories, and must pass |
+
+### As strict
+
+| change | why |
+| --- | --- |
+| 6e91100b, the simulator's `isScan` | A second pass's scan has no answer, and noting it dereferenced nil. Such a step can no longer excuse a stale replay, and is no longer left out of one |
+| 1601bd1d, the simulator's `settleStages` | The same runs are excused, by a set and not by erasing what they owe |
+| the simulator's `hasOtherTerms` | It is unchanged: the change was a [wrong guess](bugs/any-change-stops-a-replay.md), and was not kept. It still excuses a stopped replay if only a read's terms have changed, though such a read is now replayed |
+| b6976bbd, `TestAWriterWaitsForAPromiseThatHasReadItsRow` | It installs the guard, without which its reader is now refused before the call. The guard cannot stand in for the wait, since the test wants the writer listed behind a named resource. `TestAReadThatNothingWouldKeepIsRefusedBeforeTheCall` has the case with no guard |
+| 79299325, MCP's `TestTheTableOfRepeats` | The five names that it now leaves out are transactional functions, which MCP does not offer. Python's tests play those rows |
+| 5889dc11, `recoverAfter` | The twin's store no longer keeps rows that the survivor had deleted. No assertion differs |
+| 5d91c48c, `providers_client_rounds_an_amount.py` | Its model now sends a string when it is told to, which is an easier workload. But no fix could have passed the old one, and a rounded payment still fails the script. What cannot be mended is [an open bug](bugs/providers-client-drops-a-far-digit.md) |
+| 1873b64c, `overdue_workflows_exceed_their_slots.py` | Its 4 s begin once two workflows run. The bound is the same |
+| cbf0290e, `give_up_in_bulk_strands_a_later_commit.py` | It still tries the older commit first, and wants both aborted. The rest is now done by one command, and `TestAnEqualValueDoesNotLetAnOlderCommitBeTakenBackFirst` does it by id |
+| the mutant `worker-drops-an-approval` | It quotes the new line, and still lets a worker that starts drop an approval |
+| `TestFixed`, `TestAPutDoesNotReviveARowThatItsSnapshotHasSeen`, and the tests of a hidden cache, a bearer token, a drain and MCP's handle | A new signature, a shared helper or more cases. Each old expectation stands |
