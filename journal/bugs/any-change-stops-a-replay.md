@@ -24,4 +24,6 @@ We first took the message at its word, and then blamed the checker for asking ab
 
 ## Tests
 
-Seed 50000000301252 in `TestSeedsThatFoundBugs`. It was not tried on real processes, and nobody has tried to break the fix.
+Seed 50000000301252 in `TestSeedsThatFoundBugs`.
+
+**The attempt to break it,** by a model that had not written it. After a real failover and a change of the configuration, a lost commit with a SQL read was replayed. One that had only read that database before a deciding call was not: kept-read-stops-a-replay.

@@ -11,3 +11,7 @@
 **Test.** `TestWhatAPromiseHasReadIsKept`, and the script of this name.
 
 **Cost.** Under steady load such a writer may fail on every try. The error's hint names READ COMMITTED, where it does not.
+
+**The attempt to break it,** by a model that had not written it. Two drainers at once were tried. Found second-drain-misses-the-booking and serializable-drain-never-ends.
+
+**Another attempt to break it,** by a model that had not written it. Raced 168 bookings against a drain at all three isolation levels, by an unprivileged role and with migrations. No account was closed beside an order.

@@ -32,3 +32,5 @@ An id still runs again after `id_memory`, since no finite disk remembers every i
 
 `TestAnIDThatHasCommittedIsRefusedAfterItsOutcomeHasExpired` and its neighbours, `TestAnUpgradedClusterKeepsItsIDsByDefault`, `TestOnlyTheDefaultsTombstonesAreBoundedInNumber`, and the script `connectors/old_id_runs_again.py`.
 The tests that use an id again on purpose now set `id_memory` to their `outcome_memory`.
+
+**The attempt to break it,** by a model that had not written it. On clusters upgraded from 0.2.0 and 0.3.0, direct, submitted and child ids stayed refused after their outcomes expired, also across an added home and a restore. Found upgrade-locks-an-id-that-is-used-again.

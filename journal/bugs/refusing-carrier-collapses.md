@@ -43,3 +43,5 @@ We also meant to skip the guard in rehearsals. But only the guard knows what ano
 **Test.** `TestEndedPromisesDoNotSlowTheGuard` counts the pages that a write's look-up reads. It allows 10, and found 28 without the fix.
 
 **Cost.** One more index on the guard's table.
+
+**The attempt to break it,** by a model that had not written it. Writers at all three isolation levels were refused for text, char and numeric keys, and got through afterwards. It was not timed, and the queue was tried only by a slow mixed load.

@@ -15,3 +15,5 @@ A first fix had each gateway abort the attempts that it knew, which missed those
 A removal that no running gateway saw was missed: [token-removed-while-no-gateway-runs](token-removed-while-no-gateway-runs.md).
 
 **The attempt to break it,** by a model that had not written it. Replaced a token as the guide says. A workflow that had moved to the new token aborts, which 0.3.0 committed: replaced-token-aborts-a-moved-workflow.
+
+**Another attempt to break it,** by a model that had not written it. Moved open and sealed HTTP workflows to a new token on the same and another gateway, removed a token during 45 s with no leader, and removed a worker's. Only the right workflows aborted, and submissions stayed.

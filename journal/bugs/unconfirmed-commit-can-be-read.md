@@ -22,3 +22,7 @@ Only the last was built.
 
 **Cost.** After a recovery under load, the last commits and their embedded records wait for an operator, also if the majority did confirm them.
 A `give-up` undoes no reversible call, since the lost replicas have usually done that. The notice lists those calls. The operator's history still lists the commit, followed by its failure.
+
+**The attempt to break it,** by a model that had not written it. Gets, snapshots and declines aborted until the give-up and then saw the old value, and a run that had read before the give-up was repaired. A join still hears of the commit: [join-hears-a-commit-that-was-taken-back](join-hears-a-commit-that-was-taken-back.md).
+
+**Another attempt to break it,** by a model that had not written it. Asked about a withheld and a given-up commit through every request, with and without a home: outcomes, reads, checks, snapshots and declines held. Five gaps were found: its join, its children, its submission's state, its tombstone and the order of give-ups.
