@@ -1,26 +1,47 @@
 # Open reports that have no test yet
 
-[The README](../README.md#known-issues) lists the open bugs that have a test. These still need one, or the proof that they cannot happen. Models found them by reading the documents and this journal, unless a link says otherwise.
+[The README](../README.md#known-issues) lists the open bugs that have a test. These still need one, or the proof that they cannot happen. Models found them all.
 
-## What a fix has left
+A fix whose entry records no attempt to break it has had none. That is so of most of the latest.
 
-The fixes of the bugs that the attempts to break the first fixes found have had no such attempt themselves. Nor has any fix whose entry records none.
-
-## Not taken up yet
+## On a host that is short of CPU
 
 | name | what is reported |
 | --- | --- |
-| [two-databases-meets-deadlines](bugs/unnamed-rows-convoy.md) | On a busy host, nothing accounted for 57 deadlines among the 16,752 workflows of the trial `two_databases` |
-| real-day-collapses, peak-day-collapses | [A host that is short of CPU](bugs/overfull-database-collapses.md#what-is-not-shown) commits less when it is offered more. The peak day has not been run again |
+| real-day-collapses, peak-day-collapses | [Such a host](bugs/overfull-database-collapses.md#what-is-not-shown) commits less when it is offered more. The peak day has not been run again |
+| the trials `chaos` and `homes` | At e5696c85, with the seed 904417 on a host that withheld 40% of its CPU, they broke no rule of safety. But they drained only after 236 and 303 s, where the limit is 150, and nothing accounted for 563 and 531 deadlines. Neither has been run since |
+| [two-databases-meets-deadlines](bugs/unnamed-rows-convoy.md) | Nothing accounted for 57 deadlines among the 16,752 workflows of the trial `two_databases` |
 | result-collector-thrashes, sick-gateway-unexplained-stall | Starved nodes waste work, or stall |
+| a row that another program keeps updating | At e5696c85, workflows that read it took up to 263 s. With no fault, 3 of 91 met their deadlines, and at least two of those were waiting for the rest of the unnamed rows |
+| D29b | Two searching workflows that slept outside a step held up writers for 40 of 140 s |
+| `retry_for` | At 79299325, with 16 s, parking took 27 to 30 s |
 
-## Seen once and not traced
+## Seen from outside, and not traced
 
-Models that tested 79299325 from outside saw each of these once, on a busy host.
+Models that tested e5696c85 saw these, most of them once, and had no time for a script. The worst come first.
 
 | where | what is reported |
 | --- | --- |
-| `retry_for` | With 16 s, parking took 27 to 30 s |
+| a model's repeated call | Over MCP, "on, off, on" through a tool with `resources = []` and an `order` key commits as off. `checkSkipped` ignores that key |
+| a statement on a collection's table | A reversible or irreversible one, which may not declare the collection's resources, runs out of order with its workflow's own put. A repaired `get` shows the workflow's later statement |
+| the guard | `CREATE OR REPLACE VIEW` passes while a promise has read through that view. A user's table whose name begins with `sluice_` is never kept |
+| a client with two clusters' gateways | A Python client with `SLUICE_CLUSTER=lab` was given that cluster's gateway and one of `sluice dev`. It ran four ids that `lab` did not know, and another client moved between the two. Two named clusters held, and the harness may be at fault |
+| a withheld commit | If it is withheld for longer than `outcome_memory` and then said to be `done`, nobody can ever read its result |
+| a service's name that was dropped under 0.2.0 | If it is given to an empty database after the upgrade, that is barred for "lost" commits. It was not compared with a cluster that began at level 5 |
+| a rule on a held table | With `DO ALSO UPDATE`, every promise fails with "WITH cannot be used in a query that is rewritten by rules", though `tools check` finds no mistake |
+| N160 | A purchase whose answers are lost until its hold expires should be parked. While its venue granted new holds, it was sent again under each, and was not parked in 90 s |
+| an MCP service that answers 307 | It is reported as "the connection was lost, or spoke another protocol" |
+
+## Found by reading, or left by a fix
+
+| where | what is reported |
+| --- | --- |
+| a recovery | A read-only commit in a survivor's tail gets no notice if it has only searched where an unconfirmed commit deleted a record |
+| [renamed-field-of-a-step-is-zero](bugs/renamed-field-of-a-step-is-zero.md) | A TypeScript step has no schema for its result, so new code gets the old shape |
+| [abort-misses-a-submission](bugs/abort-misses-a-submission.md) | `sluice abort` cannot reach an attempt that is run directly and of which the log has not heard. It fails, and says that the attempt can still commit |
+| [overdue-workflows-exceed-their-slots](bugs/overdue-workflows-exceed-their-slots.md) | A Go or TypeScript function that ignores its cancellation still frees its slot |
+
+[The verdicts](verdicts.md) say which promises have not been tried, and why.
 
 ## Checks that are still weak
 
@@ -32,22 +53,7 @@ Models that tested 79299325 from outside saw each of these once, on a busy host.
 | the trial `survivor` | PostgreSQL, deciders, blind writes, hosted functions and ids that run twice |
 | the outside check's cases | Faults, and the Go and TypeScript SDKs |
 | the outside check's probes | A newcomer that dies in a move to a new address |
-| the simulator | Two promoted standbys, and a second database beside an old primary. No fresh seed gates a merge |
+| the simulator | Two promoted standbys, and a second database beside an old primary. No fresh seed gates a merge. Second readers found two checks weaker: consent, and claims after a lost attempt. A change of a read's terms still excuses a stopped replay |
 | the tests of idle attempts and heartbeats | A real lack of CPU |
 | `TestASlowLaneNamesTheOldSnapshot` | A lane that folds |
 | B4, and admission's first wave | The first has no rule, and the second a bound of 150 ms where it had 100 |
-
-## What the latest fixes have left
-
-Their entries have the details. None has a test.
-
-| of | what remains |
-| --- | --- |
-| [overdue-workflows-exceed-their-slots](bugs/overdue-workflows-exceed-their-slots.md) | By reading, a Go or TypeScript function that ignores its cancellation still frees its slot |
-| the simulator | Second readers found two checks weaker: consent and claims after a lost attempt |
-
-## Seen at 1bd6e8ae
-
-| of | what remains |
-| --- | --- |
-| [two-booked-checks-wait-for-each-other](bugs/two-booked-checks-wait-for-each-other.md) | By reading, a trigger that updates a row only in the second pass can cause the same wait |
