@@ -452,7 +452,9 @@ func (f *flow) seal(budget time.Duration) {
 	f.run, seal.Number, seal.BudgetMs = &wire.Seal{}, f.seals, uint32(budget.Milliseconds())
 	seal.Decider = f.decider(seal)
 	seal.Result = fmt.Appendf(nil, "%s#%d", f.name, f.commands)
-	f.do(&wire.Command{StopsClock: !f.firm && len(seal.OpaqueReads) > 0, Body: &wire.Command_Seal{Seal: seal}}, func(r *wire.Reply) {
+	command := &wire.Command{Body: &wire.Command_Seal{Seal: seal}}
+	command.StopsClock = !f.firm && command.MayClaimWidely()
+	f.do(command, func(r *wire.Reply) {
 		news := map[string]bool{}
 		for _, b := range r.Bases {
 			if delete(f.bases, b.Resource); b.State == wire.Base_KNOWN {
