@@ -39,9 +39,14 @@ const (
 	// outsideGuardSQL is true for a row of pg_proc that is not the guard's.
 	outsideGuardSQL = `pronamespace IS DISTINCT FROM to_regnamespace('sluice_guard') AND NOT starts_with(proname, '` + keeperPrefix + `')`
 
-	// keepersSQL lists the arguments of those of the guard's triggers that are enabled in all the `parts` of the table c.
+	// subscribedSQL is true for a row of pg_trigger whose table logical replication writes. That fires only a trigger which is enabled ALWAYS.
+	subscribedSQL = `EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = tgrelid OR srrelid IN (SELECT relid FROM pg_partition_ancestors(tgrelid)))`
+	// firesSQL is true for a row of pg_trigger that fires for all the writers of its table.
+	firesSQL = `(tgenabled = 'A' OR tgenabled = 'O' AND NOT ` + subscribedSQL + `)`
+
+	// keepersSQL lists the arguments of those of the guard's triggers that fire in all the `parts` of the table c.
 	keepersSQL = `ARRAY(SELECT encode(tgargs, 'hex') FROM pg_trigger g WHERE tgrelid = c.oid AND starts_with(tgname, 'sluice_room_keep_')
-		AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (parts) AND tgname = g.tgname AND tgenabled IN ('D', 'R')))`
+		AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (parts) AND tgname = g.tgname AND NOT ` + firesSQL + `))`
 
 	// guardInstalledSQL also returns the role. It asks for the event triggers only if that could make them.
 	guardInstalledSQL = `SELECT ` + guardUsableSQL + ` AND (current_setting('is_superuser') = 'off'
@@ -110,6 +115,13 @@ func inEachPartition(head, table, tail string) string {
 		"LOOP EXECUTE %[1]s || part || %[3]s; END LOOP; END $each$;", quoteText(head), quoteText(table), quoteText(tail))
 }
 
+// fireForSubscriptions has a function's triggers fire for logical replication, in the tables that it writes. To do so in every table would
+// stop a replica that is made from a dump of this database: it would be sent the guard's entries too, and refuse the lanes' writes for them.
+func fireForSubscriptions(signature string) string {
+	return "DO $each$ DECLARE g record; BEGIN FOR g IN SELECT tgrelid::regclass, tgname FROM pg_trigger WHERE tgfoid = " + quoteText(signature) + "::regprocedure AND " +
+		subscribedSQL + " LOOP EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', g.tgrelid, g.tgname); END LOOP; END $each$;"
+}
+
 // partitionLacksSQL is true if a partition of the table $1 has no trigger named $2.
 const partitionLacksSQL = `SELECT EXISTS (SELECT FROM pg_partition_tree($1::text::regclass) WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relid AND tgname = $2))`
 
@@ -162,7 +174,7 @@ func (k KeptTable) Statements() string {
 			statements = append(statements, head+k.Table+tail)
 		}
 	}
-	return strings.Join(statements, " ")
+	return strings.Join(append(statements, fireForSubscriptions(keeper+"()")), " ")
 }
 
 // judgeGuard notes whether the table has the guard's triggers.

@@ -51,8 +51,12 @@ GRANT USAGE ON SCHEMA sluice_guard TO PUBLIC;
 GRANT SELECT ON sluice_guard.kept, sluice_guard.kept_id_seq, sluice_guard.waiting, sluice_guard.turn TO PUBLIC;
 
 -- A transaction above READ COMMITTED cannot see a newer entry, but a constraint can. So it tries an insert, and takes that back.
+-- A newer entry gives a serialization failure with no detail. One with a detail means that a SERIALIZABLE transaction cannot commit.
 CREATE OR REPLACE FUNCTION sluice_guard.is_kept(hash bigint) RETURNS boolean LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$ BEGIN
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+DECLARE
+    detail text;
+BEGIN
     IF current_setting('transaction_isolation') = 'read committed' THEN
         RETURN EXISTS (SELECT FROM sluice_guard.kept WHERE what = hash);
     END IF;
@@ -64,7 +68,12 @@ SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off 
         RETURN true;
     EXCEPTION
         WHEN no_data_found THEN RETURN false;
-        WHEN serialization_failure THEN RETURN true;
+        WHEN serialization_failure THEN
+            GET STACKED DIAGNOSTICS detail = PG_EXCEPTION_DETAIL;
+            IF detail <> '' THEN
+                RAISE;
+            END IF;
+            RETURN true;
     END;
 END $$;
 
@@ -178,17 +187,21 @@ END $$;
 
 -- Waits until no promise is open, and keeps new ones waiting until the transaction ends.
 -- Above READ COMMITTED the snapshot is older than the wait, and lacks the writes of each promise that was open then or since.
+-- A whole promise may pass while it waits for the lock behind another drain, so that wait counts too.
 CREATE OR REPLACE FUNCTION sluice_guard.drain_promises() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
     met_promise boolean := EXISTS (SELECT FROM sluice_guard.kept);
 BEGIN
-    PERFORM pg_advisory_xact_lock(hashtext('sluice_guard'), 0);
+    IF NOT pg_try_advisory_xact_lock(hashtext('sluice_guard'), 0) THEN
+        met_promise := true;
+        PERFORM pg_advisory_xact_lock(hashtext('sluice_guard'), 0);
+    END IF;
     WHILE sluice_guard.is_kept(0) LOOP
         met_promise := true;
         PERFORM pg_sleep(0.05);
     END LOOP;
     IF met_promise AND current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
-        RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', MESSAGE = 'this transaction cannot see the writes of the promises that it has waited for',
+        RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', MESSAGE = 'this transaction cannot see the writes of the promises that it may have waited for',
             HINT = 'Try again, or start with BEGIN ISOLATION LEVEL READ COMMITTED.';
     END IF;
 END $$;

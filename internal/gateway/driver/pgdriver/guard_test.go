@@ -3,10 +3,13 @@
 package pgdriver_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 
+	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/driver/pgdriver"
 	"sluice/internal/transport/wire"
 )
@@ -22,6 +25,21 @@ func (l *lab) olderSnapshot() func(sql string) string {
 		l.must(tx.Rollback(l.Context()))
 		return fmt.Sprint(err)
 	}
+}
+
+// drainBehind starts a drain that waits for another, and returns a function that awaits its error.
+func (l *lab) drainBehind(isolation string) func() string {
+	tx, ended := l.outsider("SET TRANSACTION ISOLATION LEVEL "+isolation), make(chan error, 1)
+	go func() {
+		ctx, cancel := context.WithDeadline(l.Context(), soon())
+		defer cancel()
+		_, err := tx.Exec(ctx, "SELECT sluice_guard.drain_promises()")
+		ended <- err
+	}()
+	l.await(func() bool {
+		return l.db.Text(l, "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'advisory'") == "1"
+	})
+	return func() string { return fmt.Sprint(<-ended) }
 }
 
 func TestWhatAPromiseHasReadIsKept(t *testing.T) {
@@ -45,6 +63,21 @@ func TestWhatAPromiseHasReadIsKept(t *testing.T) {
 			l.pass("accepted", wire.Pass_APPLY, 1, order(l)[3])
 			l.wantIn(during(drain), "40001")
 			l.wantIn(l.olderSnapshot()(drain), "<nil>")
+		},
+		"from a program that drains behind another": func(l *lab) {
+			l.startPromising(shopSchema, shopConfig)
+			first := l.outsider("SELECT sluice_guard.drain_promises()")
+			second := l.drainBehind("REPEATABLE READ")
+			l.must(first.Commit(l.Context()))
+			l.wantIn(second(), "cannot see the writes")
+		},
+		"and a serialization failure does not pass for a promise": func(l *lab) {
+			l.startPromising(shopSchema, shopConfig)
+			first := l.outsider("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SELECT sluice_guard.drain_promises()")
+			second := l.drainBehind("SERIALIZABLE")
+			_, err := first.Exec(l.Context(), changes[0])
+			l.must(errors.Join(err, first.Commit(l.Context())))
+			l.wantIn(second(), "40001")
 		},
 		"from a promise whose trigger changes nothing yet": func(l *lab) {
 			touch := trigger("touch", "AFTER UPDATE ON stock", "UPDATE customers SET name = name WHERE k = 'bob'")
@@ -267,4 +300,36 @@ func TestTheTriggersOutliveTheGuard(t *testing.T) {
 		l.wantIn(l.pass("refused", wire.Pass_PROMISE, 2, l.get("customers/bob"), order[1]).Reason, "tools check")
 		l.db.Run(l, "UPDATE customers SET name = 'x'")
 	}})
+}
+
+func TestASubscriptionCannotChangeWhatAPromiseHasRead(t *testing.T) {
+	// This is what CREATE SUBSCRIPTION notes of a table, and how its worker writes.
+	subscribe := func(table string) string {
+		return "INSERT INTO pg_subscription_rel VALUES (1, '" + table + "'::regclass, 'r')"
+	}
+	const asWorker = "SET LOCAL session_replication_role = replica;"
+	const parts = `CREATE TABLE t (k text PRIMARY KEY, n int) PARTITION BY LIST (k); CREATE TABLE a PARTITION OF t FOR VALUES IN ('a'); INSERT INTO t VALUES ('a');`
+	checks := map[string]func(*lab){}
+	for name, read := range map[string]func(*lab) driver.Step{
+		"a get":      func(l *lab) driver.Step { return l.get("t/a") },
+		"a SQL read": func(l *lab) driver.Step { return l.read("look") },
+	} {
+		for _, table := range []string{"t", "a"} {
+			checks[name+", with a subscription to "+table] = func(l *lab) {
+				l.startPromising(shopSchema+parts, shopConfig+collection("t", "n")+promisableRead("TABLE t"))
+				l.db.Run(l, asWorker+"UPDATE t SET n = 1")
+				l.db.Run(l, subscribe(table))
+				l.open()
+				take := func() driver.Step { return shared(l.add("stock/a", -1)) }
+				l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, read(l), take()).Reason, "nothing would keep")
+				l.mend()
+				l.pass("accepted", wire.Pass_PROMISE, 2, read(l), take())
+				l.wantFailure(asWorker+"UPDATE t SET n = 2", "40001")
+				l.wantFailure(asWorker+"TRUNCATE a", "40001")
+				l.pass("accepted", wire.Pass_APPLY, 2, take())
+				l.db.Run(l, asWorker+"UPDATE t SET n = 2")
+			}
+		}
+	}
+	runAll(t, checks)
 }

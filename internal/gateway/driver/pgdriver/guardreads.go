@@ -27,7 +27,7 @@ const (
 	// usedTablesSQL lists the tables that the session has locked, apart from Sluice's own, each as a usedTable. $1 has the held columns by table.
 	usedTablesSQL = `SELECT coalesce(json_agg(json_build_object('Schema', root.relnamespace::regnamespace, 'Name', quote_ident(root.relname),
 			'Stored', c.relkind IN ('r', 'p'), 'Held', (SELECT min(value) FROM json_each_text($1::json) WHERE to_regclass(key) = root.oid),
-			'Keepers', ARRAY(SELECT encode(tgargs, 'hex') FROM pg_trigger WHERE tgenabled IN ('O', 'A')
+			'Keepers', ARRAY(SELECT encode(tgargs, 'hex') FROM pg_trigger WHERE ` + firesSQL + `
 				AND (tgrelid, tgname) IN ((c.oid, 'sluice_room_read'), (root.oid, 'sluice_room_read_truncate')))) ORDER BY root.oid), '[]')
 		FROM pg_locks JOIN pg_class c ON c.oid = relation JOIN pg_class root ON root.oid = coalesce(pg_partition_root(c.oid), c.oid)
 		WHERE pid = pg_backend_pid() AND c.oid >= 16384 AND c.relkind NOT IN ('v', 'i', 'I', 'S', 't', 'c')
@@ -78,7 +78,8 @@ func (u usedTable) statements() string {
 	call := fmt.Sprintf("EXECUTE FUNCTION %s('%d', %s);", function, u.id(), quoteText(u.Held))
 	return keeperFunction(function+"()", "trigger", passUnchanged(u.Held)+"PERFORM sluice_guard.admit_writer(tg_argv[0]::int, tg_table_name);") +
 		fmt.Sprintf(" CREATE OR REPLACE TRIGGER sluice_room_read AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW %s", u, call) +
-		" " + inEachPartition("CREATE OR REPLACE TRIGGER sluice_room_read_truncate AFTER TRUNCATE ON ", u.String(), " "+call)
+		" " + inEachPartition("CREATE OR REPLACE TRIGGER sluice_room_read_truncate AFTER TRUNCATE ON ", u.String(), " "+call) +
+		" " + fireForSubscriptions(function+"()")
 }
 
 // usedTables returns those that a transaction has locked after some queries.

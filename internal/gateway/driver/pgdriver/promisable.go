@@ -28,7 +28,7 @@ const pinsUsableSQL = `(SELECT relpersistence = 'p' AND NOT relrowsecurity
 const pinsStampSQL = `concat((SELECT concat(` + pinsUsableSQL + `, ARRAY(SELECT oid FROM pg_constraint WHERE conrelid = pins ORDER BY 1))
 		FROM to_regclass(` + pinsNameSQL + `) pins WHERE pins IS NOT NULL), ' ', ` + guardUsableSQL + `,
 	ARRAY(SELECT xmin FROM pg_trigger WHERE tgrelid = ANY (c.oid || CASE WHEN c.relkind = 'p' THEN ARRAY` + partitionsSQL + ` END)
-		AND (tgisinternal OR ` + ownTriggerSQL + `) ORDER BY oid))`
+		AND (tgisinternal OR ` + ownTriggerSQL + `) ORDER BY oid), (SELECT sum(srrelid::int8) FROM pg_subscription_rel))`
 
 // enforcedSQL is true unless the constraint k is NOT ENFORCED.
 const enforcedSQL = `to_json(k) ->> 'conenforced' IS DISTINCT FROM 'false'`

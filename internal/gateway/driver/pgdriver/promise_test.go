@@ -32,6 +32,12 @@ func adding(records string) string {
 func (l *lab) startPromising(schema, config string) {
 	l.Helper()
 	l.start(schema, config)
+	l.mend()
+}
+
+// mend runs the SQL that `sluice tools check` would print.
+func (l *lab) mend() {
+	l.Helper()
 	for _, mistake := range l.driver.Check(l.Context(), l.catalog) {
 		if _, ddl, found := strings.Cut(mistake, "run: "); found {
 			l.db.Run(l, ddl)
