@@ -77,6 +77,41 @@ func TestAWriterWaitsForAPromiseThatHasReadItsRow(t *testing.T) {
 	}
 }
 
+// A check holds units, which fires its table's triggers. Two such promises could otherwise each keep the other's trigger from a row.
+func TestAPromisedCheckWaitsForThoseWhoseReadsItsTriggerMayChange(t *testing.T) {
+	c := preparePromising(t, ownURL)
+	c.text = strings.Replace(c.text, "held = { n = 'held' }", "held = { n = 'held' }\nnever_refuses = true", 1) +
+		"[tools.has]\nrecords = 'counts'\nop = 'check'\nkey = '{key}'\nfield = 'n'\nmin = 1\n[tools.parcel]\nrecords = 'parcels'\nop = 'get'\nkey = '{key}'\n"
+	c.db.Run(t, `CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE parcels SET n = 0 WHERE n > 0; RETURN NULL; END $$;
+		CREATE TRIGGER touch AFTER UPDATE ON counts FOR EACH ROW EXECUTE FUNCTION touch()`)
+	c.configure()
+	mend(t, c.db, drivers.Check(t.Context(), c.config.Catalog))
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	arrived, release := c.shop.stall("/sit")
+	t.Cleanup(release)
+	outcomes := make(chan response, 2)
+	book := func(seat string) {
+		w := c.begin(seat)
+		w.call("parcel", "{'key':'a'}").has("answer.kind", "OK")
+		w.call("has", "{'key':'a'}").has("answer.kind", "OK")
+		w.call("ship", "{'key':'"+seat+"'}")
+		go func() { outcomes <- w.commit() }()
+	}
+	book("7")
+	<-arrived
+	book("8")
+	c.await("the second waits", func() bool {
+		if c.db.Text(t, "SELECT count(DISTINCT promise) FROM sluice_guard.kept") != "1" {
+			t.Fatal("both are promised")
+		}
+		return strings.Contains(c.curl("ListWorkflows", "{'workflow':'8'}").Raw, "(tables)/db")
+	})
+	release()
+	for range 2 {
+		(<-outcomes).has("outcome.state", "COMMITTED")
+	}
+}
+
 // The trigger stands for another program that inserts the row between its load and the rehearsal.
 func TestARowThatOnlyARehearsalHasFoundIsShared(t *testing.T) {
 	const insert = "INSERT INTO counts VALUES ('b', 5) ON CONFLICT DO NOTHING"
@@ -111,6 +146,25 @@ func TestALostPromiseIsReplayedWithoutItsReads(t *testing.T) {
 	c.awaitLost("['refused','refused']")
 	c.replay("db").has("replayed", "2")
 	c.want("7 0 1 0")
+}
+
+func TestAPromiseThatOnlyReadIsReplayedAfterAChangeOfTheConfiguration(t *testing.T) {
+	c, db := prepareLossyPromising(t)
+	c.text += promisedStatements
+	c.configure()
+	mend(t, c.db, drivers.Check(t.Context(), c.config.Catalog))
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	c.shipment("seated", "1").commit().has("outcome.state", "COMMITTED")
+	db.detach()
+	w := c.begin("reader")
+	w.call("tally", "{'n':3}").has("answer.kind", "OK")
+	w.call("ship", "{'key':'2'}")
+	w.commit().has("outcome.state", "COMMITTED")
+	must(t, c.apply(false, "first words", "other words"))
+
+	db.promote()
+	c.awaitLost("['reader','reader']")
+	c.replay("db").has("replayed", "2")
 }
 
 func TestAPromiseThatMayNotifyInTwoDatabasesFailsBeforeItsCall(t *testing.T) {

@@ -10,6 +10,6 @@
 
 **Test.** `TestWhatAPromiseHasReadIsKept`, and the script of this name.
 
-**Cost.** Promises whose triggers update a row that they all read run one at a time, even if the update never changes it. A trigger that makes no update in the rehearsal, and one in the second pass, is not foreseen.
+**Cost.** Promises whose triggers update a row that they all read run one at a time, even if the update never changes it.
 
-**The attempt to break it,** by a model that had not written it. A trigger whose idle update is skipped, by suppress_redundant_updates_trigger or by its WHERE, brings the bug back: idle-trigger-stalls-booked-checks.
+**The attempt to break it,** by a model that had not written it. A trigger whose idle update is skipped, by suppress_redundant_updates_trigger or by its WHERE, brought the bug back: [idle-trigger-stalls-booked-checks](idle-trigger-stalls-booked-checks.md).

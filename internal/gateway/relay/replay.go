@@ -243,6 +243,9 @@ func (db databaseClient) bindLost(c *wire.Confirmed) ([]driver.Step, error) {
 		return db.bind(slices.DeleteFunc(steps, func(step *wire.Step) bool { return step.Reservation == wire.Reservation_UNRESERVED }))
 	}
 	for _, step := range steps {
+		if step.Reservation == wire.Reservation_KEPT { // it only ends the guard's entries
+			continue
+		}
 		if tools := db.config.Catalog; c.ConfigurationVersion < tools.Version && !tools.Honors(step.Route(), c.ConfigurationVersion) && !isStillARead(step, tools) {
 			return nil, fmt.Errorf("%s has been dropped or changed in the configuration", step.Route())
 		}

@@ -49,9 +49,27 @@ func (t *Attempt) nameTables(ctx context.Context, seal *wire.Seal, calls []*Call
 			read = append(read, wire.TableResource(service, someTableRead))
 		}
 	}
+	written = append(written, t.reachedByHolds(ctx, seal, calls)...)
 	slices.Sort(read)
 	slices.Sort(written)
 	decider.TablesRead, decider.TablesWritten = slices.Compact(read), slices.Compact(written)
+}
+
+// reachedByHolds returns the databases in which a promised check may write any row, since its held units fire its table's triggers.
+// A rehearsal cannot show what those will do in the second pass. Otherwise:
+//
+//	A and B get a product, and check its stock, whose trigger leaves the product alone for now     both calls are accepted
+//	A's trigger now stamps the product, and waits for B's read                                     and B's waits for A's
+func (t *Attempt) reachedByHolds(ctx context.Context, seal *wire.Seal, calls []*Call) (written []string) {
+	for _, c := range calls {
+		if reservationOf(seal, c) != wire.Reservation_SHARED || record.Writes(c.opAsTold()) {
+			continue
+		}
+		if everything := wire.TableResource(c.Tool.Service.Name, allTables); slices.Contains(t.tablesReachedBy(ctx, c.Tool), everything) {
+			written = append(written, everything)
+		}
+	}
+	return written
 }
 
 // writtenWithoutName is all that the log needs where there are no promises: the databases in which a write may reach any row (P32).
