@@ -10,4 +10,4 @@
 
 **Test.** `unnamed_rest_puts_off_a_deadline`, and the script of this name.
 
-**Cost.** Such a workflow waits out the rest, even if no statement wants the rows any more. In one trial with faults, a rest lasted for over 137 s.
+**Cost.** Such a workflow may now outlast its default time-out by the length of a rest.
