@@ -58,8 +58,8 @@ func (t *Attempt) nameTables(ctx context.Context, seal *wire.Seal, calls []*Call
 // reachedByHolds returns the databases in which a promised check may write any row, since its held units fire its table's triggers.
 // A rehearsal cannot show what those will do in the second pass. Otherwise:
 //
-//	A and B get a product, and check its stock, whose trigger leaves the product alone for now     both calls are accepted
-//	A's trigger now stamps the product, and waits for B's read                                     and B's waits for A's
+//	A and B get a row, and check a count whose trigger leaves that row alone for now     both calls are accepted
+//	A's trigger now stamps the row, and waits for B's read                               and B's waits for A's
 func (t *Attempt) reachedByHolds(ctx context.Context, seal *wire.Seal, calls []*Call) (written []string) {
 	for _, c := range calls {
 		if reservationOf(seal, c) != wire.Reservation_SHARED || record.Writes(c.opAsTold()) {
