@@ -1,6 +1,6 @@
 # store-backlog-starts-over-after-each-503: a store's backlog starts over after each 503
 
-**Open.** Found by a model that tested the clients and connectors from outside.
+**Fixed.** Found by a model that tested the clients and connectors from outside.
 
 ## How it showed
 
@@ -12,8 +12,20 @@ D11 and B11.
 
 ## Cause
 
-By reading: relay/failing.go hands the job back after each failure, and `storeBatch` keeps its progress only in a local variable. So each grant resends writes that were applied, and the request after the 409 draws the next 503. `withinRate` shrinks requests to one write.
+relay/failing.go hands the job back after each failure, and `storeBatch` kept its progress only in a local variable. So each grant resent writes that were applied, and the request after the 409 drew the next 503. `withinRate` shrank requests to one write.
+
+## Fix
+
+A job that is handed back names its last applied write, in `Failing.Stored`, and its next relay goes on from there. Progress also forgives the job's failures, so its next request is a whole batch, and its `retry_for` starts again.
+That replaces the doubling of a request after one that was taken, which such a store always answered with a 503.
+
+| option, on paper | why not |
+| --- | --- |
+| keep a job in its relay while it makes progress | it must go back in an outage, which a store with a slow enough limit looks like |
+| forgive all failures | the next request would be the whole backlog again, which may cost a time-out for each batch |
+
+**Cost.** The mark needs level 5. A store that takes only a few writes at once gets up to seven larger requests before each that it takes.
 
 ## Tests
 
-The script is internal/lab/repro/scripts/connectors/store_backlog_starts_over_after_each_503.py.
+`TestABacklogThatIsHandedBackGoesOnWhereItStopped`, and the script `connectors/store_backlog_starts_over_after_each_503.py`.

@@ -255,7 +255,7 @@ func (e *retryLoop) withoutAVerdict(result *wire.Result) *wire.Result {
 func (e *retryLoop) handBack(pause time.Duration) {
 	first, f := e.job.Effects[0], &e.failing
 	e.noteRunning(f)
-	f.OnlyUnauthorized = f.OnlyUnauthorized && e.logsRejectedTokens()
+	e.fitToLevel(f)
 	postponement := &wire.Postponement{
 		PauseUs: pause.Microseconds(), NoEffect: !e.uncertain, NeverSent: !f.Sent, Failing: f,
 		Stalled: f.Doubt != nil || f.LastWallMs-f.FirstWallMs > e.service.RetryTimeout.Milliseconds(), Overdue: e.overdue,

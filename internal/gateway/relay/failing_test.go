@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -229,6 +230,58 @@ func TestADoubtSaysWhetherItsCallHasAKey(t *testing.T) {
 		c.config.AtLevel = func(uint32) bool { return true }
 		if result, _, err := c.Deliver(t.Context(), w.job); result.GetKind() != wire.Result_IN_DOUBT || result.Keyed != want {
 			t.Errorf("with %s, got %v and %v", dedupe, result, err)
+		}
+	}
+}
+
+// regrant gives a world's job to a relay of a pool, and does as the outbox does if that hands it back. It reports whether the job has ended.
+func (w *world) regrant(t *testing.T, c *Relay) (ended bool) {
+	c.config.AtLevel = func(uint32) bool { return true }
+	effect := w.job.Effects[0]
+	w.report, effect.Grants = nil, effect.Grants+1
+	_, _, _ = c.deliver(t.Context(), proto.CloneOf(w.job), pooled)
+	p := w.report.Postponement
+	if p == nil {
+		return true
+	}
+	w.pass(time.Duration(p.PauseUs) * time.Microsecond)
+	effect.Failing = p.Failing
+	if p.NoEffect && effect.Grants == 1 {
+		if effect.Grants = 0; p.NeverSent {
+			effect.FirstWallMs = w.now.UnixMilli()
+		}
+	}
+	return false
+}
+
+// pacedStore answers 503 unless a pause has passed since the last request that it took.
+type pacedStore struct {
+	*world
+	pause  time.Duration
+	tookAt time.Time
+}
+
+func (s *pacedStore) Store(ctx context.Context, deadline time.Time, records *catalog.Records, writes []driver.Write) driver.Answer {
+	if s.now.Sub(s.tookAt) < s.pause {
+		return driver.Answer{Reason: "503"}
+	}
+	s.tookAt = s.now
+	return s.world.Store(ctx, deadline, records, writes)
+}
+
+func TestABacklogThatIsHandedBackGoesOnWhereItStopped(t *testing.T) {
+	for pause, patience := range map[time.Duration]time.Duration{500 * time.Millisecond: 15 * time.Second, 10 * time.Second: time.Hour} {
+		w := newWorld(t, "none", false)
+		w.service.RetryFor = 2 * time.Minute
+		for version := range uint64(300) {
+			w.job.Effects[0].Writes = append(w.job.Effects[0].Writes, &wire.Write{Resource: "rows/a", Version: version, Value: fmt.Append(nil, version)})
+		}
+		w.job.Effects[0].Failing = &wire.Failing{Count: 20} // in an outage
+		c, began := w.relayTo(&pacedStore{world: w, pause: pause}), w.now
+		for w.now.Sub(began) < patience && !w.regrant(t, c) {
+		}
+		if len(w.written) != 300 || w.report.Result.GetKind() != wire.Result_DONE {
+			t.Errorf("with a request in %v, %d writes are made in %v: %v", pause, len(w.written), w.now.Sub(began), w.report)
 		}
 	}
 }

@@ -123,7 +123,7 @@ func (c *Relay) deliver(ctx context.Context, job *wire.Job, by waiter) (*wire.Re
 	if f := first.Failing; f != nil {
 		e.failing = wire.Failing{
 			Count: f.Count, FirstWallMs: f.FirstWallMs, LastWallMs: f.LastWallMs, BlamedMs: f.BlamedMs, Sent: f.Sent, Throttled: f.Throttled, Reason: f.Reason,
-			OnlyUnauthorized: f.OnlyUnauthorized && !e.uncertain,
+			OnlyUnauthorized: f.OnlyUnauthorized && !e.uncertain, Stored: f.Stored,
 		}
 	}
 	if len(first.Writes) > 0 {

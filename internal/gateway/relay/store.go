@@ -3,7 +3,6 @@ package relay
 import (
 	"context"
 	"fmt"
-	"math/bits"
 	"net/http"
 	"slices"
 	"time"
@@ -57,7 +56,7 @@ func (e *retryLoop) store(ctx context.Context, job *wire.Job) (*wire.Result, err
 	if err != nil {
 		return unsendable(job, err), nil
 	}
-	for i, writeSet := range batches {
+	for i, writeSet := range unstored(batches, e.failing.Stored) {
 		begun := i > 0 || job.Effects[0].Grants > 1
 		if result, err := e.storeBatch(ctx, writeSet, begun); result.GetKind() != wire.Result_DONE || err != nil {
 			return result, err
@@ -70,7 +69,7 @@ func (e *retryLoop) store(ctx context.Context, job *wire.Job) (*wire.Result, err
 func (e *retryLoop) storeBatch(ctx context.Context, b writeSet, begun bool) (*wire.Result, error) {
 	records, writes := b.records, b.writes
 	e.aim(records.Service)
-	most, taken := len(writes), 0
+	most := len(writes)
 	for len(writes) > 0 {
 		if err := e.awaitRetry(ctx); err != nil {
 			return nil, err
@@ -79,19 +78,15 @@ func (e *retryLoop) storeBatch(ctx context.Context, b writeSet, begun bool) (*wi
 		if e.failing.Count > e.failing.Throttled {
 			part = firstBatch(part)
 		}
-		part = e.health.storeSize.cut(withinRate(part, e.failing.Count, taken))
+		part = e.health.storeSize.cut(withinRate(part, e.failing.Count))
 		copied := e.mayHaveBeenAdmitted()
 		answer := e.ask(ctx, e.deadline(), func(deadline time.Time) driver.Answer {
 			return e.driver.Store(ctx, deadline, records, part)
 		})
 		e.health.storeSize.note(len(part), answer)
-		if answered(answer) {
-			taken++
-		} else {
-			taken = 0
-		}
 		switch answer.Kind {
 		case driver.Done:
+			e.noteStored(records, part[len(part)-1])
 			writes, begun = writes[len(part):], true
 		case driver.Refused:
 			if fewer := fewerAfter(answer, part); fewer > 0 {
@@ -118,10 +113,34 @@ func (e *retryLoop) storeBatch(ctx context.Context, b writeSet, begun bool) (*wi
 					return result, err
 				}
 			}
+			e.noteStored(records, writes[applied-1])
 			writes, begun = writes[applied:], true
 		}
 	}
 	return &wire.Result{}, nil
+}
+
+// noteStored takes the last write that is known to be applied. The job's next relay goes on from there,
+// and the failures of the writes before it do not count against the rest. Otherwise:
+//
+//	a store takes a request, and answers the next with 503     the job is handed back
+//	its next relay starts over                                 the one request that is taken has only old writes
+func (e *retryLoop) noteStored(records *catalog.Records, last driver.Write) {
+	f := &e.failing
+	f.Stored = &wire.Write{Resource: records.Name + "/" + last.Key, Version: last.Version}
+	f.Count, f.BlamedMs = min(f.Count, strikesToSlow), 0
+}
+
+// unstored returns the writes that follow one that is stored, or all if that is not among them.
+func unstored(batches []writeSet, stored *wire.Write) []writeSet {
+	for i, b := range batches {
+		for j, write := range b.writes {
+			if stored != nil && write.Version == stored.Version && b.records.Name+"/"+write.Key == stored.Resource {
+				return append([]writeSet{{b.records, b.writes[j+1:]}}, batches[i+1:]...)
+			}
+		}
+	}
+	return batches
 }
 
 // ruleOutStaleLoad takes a mismatch that shows a write to be applied, though no earlier request explains that. A proxy may have sent the request twice.
@@ -154,15 +173,15 @@ func firstBatch(writes []driver.Write) []driver.Write {
 	return writes
 }
 
-// withinRate returns the writes to send after a job has failed so many times, and has had so many requests taken since the last.
+// withinRate returns the writes to send after a job has failed so many times.
 // A store may count writes, and never allow that many at once, whatever status it answers with.
 // So from the third failure a request is a batch, which each further one halves.
-// But it may as well count requests, so each request that it takes doubles the next, up to a batch.
-func withinRate(writes []driver.Write, failures uint32, taken int) []driver.Write {
+// But it may as well count requests, so after one that it takes, noteStored has the next be a batch again.
+func withinRate(writes []driver.Write, failures uint32) []driver.Write {
 	if failures < strikesToSlow {
 		return writes
 	}
-	most := max(batchWrites>>(failures-strikesToSlow), 1) << min(taken, bits.Len(batchWrites))
+	most := max(batchWrites>>(failures-strikesToSlow), 1)
 	return firstBatch(writes[:min(most, len(writes))])
 }
 

@@ -11619,6 +11619,7 @@ type Failing struct {
 	Throttled          uint32  `protobuf:"varint,1190,opt,name=throttled,proto3" json:"throttled,omitempty"`                                       // how many of its requests were turned away for a rate or a quota
 	Reason             string  `protobuf:"bytes,1191,opt,name=reason,proto3" json:"reason,omitempty"`                                              // of the last failure
 	OnlyUnauthorized   bool    `protobuf:"varint,9200,opt,name=only_unauthorized,json=onlyUnauthorized,proto3" json:"only_unauthorized,omitempty"` // from level 5: every request that has left has drawn a 401
+	Stored             *Write  `protobuf:"bytes,9201,opt,name=stored,proto3" json:"stored,omitempty"`                                              // from level 5: the last of its job's writes that is known to be applied, without its value
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -11728,6 +11729,13 @@ func (x *Failing) GetOnlyUnauthorized() bool {
 		return x.OnlyUnauthorized
 	}
 	return false
+}
+
+func (x *Failing) GetStored() *Write {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
 }
 
 type Result struct {
@@ -13459,7 +13467,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"never_sent\x18\xd7\x01 \x01(\bR\tneverSent\x12 \n" +
 	"\vhold_unused\x18\xa4\a \x01(\bR\n" +
-	"holdUnused\"\xf6\x02\n" +
+	"holdUnused\"\xa3\x03\n" +
 	"\aFailing\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\"\n" +
 	"\rfirst_wall_ms\x18\x02 \x01(\x03R\vfirstWallMs\x12 \n" +
@@ -13472,7 +13480,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05doubt\x18\xe8\x06 \x01(\v2\x13.sluice.wire.ResultR\x05doubt\x12\x1d\n" +
 	"\tthrottled\x18\xa6\t \x01(\rR\tthrottled\x12\x17\n" +
 	"\x06reason\x18\xa7\t \x01(\tR\x06reason\x12,\n" +
-	"\x11only_unauthorized\x18\xf0G \x01(\bR\x10onlyUnauthorized\"\xb7\x05\n" +
+	"\x11only_unauthorized\x18\xf0G \x01(\bR\x10onlyUnauthorized\x12+\n" +
+	"\x06stored\x18\xf1G \x01(\v2\x12.sluice.wire.WriteR\x06stored\"\xb7\x05\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -13963,16 +13972,17 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	108, // 240: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
 	109, // 241: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
 	110, // 242: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	9,   // 243: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	68,  // 244: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	27,  // 245: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	33,  // 246: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	110, // 247: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	248, // [248:248] is the sub-list for method output_type
-	248, // [248:248] is the sub-list for method input_type
-	248, // [248:248] is the sub-list for extension type_name
-	248, // [248:248] is the sub-list for extension extendee
-	0,   // [0:248] is the sub-list for field type_name
+	99,  // 243: sluice.wire.Failing.stored:type_name -> sluice.wire.Write
+	9,   // 244: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	68,  // 245: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	27,  // 246: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	33,  // 247: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	110, // 248: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	249, // [249:249] is the sub-list for method output_type
+	249, // [249:249] is the sub-list for method input_type
+	249, // [249:249] is the sub-list for extension type_name
+	249, // [249:249] is the sub-list for extension extendee
+	0,   // [0:249] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
