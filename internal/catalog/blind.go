@@ -105,7 +105,7 @@ func (c *Call) Blind() bool {
 }
 
 // NeedsNoLoad reports whether a tool's blind calls can commit before their record has been loaded.
-func (t *Tool) NeedsNoLoad() bool { return t.takesEveryWrite() && t.Blind() }
+func (t *Tool) NeedsNoLoad() bool { return t.takesEveryWrite() && t.Blind() && !t.op.mayNotLoad }
 
 // narrowRules keeps a shortcut to the calls that guard leaves as they are. It reports false if it cannot.
 func (o *operation) narrowRules(rules []*api.ArgumentRule) bool {

@@ -11,7 +11,7 @@ const integerValue = `schema = { type = "object", properties = { k = {}, v = { t
 
 // withAdd parses some tools beside an unbounded add to a field, on a service that never refuses.
 func withAdd(t *testing.T, field, tools string) *Catalog {
-	text := strings.Replace(base, "[records.rows]", "never_refuses = true\n[records.rows]", 1) + "[tools]\n" +
+	text := strings.NewReplacer("[records.rows]", "never_refuses = true\n[records.rows]", "{@record}", "{@record...}").Replace(base) + "[tools]\n" +
 		`add = { records = "rows", key = "n/{k}", op = "add", amount = "v", always_integer = true, field = "` + field + `", ` +
 		`schema = { type = "object", properties = { k = {}, v = {} } } }` + "\n" + tools
 	c, err := Parse("blind.toml", []byte(text))
@@ -93,6 +93,30 @@ func TestNoCallLeavesARecordUnfitForABlindAdd(t *testing.T) {
 	for _, invalid := range []string{`{"k":"1"}`, `{"k":"1","v":"2"}`} {
 		if offered["add"].Accepts(invalid, onlyFirst) {
 			t.Errorf("%s would not be asked", invalid)
+		}
+	}
+}
+
+func TestAWriteIsBlindOnlyIfItsRecordIsSureToLoad(t *testing.T) {
+	for _, c := range []struct {
+		runtime, load, key string
+		blind              bool
+	}{
+		{"", `path = "/{@record}"`, "n-{k}", true},
+		{"", `path = "/{@record}"`, "{k...}", false},
+		{"", `path = "/{@record}"`, "n/{k}", false},
+		{"", `path = "/{@record...}"`, "{k...}", true},
+		{"", `path = "/", query.key = "{@record}"`, "{k...}", true},
+		{"", `path = "/", headers.Key = "{@record}"`, "{k}", false},
+		{"runtime.max_arguments = 300000", `path = "/{@record}"`, "{k}", false},
+	} {
+		store := strings.NewReplacer("[records.rows]", "never_refuses = true\n[records.rows]", `path = "/rows/{@record}"`, c.load).Replace(base)
+		tools, err := Parse("blind.toml", []byte(c.runtime+store+"[tools]\n"+putTool(c.key, integerValue)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if put := tools.Tools["put"]; put.NeedsNoLoad() != c.blind || put.Shortcut().NeedsNoLoad && !c.blind {
+			t.Errorf("%+v: it is the other way", c)
 		}
 	}
 }

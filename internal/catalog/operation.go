@@ -27,6 +27,7 @@ type operation struct {
 	negate           bool
 	alwaysInteger    bool     // the user's word that its field is an integer or absent, in every record that it can name
 	blind            bool     // it is an add whose answer needs no value: see blind.go
+	mayNotLoad       bool     // it can name a record whose load would be refused: see loadable.go
 	guarded          []string // the fields that it writes, and that such an add relies on
 }
 

@@ -65,6 +65,7 @@ func ParseWith(name string, data []byte, declarations []*api.Declaration) (_ *Ca
 	c.digestTerms(file)
 	c.findNewKeys(file)
 	c.findBlindAdds()
+	c.findDoubtfulLoads()
 	c.findReadCollections()
 	c.findPromisedReads()
 	c.listUnitAdds()
