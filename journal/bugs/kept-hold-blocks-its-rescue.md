@@ -9,4 +9,7 @@
 **What is left to try.** To undo the old hold first, if its `late_undo` is `send`. That is safe only if no request for the purchase has left, since the undo of a used hold may cancel the sale.
 In the test that was changed, the purchase had left and drawn 429s, and [those prove nothing](bought-seat-is-parked-as-refused.md). So it was not built.
 
+**Why no rule mends that case.** In a second history a proxy's copy has made the purchase, and the sale itself has the next hold refused. Sluice gets the same answers. An undo of the old hold may cancel that sale, a resend on the expired hold may sell the seat twice if a rival has it, and waiting shows nothing.
+The undo remains to be built for a purchase that never left.
+
 **Test.** `TestAPurchaseIsMadeAfterAnOutageThoughItsVenueKeepsTheOldHold` has the old test's story and demand, and is expected to fail.

@@ -112,7 +112,7 @@ type Answer struct {
 	Value   []byte // compact JSON, within the service's MaxAnswer
 	Long    []byte // in place of Value, an effect's result that is longer than that
 	Reason  string // unless Done
-	Status  int    // of a call's refusal over HTTP
+	Status  int    // over HTTP, of a call's refusal or of one of the retry_statuses
 	Key     string
 	Version uint64
 	Balance *int64 // of an account, also in a refusal

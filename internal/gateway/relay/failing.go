@@ -65,6 +65,8 @@ type health struct {
 	turnedAway map[requestKind]rejections
 	failed     rejections // of requests of any kind, however they failed
 
+	lockedOutSince map[requestKind]time.Time // see lockout.go
+
 	untoldError string // see lasterror.go
 	toldErrorAt time.Time
 }
@@ -78,6 +80,7 @@ type rejections struct {
 func newHealth() *health {
 	return &health{
 		answered: map[requestKind]time.Time{}, asked: map[requestKind]time.Time{}, turnedAway: map[requestKind]rejections{},
+		lockedOutSince: map[requestKind]time.Time{},
 	}
 }
 

@@ -351,3 +351,31 @@ func TestARecordsBacklogGoesByWhatAnothersHasShownOfTheirStore(t *testing.T) {
 		t.Errorf("%d requests were too large", *store.tooLarge)
 	}
 }
+
+// lockedOut answers 401 until a time.
+type lockedOut struct {
+	*world
+	until time.Time
+}
+
+func (l lockedOut) Send(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
+	if l.now.Before(l.until) {
+		l.pass(time.Millisecond)
+		return driver.Answer{Kind: driver.Retry, Status: http.StatusUnauthorized}
+	}
+	return l.world.Send(ctx, deadline, call)
+}
+
+// The first effect may have been admitted just before the credentials ended. The second cannot have been.
+func TestAKeyDoesNotAgeOn401sThatBeganBeforeItsFirstRequest(t *testing.T) {
+	w := newWorld(t, "key", true)
+	c := w.relayTo(lockedOut{w, w.now.Add(3 * w.service.KeyLifetime)})
+	for id, want := range []wire.Result_Kind{wire.Result_IN_DOUBT, wire.Result_DONE} {
+		w.job.Effects[0] = &wire.Effect{Id: uint64(id + 1), FirstWallMs: w.now.UnixMilli(), Payload: payload("act", `{}`)}
+		for !w.regrant(t, c) {
+		}
+		if w.report.Result.Kind != want || w.applied != id {
+			t.Errorf("effect %d: %v", id+1, w.report)
+		}
+	}
+}

@@ -179,11 +179,11 @@ func (e *retryLoop) ask(ctx context.Context, deadline time.Time, request func(de
 		e.noteUnanswered(answer, start, deadline)
 	}
 	e.uncertain = e.uncertain || answer.Kind != driver.Retry
-	if !answer.NotSent {
+	if !answer.NotSent && !e.health.noteLockout(e.kind, answer, start, end) {
 		e.failing.OnlyUnauthorized = answer.Unauthorized && !e.mayHaveBeenAdmitted()
-	}
-	if !e.failing.Sent && !answer.NotSent {
-		e.failing.Sent, e.unsentFor = true, start.Sub(e.given)
+		if !e.failing.Sent {
+			e.failing.Sent, e.unsentFor = true, start.Sub(e.given)
+		}
 	}
 	if len(e.waits) < maxWaits {
 		e.waits = append(e.waits, &api.ServiceWait{

@@ -57,7 +57,7 @@ func (d *Driver) classify(evidence *catalog.Evidence, r response) driver.Answer 
 		answer.Kind = driver.Done
 		return answer
 	case slices.Contains(d.service.HTTP.Retry, r.status):
-		answer.Kind = driver.Retry
+		answer.Kind, answer.Status = driver.Retry, r.status
 	case evidence.Refused == nil && slices.Contains(d.service.HTTP.Refuse, r.status):
 		answer.Kind, answer.StatusOnly = driver.Refused, true
 	default:
