@@ -16,6 +16,6 @@ The same gap was in a cluster that had been upgraded in place. There a loss that
 **Test.** `TestADatabaseThatLacksCommitsOfLevel3IsBarred`, and the script of this name.
 
 **Cost.** A backup of 0.2.0 does not name its cluster, so a copy that is made from one also expects its databases to have the backup's commits.
-The lost workflows are counted and not named, and a lost statement outside a lane is not noticed, since level 3 has stored nothing of either.
+The lost workflows are counted and not named, and a lost statement outside a lane [is not noticed](level-3-statement-is-lost-unnoticed.md), since level 3 has stored nothing of either.
 
 **The attempt to break it,** by a model that had not written it. A dump from level 3 barred its database after an upgrade under load. No sound database was barred after a refusal, an outage, a rename, an upgrade by way of 0.3.0 or a restore.

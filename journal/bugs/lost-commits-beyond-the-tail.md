@@ -15,6 +15,10 @@ Each replica may hold that much more for each such database. While a database wi
 
 No bounded store can name them. Let n workflows commit after a backup, with ids of b bits that their callers chose freely. After the restore the database has nothing of them. So Sluice's own state must tell 2^(nb) histories apart, which takes nb bits, and n has no bound.
 Nor can commits wait for the next backup, as they do for a standby, since an operator may restore any earlier one. Only an archive that grows for ever would do, and the database's own WAL archive is that.
+
+**An attempt,** in 00dd6263. A page that left the tail's bounds lost only its steps, and kept the names of its entries. `TestEveryLostCommitIsNamed` then passed, and `TestTheTailIsBoundedAndKnowsWhatItHasForgotten` failed.
+Of a commit of 303 bytes with an id of 32, 49 bytes stayed for good. At 3,000 commits a second that is 12.7 GB a day, in every replica and every backup, so it was taken back. Any bound on the names would only move the limit, about sixfold for as much memory again.
+
 `TestEveryLostCommitIsNamed` shows the limit, and is expected to fail.
 
 **The attempt to break it,** by a model that had not written it. A failover that lost 42 MiB had all 740 commits named and replayed. Broken if the dead primary first leaves the url: new-url-forgets-what-a-standby-lacks.

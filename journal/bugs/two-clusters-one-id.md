@@ -11,4 +11,8 @@ The manual's own `curl` example must commit in the second, and so B commits in t
 
 **What was considered.** To require the header away from loopback would stop every remote caller of 0.3.0, and gain little. There a gateway needs a token unless it is `--insecure`, and a token serves a second cluster only if its operator has put it in both files.
 
+**An attempt for the SDKs,** in c1344062. A client stays with the first cluster that it meets, but a new process with the same list may meet the other. So the Go client was made to ask every gateway, and to start only once most had named one cluster. Two processes then never choose differently.
+It refused a list with a gateway of each cluster, before any effect. But it also refused to start with two gateways of one cluster while one was down, which 0.3.0 does, and it was taken back.
+No rule does better: a silent gateway may be of either cluster, so a client that starts without it can be wrong. One that only compares the gateways which answer would catch most such lists, and was not built. Neither helps a plain caller.
+
 **Test.** The script `connectors/two_clusters_one_id.py`, which CI expects to fail.
