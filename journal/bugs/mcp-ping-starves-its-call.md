@@ -14,7 +14,7 @@ A new session sends `server/discover` and then `initialize` at once, and the nex
 
 ## Fix
 
-No ping follows a call that has drawn a 429 in its session. A throttled step of a handshake, other than the first, waits and is sent again.
+No ping follows a call that has drawn a 429 in its session, if the next is [of the same tool and the last ping is recent](old-429-skips-a-sessions-ping.md). A throttled step of a handshake, other than the first, waits and is sent again.
 If the server restarts just after that 429, and answers 500 to forgotten sessions, the next call is in doubt.
 
 ## Tests

@@ -56,7 +56,7 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 	}
 	upstream := call.Request().Upstream
 	arguments := upstream.Arguments.Append(nil, call.Values())
-	headers, failure := d.prepare(preparing, s, upstream.Tool, arguments)
+	headers, failure := d.prepare(preparing, s, call.Request(), arguments)
 	if failure != nil {
 		return *failure
 	}
@@ -72,7 +72,7 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 	if err == nil {
 		return d.answer(call, result, valueOf(post.raw()))
 	}
-	d.tendAfterFailure(ctx, s, post)
+	d.tendAfterFailure(ctx, s, call, post)
 	if s.isUnconfirmed() && post.badStatus.Load() && post.turnedAway.Load() == nil { // the server may have gone back to sessions
 		d.drop(s)
 		d.dropFree()
@@ -93,25 +93,25 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 }
 
 // prepare returns the headers of a call that may now go in a session, or else that call's fate.
-func (d *Driver) prepare(ctx context.Context, s *session, tool string, arguments []byte) (http.Header, *driver.Answer) {
+func (d *Driver) prepare(ctx context.Context, s *session, request *catalog.Request, arguments []byte) (http.Header, *driver.Answer) {
 	if s.suspect.Load() {
 		return nil, new(driver.Unsent("not sent, as a call has timed out and the server may have hung"))
 	}
-	if failure := s.confirm(ctx); failure != nil {
+	if failure := s.confirm(ctx, request); failure != nil {
 		if !failure.Throttled {
 			d.drop(s)
 			d.dropFree()
 		}
 		return nil, failure
 	}
-	return d.headersFor(ctx, s, tool, arguments)
+	return d.headersFor(ctx, s, request.Upstream.Tool, arguments)
 }
 
 // tendAfterFailure decides what becomes of a session in which a call has failed.
-func (d *Driver) tendAfterFailure(ctx context.Context, s *session, post *post) {
+func (d *Driver) tendAfterFailure(ctx context.Context, s *session, call *driver.Call, post *post) {
 	switch turnedAway := post.turnedAway.Load(); {
 	case turnedAway != nil && turnedAway.Throttled: // or handshakes would use up the server's rate
-		s.throttled.Store(true)
+		s.throttled.Store(&throttledCall{call.Request(), turnedAway.RetryAfter})
 	case d.shared() && errors.Is(ctx.Err(), context.DeadlineExceeded):
 		d.probe(s)
 	case post.failure() == nil && (ctx.Err() == nil || !d.shared()):

@@ -58,11 +58,29 @@ type session struct {
 	stop context.CancelFunc // closes it, once its calls have returned
 	kill context.CancelFunc // ends its process
 
-	dropped   bool        // guarded by sessions.mu
-	freed     time.Time   // when it was last kept for a later call; set under sessions.mu by the call that has it
-	awaited   atomic.Bool // its handshake was made for an unrepeatable call, which has been throttled or has yet to leave
-	throttled atomic.Bool // its last call has left, and has drawn a 429
-	suspect   atomic.Bool // a call has timed out, and the server has not answered a ping since
+	dropped bool        // guarded by sessions.mu
+	freed   time.Time   // when it was last kept for a later call; set under sessions.mu by the call that has it
+	awaited atomic.Bool // its handshake was made for an unrepeatable call, which has been throttled or has yet to leave
+	suspect atomic.Bool // a call has timed out, and the server has not answered a ping since
+
+	pinged    time.Time                     // when the server last answered a ping; set by the call that has it
+	throttled atomic.Pointer[throttledCall] // its last call, if that has left and has drawn a 429
+}
+
+type throttledCall struct {
+	request    *catalog.Request
+	retryAfter time.Duration
+}
+
+// A ping serves a throttled tool's next tries for pingLife, and for as much of a Retry-After as maxPingExtension allows.
+const pingLife, maxPingExtension = 10 * time.Second, time.Minute
+
+// followsOwnPing reports whether a call may go by the ping before one of its tool's that was throttled. Otherwise:
+//
+//	a server's limit has no burst     each ping takes the allowance, and each call gets a 429
+func (s *session) followsOwnPing(request *catalog.Request) bool {
+	last := s.throttled.Swap(nil)
+	return last != nil && last.request == request && time.Since(s.pinged) < pingLife+min(last.retryAfter, maxPingExtension)
 }
 
 func newSessions(service *catalog.Service) *sessions {
@@ -162,10 +180,8 @@ func (p *sessions) take(ctx context.Context, awaited bool) (*session, error) {
 //
 //	a server restarts, and answers 500 to the sessions that it has forgotten     a call gets that, as if its tool had crashed
 //	                                                                             the call is parked in doubt, and so is the next
-//
-// One ping serves all tries of a call that is throttled, as one handshake does.
-func (s *session) confirm(ctx context.Context) (failure *driver.Answer) {
-	if s.throttled.Swap(false) || s.freed.IsZero() || s.ID() == "" {
+func (s *session) confirm(ctx context.Context, request *catalog.Request) (failure *driver.Answer) {
+	if s.freed.IsZero() || s.ID() == "" || s.followsOwnPing(request) {
 		return nil
 	}
 	ctx, post := watchPost(ctx)
@@ -174,6 +190,7 @@ func (s *session) confirm(ctx context.Context) (failure *driver.Answer) {
 		return beforeTheCall(answer)
 	}
 	if reply := post.failure(); err == nil || reply != nil && reply.Code == jsonrpc.CodeMethodNotFound {
+		s.pinged = time.Now()
 		return nil
 	}
 	return new(driver.Unsent("not sent, as the server did not answer a ping in the session that was kept"))
