@@ -76,8 +76,8 @@ func describesZero(schema *jsonschema.Schema, t reflect.Type) bool {
 		return false
 	}
 	text := withEmptyMaps(document(jsonOf(reflect.New(t).Elem())), schema)
-	if text == noRecord { // the method refuses a zero, which shows nothing against the schema
-		return true
+	if text == noRecord { // the method refuses a zero. That shows nothing against the schema, but an enum is written by its name
+		return schema.Type != "integer"
 	}
 	return json.Unmarshal([]byte(text), &zero) == nil && resolved.Validate(zero) == nil
 }

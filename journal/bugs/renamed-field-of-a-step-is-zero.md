@@ -12,19 +12,20 @@ A step ran again only if its record failed to load. Both languages ignore a memb
 
 ## Fix
 
-A record is not reused if the type neither reads nor writes one of its members. Either test alone would also run the steps of unchanged code again, and a question that quoted their results would then be asked for ever: a type may write a total that it never reads, and a validator may read a name that is never written.
+In Go, a record is not reused if the type neither reads nor writes one of its members. Either test alone would also run the steps of unchanged code again, and a question that quoted their results would then be asked for ever: a type may write a total that it never reads.
 
-A Python step may return a provider's dict with more members than its hint has. The loaded value is then recorded, so that the same code reuses it.
+A Python step may return a provider's dict with more members than its hint has. So its record has a digest of the paths that its own type drops, and is reused by a type that drops none, or just those.
+
+The first fix in Python recorded the loaded value instead, and compared names. That [broke unchanged code](providers-dict-fails-its-step.md), and missed a field that had moved.
 
 ## What is left
 
 - A field that is new is still zero, or has its default, as in an input.
 - A TypeScript step has no schema for its result, so new code is given the old JSON as it is.
-- A Python result with more members than its type is not reused if a validator also keeps it from being recorded as loaded.
 
 ## Cost
 
-A release that removes a field pays for the step once more, as does a record that 0.3.0 made of such a dict. Each result is encoded once more.
+A release that removes a field pays for the step once more, as does a record of such a dict that passes between 0.3.0 and this release. Each result is encoded once more.
 
 ## Tests
 

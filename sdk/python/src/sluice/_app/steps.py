@@ -1,15 +1,15 @@
 """Steps: declared functions from JSON to JSON, whose results a later run reuses."""
 
-import contextlib
 import functools
 import inspect
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, ParamSpec, TypeVar, overload
 
+from .._runs.assignment import digest
 from .._tx.handle import BaseTx
 from .._tx.steps import Step
 from .._values.codec import contents_of
-from .._values.difference import has_unknown
+from .._values.difference import unknown_paths
 from .._values.json import decode_stored, encode
 from .._values.signature import Members, Signature, with_own_defaults
 from .._wire.style import AWAITING, on_own_thread
@@ -90,9 +90,8 @@ class _RecordedFunction:
                 step.forget()
                 record = self._dump(await self._produce(tx, step, self._signature.load(text, unset), show))
                 value = self._load(record)
-                if self._drops_a_member(record, value):  # as of a provider's dict. A later run would not reuse that
-                    with contextlib.suppress(TypeError, ValueError):
-                        record = self._dump(value)
+                if dropped := self._dropped(record, value):  # as of a provider's dict that has more than the hint
+                    record = encode([*decode_stored(record), dropped], ordered=True)
                 step.store(record, value)
                 return value
 
@@ -134,20 +133,17 @@ class _RecordedFunction:
             value = self._load(record)
         except ValueError:
             return None
-        return None if self._drops_a_member(record, value) else (value,)
+        return (value,) if self._dropped(record, value) in ("", *decode_stored(record)[2:]) else None
 
-    def _drops_a_member(self, record: str, value: Any) -> bool:
-        """A type may write a member that it never reads, or have a validator read one that it does not write."""
-        codec, stored = self._result.codecs["result"], decode_stored(record)[0]
+    def _dropped(self, record: str, value: Any) -> str:
+        """Returns a digest of the record's members that its value does not show, or "" if there are none."""
         try:
-            if has_unknown(stored, codec.whole(value)):
-                codec.require_whole(encode(stored, ordered=True))
-        except ValueError:
-            return True
-        except TypeError:  # a validator has made something that has no JSON
-            pass
-        return False
+            known = self._result.codecs["result"].whole(value)
+        except (TypeError, ValueError):  # a validator has made something that has no JSON
+            return ""
+        paths = sorted(set(unknown_paths(decode_stored(record)[0], known)))
+        return digest(*paths).hex() if paths else ""
 
     def _load(self, record: str) -> Any:
-        result, unset = decode_stored(record)
+        result, unset, *_ = decode_stored(record)
         return self._result.load(encode({"result": result}, ordered=True), unset)["result"]

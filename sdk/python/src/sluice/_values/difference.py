@@ -4,7 +4,7 @@ import dataclasses
 import re
 import typing
 from collections import Counter, OrderedDict, deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from datetime import datetime
 from decimal import Decimal, InvalidOperation
 from enum import Enum
@@ -200,8 +200,14 @@ def _may_vary(factory: Any, made: Any) -> bool:
 
 def has_unknown(stored: Any, known: Any) -> bool:
     """Reports whether some JSON has a member that `known`, which its type has made of it, lacks."""
+    return any(unknown_paths(stored, known))
+
+
+def unknown_paths(stored: Any, known: Any, path: str = "") -> Iterator[str]:
+    """Yields the path of each such member. The items of a list share a path."""
     if isinstance(stored, dict) and isinstance(known, dict):
-        return any(name not in known or has_unknown(member, known[name]) for name, member in stored.items())
-    if isinstance(stored, list) and isinstance(known, list):
-        return any(map(has_unknown, stored, known))
-    return False
+        for name, member in stored.items():
+            yield from unknown_paths(member, known[name], f"{path}.{name}") if name in known else [f"{path}.{name}"]
+    elif isinstance(stored, list) and isinstance(known, list):
+        for item, known_item in zip(stored, known, strict=False):
+            yield from unknown_paths(item, known_item, f"{path}[]")
