@@ -3,6 +3,7 @@
 import hashlib
 import secrets
 import time
+from collections.abc import Callable
 from functools import partial
 from json.encoder import encode_basestring_ascii
 
@@ -77,8 +78,9 @@ def _reason_of(failure: BaseException) -> str:
 class Assignment:
     """The link's lock guards `unsaved` and `question`."""
 
-    def __init__(self, given: pb.Assignment):
+    def __init__(self, given: pb.Assignment, on_commit: Callable[[], None] = lambda: None):
         self.given, self.granted_at = given, time.monotonic()
+        self.on_commit = on_commit  # which comes before its other branches have ended, and before `after_commit`
         self.attempt = given.attempt  # the one that its release is about
         self.recorded = {step.key: step.result_json for step in given.steps}
         self.saw_refusal = False  # as in Release

@@ -147,6 +147,8 @@ class Workflow:
             if ending.error is None:
                 self._committed = ending.outcome
                 self._stop(SluiceError("another attempt of it has committed"))
+                if self._assignment:
+                    self._assignment.on_commit()
             if self._assignment:
                 if isinstance(ending.error, SluiceError) and ending.error.code == Code.SUSPENDED:
                     self._stop(SluiceError("another branch of it waits for a person", Code.REQUESTED))

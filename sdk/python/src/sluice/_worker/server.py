@@ -77,6 +77,7 @@ class Server:
         self._offers: dict[str, Offer] = {}
         self._held: dict[int, Assignment] = {}  # by grant, until it is being released
         self._unstarted: list[Assignment] = []  # those that wait for a slot, or for the functions to be accepted
+        self._committed: set[int] = set()  # the grants of those that have committed, and need no slot to wind up
         self._releasing = 0
         self._heard = 0  # the highest grant
         self._taking: tuple[Stream, int] | None = None  # where the present Take is, and under which lease
@@ -136,7 +137,7 @@ class Server:
         while self._unstarted and (self._stopping or self._link.outdated or self._may_start()):
             self._start(self._unstarted.pop(0))
         stream, lease = self._link.stream, self._link.lease
-        wants_none = self._stopping or self._link.outdated or len(self._held) >= self._slots
+        wants_none = self._stopping or self._link.outdated or self._slots_in_use() >= self._slots
         if stream is None or not lease or self._taking == (stream, lease) or (wants_none and self._announced):
             return
         self._taking, self._takes = (stream, lease), self._takes + 1
@@ -151,7 +152,17 @@ class Server:
 
     def _is_full(self) -> bool:
         """The cluster frees a slot at a deadline, but nothing can stop a plain function's thread."""
-        return len(self._held) - len(self._unstarted) >= self._slots
+        return self._slots_in_use() - len(self._unstarted) >= self._slots
+
+    def _slots_in_use(self) -> int:
+        return len(self._held) - len(self._committed)
+
+    def _free_slot(self, grant: int) -> None:
+        """Follows a commit. Its `after_commit` may wait for a child, which needs the slot."""
+        with self._changed:
+            if grant in self._held and not self._stopping:
+                self._committed.add(grant)
+                self.advance()
 
     def tick(self) -> None:
         due = time.monotonic() - HAND_BACK_SECONDS
@@ -175,7 +186,7 @@ class Server:
         self._announced = True
         for given in response.assignments.assignments:
             self._heard = given.grant
-            self._held[given.grant] = assignment = Assignment(given)
+            self._held[given.grant] = assignment = Assignment(given, partial(self._free_slot, given.grant))
             self._unstarted.append(assignment)
         self.advance()
 
@@ -228,6 +239,7 @@ class Server:
     def _release(self, assignment: Assignment, failure: Exception | None) -> None:
         """Sends the steps that the cluster lacks, and then ends the grant. A commit has done that already."""
         self._changed.notify_all()
+        self._committed.discard(assignment.given.grant)
         if self._held.pop(assignment.given.grant, None) is None or failure is None:
             return
         if self._link.outdated:
