@@ -30,8 +30,14 @@ const (
 	maxScanBytes = 8 << 20
 )
 
-// altering finds code that may do what no open cursor on its table allows.
-var altering = regexp.MustCompile(`(?i)\b(alter|truncate|drop|create|reindex|cluster)\b`)
+var altering = regexp.MustCompile(`(?i)\b(alter|truncate|drop|index|reindex|cluster)\b`)
+
+// mayAlter reports whether a function may do what no open cursor on its table allows. Its strings count only if it may run them.
+func mayAlter(body string) bool {
+	return slices.ContainsFunc(sqltext.Statements(body), func(t sqltext.Text) bool {
+		return t.IsOpaque() && altering.MatchString(body) || t.Names("truncate") || t.Names("reindex") || t.Names("cluster") || t.Names("create") && t.Names("index")
+	})
+}
 
 type hiddenTable struct {
 	Name    string
@@ -59,7 +65,7 @@ func (s *sources) hiddenTargets(sql string, types []uint32, sites []site) (found
 			writes = append(writes, w)
 		}
 	})
-	alters := slices.ContainsFunc(s.bodies, altering.MatchString)
+	alters := slices.ContainsFunc(s.bodies, mayAlter)
 	for _, w := range writes {
 		var table *hiddenTable
 		s.ask(hiddenTableSQL, []string{fmt.Sprint(w.table.OID)}, &table)

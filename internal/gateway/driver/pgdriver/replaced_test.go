@@ -164,7 +164,7 @@ func TestDynamicSQLMissesNoRowThatIsDeletedAndInsertedAgain(t *testing.T) {
 func TestAFunctionLocksNoTableWhileOthersOnlyUpdateIt(t *testing.T) {
 	runBothWays(t, map[string]func(*lab){"that deletes a row itself": func(l *lab) {
 		l.start(`CREATE TABLE bins AS SELECT generate_series(1, 9) k, 0 n;
-			CREATE FUNCTION drop_bin(int) RETURNS void LANGUAGE sql AS 'DELETE FROM bins WHERE k = $1; SELECT pg_sleep(0.03)'`,
+			CREATE FUNCTION drop_bin(int) RETURNS void LANGUAGE sql AS 'DELETE FROM bins WHERE k = $1; SELECT ''drop''; SELECT pg_sleep(0.03)'`,
 			statement("drop_bin", "bufferable", "SELECT drop_bin($1)", "params = ['{k}']"))
 		open, err := l.db.Begin(l.Context())
 		if err != nil {
@@ -235,6 +235,15 @@ func TestATriggerMissesNoReplacedRowOfALargeAndBusyTable(t *testing.T) {
 		"of a put":       story(func(l *lab, n string) driver.Step { return l.put("stock/"+n, `{"n":`+n+`}`) }),
 		"of a statement": story(func(l *lab, n string) driver.Step { return l.call("note", `{"n":`+n+`}`) }),
 	})
+}
+
+func TestAFunctionMayTruncateATableThatItUpdates(t *testing.T) {
+	runBothWays(t, map[string]func(*lab){"in the lane": func(l *lab) {
+		l.start(stockSchema+`CREATE FUNCTION clear() RETURNS void LANGUAGE sql AS 'UPDATE stock SET n = 0; TRUNCATE stock'`,
+			statement("clear", "bufferable", "SELECT clear()", ""))
+		l.one("accepted", l.call("clear", "{}"))
+		l.want("SELECT count(*) FROM stock", "0")
+	}})
 }
 
 // Nobody else uses the table, so no statement may take a difference between two scans for a replaced row.
