@@ -68,8 +68,14 @@ Two kinds of write to a new key still fail once the read has changed, because tw
 | a put, after a read that shows values and no keys | the key has never existed | the read showed that row, and a rival has paid it out and deleted it |
 | an upsert or an update of a key that a list lacks, as in the story `note_and_store` | the row is still missing | a rival has just inserted it. The lane can check a record's absence, but has no such step for a statement |
 
+A model that had not written this then lost an update through a `BEFORE INSERT` trigger that updates the row with the same key, which had passed for the insert's own.
+It lost another through `WHERE day = p_at::date`, where two arguments mean one row, so a cast now ends the trail of a name.
+It also found three sound writes that failed: a put after a count by state, a trigger that adds to one column and sets another, and a reversible insert with an `EXECUTE` trigger. All five are mended.
+A reversible insert whose trigger sets a column that the snapshot has used still needs the run's own read, even with no rival, since its write has hidden any change.
+
 ## What is still inferred
 
+- A reversible insert's `EXECUTE` trigger is judged by the read's result afterwards, so it could put back the very value that the snapshot saw.
 - An insert and an add are known by their text. A trigger in C is taken to write no table.
 - A count, or a total with no parameters, is no row's value. So a put of a missing key may follow it, though that row may have been in the total. An `INSERT` could store the same.
 - A row that outlasts a delete's rehearsal is taken to outlast the delete. A rival may move it under that parent in between, as it may with no snapshot.

@@ -19,6 +19,13 @@ A bufferable SQL statement need not have `resources`, since its lane orders it w
 - A model's repeat aborts after such a statement on the first call's table. A statement and a record are compared by table too, even if the statement has resources.
 - A question to the catalog for each such tool, cached for a second. Nothing was timed.
 
+## The attempt to break it
+
+A model that had not written it found that inserts paid for the rule. Twenty workflows that each took their own seat, and then inserted into an audit table that the seats' trigger fills too, committed one at a time, and 19 were undone first.
+A new order waited for any open payment, and failed another order's mail after a snapshot. So two inserts now share nothing, a seal gets no resources for an insert, and a trigger with `EXECUTE` is taken to keep a history.
+`TestAnInsertWithoutResourcesIsApartFromOtherInserts` has those.
+
 ## What is left
 
-A reversible statement with `resources = []` is still isolated from no other workflow, as the manual says.
+- An insert without resources does not wait for another workflow's open reversible call. If that call was about the very key that it inserts, the undo can fail, or overwrite the new row.
+- A reversible statement with `resources = []` is still isolated from no other workflow, as the manual says.

@@ -199,6 +199,8 @@ quote_for_bob = { service = "db", resources = ["quote/{id}"], request = { sql = 
 quote_by_view = { service = "db", resources = ["quote/{id}"], request = { sql = "INSERT INTO offers VALUES ($1)", params = ["{id}"] } }
 count_lever = { service = "db", resources = ["lever/{id}"], request = { sql = "UPDATE levers SET n = n + length($1)", params = ["{id}"] } }
 tip = { service = "db", resources = ["tip/{id}"], request = { sql = "INSERT INTO tips VALUES ($1, 1)", params = ["{id}"] } }
+rebate = { service = "db", resources = ["rebate/{id}"], request = { sql = "INSERT INTO rebates VALUES ($1)", params = ["{id}"] } }
+log_now = { service = "db", tier = "reversible", resources = ["log/{id}"], undo_leaves_trace = false, request = { sql = "INSERT INTO logs VALUES ($1)", params = ["{id}"] }, undo = { sql = "DELETE FROM logs WHERE id = $1", params = ["{id}"] } }
 put_quote = { records = "quotes", op = "put", key = "{id}", value = "quote" }
 raise_quote = { records = "quotes", op = "add", key = "{id}", field = "cents", amount = 1 }
 [records.quotes]
@@ -243,6 +245,12 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 		CREATE FUNCTION tipped() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
 			UPDATE wallets SET cents = cents + NEW.cents WHERE id = NEW.id; UPDATE wallets SET tier = 'tipped' WHERE id = NEW.id; RETURN NULL; END$$;
 		CREATE TRIGGER tipped AFTER INSERT ON tips FOR EACH ROW EXECUTE FUNCTION tipped();
+		CREATE TABLE rebates (id text);
+		CREATE FUNCTION rebated() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE wallets SET cents = cents + 1, tier = NEW.id WHERE id = NEW.id; RETURN NULL; END';
+		CREATE TRIGGER rebated AFTER INSERT ON rebates FOR EACH ROW EXECUTE FUNCTION rebated();
+		CREATE TABLE logs (id text);
+		CREATE FUNCTION logged() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN EXECUTE 'SELECT 1'; RETURN NULL; END$$;
+		CREATE TRIGGER logged AFTER INSERT ON logs FOR EACH ROW EXECUTE FUNCTION logged();
 		CREATE FUNCTION welcome() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE wallets SET cents = NEW.cents WHERE id = NEW.id; RETURN NULL; END';
 		CREATE TRIGGER welcome AFTER INSERT ON wallets FOR EACH ROW EXECUTE FUNCTION welcome()`)
 	for i, story := range []struct {
@@ -346,6 +354,8 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 		{"everyone", "cents", "put_quote", true},
 		{"everyone", "get_wallet", "put_quote", true},
 		{"everyone", "", "tip", true},
+		{"everyone", "", "rebate", true},
+		{"cents", "", "log_now", false},
 		{"everyone", "", "open_wallet new", true},
 		{"cents", "", "quote eve", true},
 		{"get_wallet", "", "put_quote eve", true},
@@ -389,6 +399,19 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnInsertThatItsTriggerTurnsIntoAnUpdateRestsOnItsSnapshot(t *testing.T) {
+	db, c := startWithWallets(t, walletStatements)
+	db.Run(t, `CREATE FUNCTION upsert() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE wallets SET cents = NEW.cents WHERE id = NEW.id; RETURN NULL; END';
+		CREATE TRIGGER upsert BEFORE INSERT ON wallets FOR EACH ROW EXECUTE FUNCTION upsert()`)
+	w := c.begin("w")
+	s := c.snapshot("of-w", "'caller':'w','caller_attempt':1,")
+	s.call("everyone", "{}").has("answer.kind", "OK")
+	s.commit().has("outcome.state", "COMMITTED")
+	c.once("rival", "pay_in", "{'id':'bob','n':50}")
+	w.call("open_wallet", "{'id':'bob'}")
+	w.commit().has("repair.answers.0.kind", "FAILED")
 }
 
 func TestAPutDoesNotReviveARowThatItsSnapshotHasSeen(t *testing.T) {

@@ -14,9 +14,13 @@ type Arguments map[string][]int
 // Parameters returns the arguments of a tool's own statement.
 func (t Text) Parameters() Arguments {
 	a := Arguments{}
-	for _, token := range t {
-		if token.parameter() >= 0 {
-			a[token.text] = []int{token.parameter()}
+	for i, token := range t {
+		if token.parameter() < 0 {
+			continue
+		}
+		a[token.text] = []int{token.parameter()}
+		if i+3 < len(t) && t[i+1].is(":") && t[i+2].is(":") { // which only gives the parameter its type
+			a[strings.Join(t[i:i+4].Words(), "")] = a[token.text]
 		}
 	}
 	return a
@@ -31,12 +35,9 @@ func (t token) parameter() int {
 	return -1
 }
 
-// of returns nil unless a value is one of the names, with at most a cast.
+// of returns nil unless a value is one of the names. A cast such as at::date may give two arguments one value.
 func (a Arguments) of(value Text) []int {
-	if n := len(value); n > 3 && value[n-3].is(":") && value[n-2].is(":") {
-		value = value[:n-3]
-	}
-	if len(value) != 1 && (len(value) != 3 || !value[1].is(".")) {
+	if len(value) != 1 && (len(value) < 3 || !value[1].is(".", ":")) {
 		return nil
 	}
 	return a[strings.Join(value.Words(), "")]

@@ -56,8 +56,8 @@ func (t Text) WithoutOrder() Text {
 	return before
 }
 
-// IsTotal reports whether a query's result cannot tie a value to one row. It then only counts rows, or it has no
-// parameters and either sums up all its rows or counts them by one label.
+// IsTotal reports whether a query's result cannot tie a value to one row. It then only counts rows, by at most
+// one label, or it has no parameters and sums up all its rows.
 func (t Text) IsTotal() bool {
 	if !t.startsWith("select") {
 		return false
@@ -84,10 +84,10 @@ func (t Text) IsTotal() bool {
 		return false
 	case sums+labels == 0:
 		return true
-	case len(t.Parameters()) > 0:
-		return false
 	case rest.has("group"):
 		return sums == 0 && counts > 0 && labels == 1
+	case len(t.Parameters()) > 0:
+		return false
 	}
 	return sums+counts > 0
 }

@@ -29,7 +29,7 @@ func TestIsTotal(t *testing.T) {
 		"SELECT sum(n) FROM t WHERE k = $1":                  false,
 		"SELECT s, sum(n) FROM t GROUP BY s":                 false,
 		"SELECT s, n, count(*) FROM t GROUP BY k":            false,
-		"SELECT n, count(*) FROM t WHERE s = $1 GROUP BY n":  false,
+		"SELECT s, count(*) FROM t WHERE w = $1 GROUP BY s":  true,
 		"SELECT n, (SELECT count(*) FROM u) FROM t":          false,
 		"SELECT count(*), json_agg(t) FROM t":                false,
 		"SELECT count(*) FROM t UNION ALL SELECT n FROM t":   false,
@@ -66,6 +66,13 @@ func TestFixed(t *testing.T) {
 		if got := fmt.Sprint(fixed); got != want {
 			t.Errorf("%s: got %s, want %s", sql, got, want)
 		}
+	}
+}
+
+func TestACastInAFunctionFixesNoColumn(t *testing.T) {
+	w := Scan("UPDATE t SET n = 1 WHERE day = at::date AND hour = $1::int AND k = at").Writes()[0]
+	if got := fmt.Sprint(w.Fixed([]string{"day", "hour", "k"}, Arguments{"at": {0}, "$1": {0}})); got != "map[k:[0]]" {
+		t.Errorf("got %s", got)
 	}
 }
 

@@ -179,11 +179,21 @@ func (t Text) OnlyAdds() bool {
 	if !t.startsWith("insert") && !t.startsWith("update") {
 		return false
 	}
+	return len(t.Added()) == len(t.assignments())
+}
+
+// Added returns the columns to which an UPDATE or an upsert only adds.
+func (t Text) Added() (columns []string) {
 	isTarget := func(qualifier token) bool { return !qualifier.is(otherRows...) }
 	if change := t.Change(); change != nil {
 		isTarget = func(qualifier token) bool { return qualifier.name() == token{text: change.Alias}.name() }
 	}
-	return !slices.ContainsFunc(t.assignments(), func(assignment Text) bool { return !adds(assignment, isTarget) })
+	for _, assignment := range t.assignments() {
+		if adds(assignment, isTarget) {
+			columns = append(columns, assignment[0].name())
+		}
+	}
+	return columns
 }
 
 // assignments returns the items of a SET clause.

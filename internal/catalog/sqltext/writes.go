@@ -101,6 +101,20 @@ func (t Text) Writes() (writes []Write) {
 	return writes
 }
 
+// WithoutInsertTargets leaves out the name that follows each INSERT INTO.
+func (t Text) WithoutInsertTargets() (rest Text) {
+	for i := 0; i < len(t); i++ {
+		rest = append(rest, t[i])
+		if i > 0 && t[i-1].is("insert") && t[i].is("into") {
+			i++
+			for i+2 < len(t) && t[i+1].is(".") {
+				i += 2
+			}
+		}
+	}
+	return rest
+}
+
 // partAt returns the text from a token to the end of the brackets that it is in.
 func (t Text) partAt(i int) (part Text) {
 	for _, token := range t[i:] {

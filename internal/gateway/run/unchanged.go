@@ -79,7 +79,7 @@ func (t *Attempt) stateOf(ctx context.Context, read *snapshotRead, writes []*Cal
 	if onlyInserts {
 		return beforeInserts, nil
 	}
-	if !read.bound || !t.mayValidate(read.Call, writes) {
+	if !read.bound || !t.mayValidate(read, writes) {
 		return outdated, nil
 	}
 	err := t.fetchAgain(ctx, read.Call)
@@ -109,8 +109,14 @@ func (t *Attempt) cascadeSpares(ctx context.Context, c *Call, read *snapshotRead
 }
 
 // mayValidate is false if a reversible statement may have hidden a change already, or the run cannot have the read's database decide.
-func (t *Attempt) mayValidate(read *Call, writes []*Call) bool {
-	hides := func(c *Call) bool { return c.reversible != nil && (read.Op == nil || c.isGivenKeyOf(read)) }
+// An insert or an add is taken to hide nothing through code whose text does not show its tables.
+func (t *Attempt) mayValidate(read *snapshotRead, writes []*Call) bool {
+	overwrites := func(c *Call) bool {
+		return t.writing(c) != harmless || slices.ContainsFunc(t.restingRows(c, read), func(r rows) bool { return r.Table != "" })
+	}
+	hides := func(c *Call) bool {
+		return c.reversible != nil && overwrites(c) && (read.Op == nil || c.isGivenKeyOf(read.Call))
+	}
 	inLane := func(c *Call) bool { return c.counts() && c.Tool.Decider() == read.Tool.Decider() }
 	decides := func(c *Call) bool { return c.counts() && c.Tool.Decider() != "" }
 	return !slices.ContainsFunc(writes, hides) && (slices.ContainsFunc(t.calls, inLane) || !slices.ContainsFunc(t.calls, decides))

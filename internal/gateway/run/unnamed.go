@@ -85,9 +85,14 @@ func (t *Attempt) reversibleRivals(c *Call) (rivals []*catalog.Tool) {
 
 // heldResources returns those by which the log orders a held call. An unnamed one has all of the reversible statements on its tables.
 func (t *Attempt) heldResources(c *Call) []string {
+	if !isUnnamed(c.Call) {
+		return c.Resources
+	}
 	var implied []string
+	own := t.tables[c.Tool]
+	own.Inserted = nil // or else each new order would wait for all that are open
 	for _, rival := range t.reversibleRivals(c) {
-		if t.sharesATable(c.Tool, rival) {
+		if own.MayChange(t.tables[rival]) || t.tables[rival].MayChange(own) {
 			implied = append(implied, rival.FirstSegments()...)
 		}
 	}

@@ -78,7 +78,11 @@ func (s *sources) cellsOverwritten(statement code) (all []driver.Cells) {
 			all = append(all, driver.Cells{Cause: w.cause})
 		case !w.adds && w.table.View == "":
 			gone := w.Verb == sqltext.Delete && !slices.ContainsFunc(writes, refills)
-			all = append(all, driver.Cells{Table: w.table.Root, Columns: w.columns, Fixed: w.fixed, Cause: w.cause, Gone: gone})
+			isAdded := func(column string) bool {
+				return w.cause != driver.Direct && w.Assigned() != nil && slices.Contains(w.Text.Added(), column)
+			}
+			columns := slices.DeleteFunc(slices.Clone(w.columns), isAdded)
+			all = append(all, driver.Cells{Table: w.table.Root, Columns: columns, Fixed: w.fixed, Cause: w.cause, Gone: gone})
 		}
 	}
 	return all

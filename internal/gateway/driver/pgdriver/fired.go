@@ -20,6 +20,7 @@ type write struct {
 	cause   driver.Cause
 	site    site
 	adds    bool             // it is an insert or an add, and so overwrites nothing
+	stored  bool             // its row is in the table by the time that the code which it fires runs
 	columns []string         // that it may set
 	fixed   map[string][]int // as in driver.Cells
 }
@@ -31,7 +32,7 @@ const beforeBit = 2
 
 // eachWrite visits the writes of some code, which an earlier write may have fired.
 func (s *sources) eachWrite(c code, after write, visit func(write)) {
-	if !s.isNew(c.Text, c.arguments, after.Write, after.cause) {
+	if !s.isNew(c.Text, c.arguments, after.Write, after.cause, after.stored) {
 		return
 	}
 	statements, known := s.called(c)
@@ -84,8 +85,9 @@ func (s *sources) follow(text sqltext.Write, in code, after write, visit func(wr
 }
 
 // amends reports whether w is a trigger's update of the very row that has fired it. That counts as a part of the first write.
+// Before an insert, the row with that key is an older one.
 func (w write) amends(first write) bool {
-	if first.table == nil || first.table.OID != w.table.OID || len(w.table.Key) == 0 || w.Verb != sqltext.Update {
+	if !first.stored || first.table.OID != w.table.OID || len(w.table.Key) == 0 || w.Verb != sqltext.Update {
 		return false
 	}
 	return !slices.ContainsFunc(w.table.Key, func(column string) bool {
@@ -128,6 +130,7 @@ func (s *sources) fire(w write, row sqltext.Arguments, visit func(write)) {
 	}
 	for _, trigger := range r.Triggers {
 		if trigger.firesOn(w) {
+			w.stored = trigger.Type&beforeBit == 0
 			s.eachWrite(code{sqltext.Scan(trigger.Call), row, inCode}, w, visit)
 		}
 	}

@@ -206,7 +206,7 @@ func (s *sources) read(text sqltext.Text) (used []*relation, through []sqltext.T
 		statements, known := s.called(code{Text: pending[0]})
 		var words []string
 		for _, statement := range append(statements, code{Text: pending[0]}) {
-			through, words = append(through, statement.Text), append(words, statement.Words()...)
+			through, words = append(through, statement.Text), append(words, statement.WithoutInsertTargets().Words()...)
 		}
 		for _, r := range s.relations(words...) {
 			if slices.ContainsFunc(used, func(other *relation) bool { return other.OID == r.OID }) {

@@ -28,21 +28,25 @@ func (d *Driver) Tables(ctx context.Context, deadline time.Time, tool *catalog.T
 	return *found, driver.Answer{Kind: driver.Done}
 }
 
+// tablesOf takes a trigger whose text does not show its tables to keep a history, which no other tool uses.
 func (s *sources) tablesOf(statements []string) *driver.Tables {
 	tables := &driver.Tables{Known: true}
 	for _, sql := range statements {
 		s.eachWrite(codeOf(sql), write{}, func(w write) {
-			if w.table == nil {
-				tables.Known = false
-			} else {
-				tables.Written = append(tables.Written, w.table.Root)
+			switch {
+			case w.table == nil:
+				tables.Known = tables.Known && w.cause != driver.Direct
+			case w.Verb == sqltext.Insert:
+				tables.Inserted = append(tables.Inserted, w.table.Root)
+			default:
+				tables.Changed = append(tables.Changed, w.table.Root)
 			}
 		})
 	}
-	tables.Used = slices.Clone(tables.Written)
-	for _, text := range slices.Concat(statements, s.bodies) {
+	tables.Used = slices.Clone(tables.Changed)
+	for i, text := range slices.Concat(statements, s.bodies) {
 		used, _, known := s.read(sqltext.Scan(text))
-		tables.Known = tables.Known && known
+		tables.Known = tables.Known && (known || i >= len(statements))
 		for _, r := range used {
 			tables.Used = append(tables.Used, r.Root)
 		}
