@@ -34,7 +34,7 @@ def story(lab, control):
     with db.connect() as other:
         other.execute("BEGIN; UPDATE totals SET n = 5 WHERE id = 'bob'")
         run = database_lab.Later(lambda: client.run(work, id="work"))
-        run.get(6)
+        run.get(60)
         waits = run.is_alive()
         other.execute("COMMIT")
     assert run.get(30), run.error
