@@ -24,4 +24,4 @@ the guard keeps all the database's reads, both passes are prepared and are in th
 
 **Cost.** A workflow that only reads and then makes a deciding call takes two passes for one, and is refused before its call until the guard is installed. Of two databases, one must be able to prepare even if it is only read.
 
-**The attempt to break it,** by a model that had not written it. Gets, absent rows, SQL reads, views, partitions and inheritance in a second database were tried against 21 writes and migrations, and all were refused but a replaced view and a table named `sluice_*`. Found kept-read-ends-before-its-writes, subscription-escapes-the-guard and kept-read-stops-a-replay; a search alone was not tried.
+**The attempt to break it,** by a model that had not written it. Gets, absent rows, SQL reads, views, partitions and inheritance in a second database were tried against 21 writes and migrations, and all were refused but a replaced view and a table named `sluice_*`. Found [kept-read-ends-before-its-writes](kept-read-ends-before-its-writes.md), subscription-escapes-the-guard and kept-read-stops-a-replay; a search alone was not tried.

@@ -17,6 +17,7 @@ import (
 // How much a database needs to be the coordinator.
 const (
 	onlyRead = iota + 1
+	onlyKept
 	written
 	mayNotPrepare
 	cannotPrepare
@@ -41,8 +42,13 @@ func (t *Attempt) nameDatabases(seal *wire.Seal, calls []*Call) {
 
 // changesItsDatabase reports whether a step's call writes, or is in a database where its promise holds units or keeps its reads.
 func (t *Attempt) changesItsDatabase(seal *wire.Seal, c *Call) bool {
+	return c.writesToDecider() || reservationOf(seal, c) != wire.Reservation_UNRESERVED || t.onlyKeepsReads(seal, c)
+}
+
+// onlyKeepsReads reports whether a step's call is in a database where its promise reserves no row, and has the guard keep what it has read.
+func (t *Attempt) onlyKeepsReads(seal *wire.Seal, c *Call) bool {
 	isOwn := func(route string) bool { return t.runner.View.Catalog().ServiceOf(route) == c.Tool.Service.Name }
-	return c.writesToDecider() || reservationOf(seal, c) != wire.Reservation_UNRESERVED || slices.ContainsFunc(seal.Decider.KeptRoutes, isOwn)
+	return slices.ContainsFunc(seal.Decider.KeptRoutes, isOwn)
 }
 
 func (t *Attempt) needToCoordinate(seal *wire.Seal, c *Call) int {
@@ -52,6 +58,8 @@ func (t *Attempt) needToCoordinate(seal *wire.Seal, c *Call) int {
 	switch hindrance := t.hindrances[c.Tool.Name]; {
 	case hindrance.Certain:
 		return cannotPrepare
+	case t.onlyKeepsReads(seal, c): // its second pass runs none of the user's code
+		return onlyKept
 	case hindrance.Reason != "":
 		return mayNotPrepare
 	}

@@ -138,5 +138,21 @@ func (t *Attempt) checkPreparable(seal *wire.Seal, calls []*Call) error {
 				first.Tool.Name, c.Tool.Name, t.hindrances[first.Tool.Name].Reason, t.hindrances[c.Tool.Name].Reason)
 		}
 	}
+	if first != nil && t.onlyKeepsReads(seal, first) {
+		return t.checkOnlyReads(calls, first)
+	}
 	return nil
+}
+
+// checkOnlyReads fails a promise that writes, given a read whose database only keeps reads and yet must coordinate. Otherwise:
+//
+//	the coordinator commits, and its guard lets go of an account     another program closes it, and deletes its orders in the participant
+//	the participant commits an order
+func (t *Attempt) checkOnlyReads(calls []*Call, read *Call) error {
+	i := slices.IndexFunc(calls, (*Call).writesToDecider)
+	if i < 0 {
+		return nil
+	}
+	return api.Errorf(api.Error_INVALID, "what %s has read must be kept until %s has committed in another database, which takes a prepared transaction, "+
+		"but %s; set max_prepared_transactions there, or give the deciding tool a hold", read.Tool.Name, calls[i].Tool.Name, t.hindrances[read.Tool.Name].Reason)
 }

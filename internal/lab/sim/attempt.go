@@ -130,6 +130,7 @@ func (t *attempt) play() (final bool) {
 		return false
 	}
 	t.world.promises.told(t, r.outcome)
+	t.world.allowPreparing(r.outcome.Error)
 	final = t.world.promises.cannotGoOn(t, r.outcome.Error) || final || r.outcome.Error.GetCode() == api.Error_REFUSED_AT_COMMIT
 	return final || r.outcome.State == api.Outcome_COMMITTED || t.flow.denied
 }

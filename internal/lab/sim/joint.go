@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"strings"
 	"time"
 
+	"sluice/api"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 )
@@ -282,6 +284,13 @@ func (c caller) Hindrance(_ context.Context, _ time.Time, write *driver.Step) dr
 		return driver.Hindrance{Certain: true, Reason: "it cannot prepare"}
 	}
 	return driver.Hindrance{}
+}
+
+// allowPreparing is the operator, who does as a refusal says if a promise only reads the database that cannot prepare.
+func (w *world) allowPreparing(refusal *api.Error) {
+	if strings.Contains(refusal.GetMessage(), "set max_prepared_transactions there") {
+		w.plan.Deciding.Unprepared = ""
+	}
 }
 
 // lockedByALane reports whether a joint batch that has not committed in the store has locked a row of the stock.

@@ -9,6 +9,7 @@ var racy = []string{
 	"purchase-waits-behind-its-own-writes",
 	"refusal-after-a-credit-collapses",
 	"reports-stall-the-whole-cluster",
+	"written-databases-guard-opens-early",
 }
 
 // slow has the scripts that take over 12 s, or need PostgreSQL 18. CI plays one only while its bug is open.
@@ -50,6 +51,7 @@ var slow = []string{
 	"home-outage-makes-a-timely-signal-late",
 	"join-hears-a-commit-that-was-taken-back",
 	"idle-trigger-stalls-booked-checks",
+	"kept-read-ends-before-its-writes",
 	"kept-read-stops-a-replay",
 	"level-3-backup-hides-a-databases-loss",
 	"loads-make-a-deciders-outage-park",
