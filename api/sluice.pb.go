@@ -1162,8 +1162,11 @@ type Welcome struct {
 	MaxCalls      uint32                 `protobuf:"varint,5,opt,name=max_calls,json=maxCalls,proto3" json:"max_calls,omitempty"`                                                            // in a run
 	ClaimsAtBegin bool                   `protobuf:"varint,6,opt,name=claims_at_begin,json=claimsAtBegin,proto3" json:"claims_at_begin,omitempty"`                                           // every Begin takes a timestamp, with or without a scope
 	Level         uint32                 `protobuf:"varint,1040,opt,name=level,proto3" json:"level,omitempty"`                                                                               // the newest protocol level that this gateway knows, or 0 from one of 0.2.0: see "Unset fields"
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Collections are kept in a database, whose constraints and triggers can tell the order of writes. So a client that
+	// delays writes must not reduce those of a record to one: docs/protocol/sdks.md, "Records in PostgreSQL".
+	RecordsInDatabase bool `protobuf:"varint,9710,opt,name=records_in_database,json=recordsInDatabase,proto3" json:"records_in_database,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -1229,6 +1232,13 @@ func (x *Welcome) GetLevel() uint32 {
 		return x.Level
 	}
 	return 0
+}
+
+func (x *Welcome) GetRecordsInDatabase() bool {
+	if x != nil {
+		return x.RecordsInDatabase
+	}
+	return false
 }
 
 // Shortcut says when a client may answer a call in the first run, and send a Note instead. It answers
@@ -10905,13 +10915,14 @@ var File_api_sluice_proto protoreflect.FileDescriptor
 
 const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/sluice.proto\x12\tsluice.v1\"\xac\x02\n" +
+	"\x10api/sluice.proto\x12\tsluice.v1\"\xdd\x02\n" +
 	"\aWelcome\x12%\n" +
 	"\x05tools\x18\x03 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\x12?\n" +
 	"\tshortcuts\x18\x04 \x03(\v2!.sluice.v1.Welcome.ShortcutsEntryR\tshortcuts\x12\x1b\n" +
 	"\tmax_calls\x18\x05 \x01(\rR\bmaxCalls\x12&\n" +
 	"\x0fclaims_at_begin\x18\x06 \x01(\bR\rclaimsAtBegin\x12\x15\n" +
-	"\x05level\x18\x90\b \x01(\rR\x05level\x1aQ\n" +
+	"\x05level\x18\x90\b \x01(\rR\x05level\x12/\n" +
+	"\x13records_in_database\x18\xeeK \x01(\bR\x11recordsInDatabase\x1aQ\n" +
 	"\x0eShortcutsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.sluice.v1.ShortcutR\x05value:\x028\x01J\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xac\x02\n" +

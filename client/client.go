@@ -77,6 +77,7 @@ type Client struct {
 	tools         atomic.Pointer[map[string]*api.Tool] // replaced, and never changed
 	stepsDeclared uint64                               // in this process, before Dial
 	level         atomic.Uint32                        // the protocol level in force, as in api.Lease
+	inDatabase    atomic.Bool                          // as api.Welcome.RecordsInDatabase
 	ctx           context.Context                      // ends when the client does
 	cancel        context.CancelCauseFunc
 	stopped       chan struct{} // closed when stayConnected has returned

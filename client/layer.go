@@ -14,7 +14,7 @@ import (
 // no parent, sends its writes at once. The attempt's lock guards a layer.
 type layer struct {
 	parent      *layer
-	writes      []write // kept back, one for each record
+	writes      []write // kept back, the oldest first
 	submissions []*api.SubmitRequest
 	acted       bool          // something has left it that cannot be dropped
 	turn        chan struct{} // nil unless the functions of an All share the layer
@@ -64,8 +64,31 @@ func put[K comparable, V any](m *map[K]V, key K, value V) {
 	(*m)[key] = value
 }
 
-func withWrite(writes []write, w write) []write {
-	return append(slices.DeleteFunc(writes, func(old write) bool { return old.address == w.address }), w)
+// withWrite adds a write, in place of those that it makes needless. In a database, a foreign key needs more than the last:
+//
+//	a function sets an order, and then its line     it updates the order     the line must not come before the order
+//
+// So there a put replaces only a put that comes right before it, or one that is not its record's first since any delete.
+func withWrite(writes []write, w write, inDatabase bool) []write {
+	if !inDatabase {
+		return append(slices.DeleteFunc(writes, func(old write) bool { return old.address == w.address }), w)
+	}
+	isPut := func(i int) bool { return i >= 0 && writes[i].document != noRecord }
+	last := lastWrite(writes, w.address)
+	if w.document != noRecord && isPut(last) && (last == len(writes)-1 || isPut(lastWrite(writes[:last], w.address))) {
+		writes = slices.Delete(writes, last, last+1)
+	}
+	return append(writes, w)
+}
+
+// lastWrite returns the index of a record's last write, or -1.
+func lastWrite(writes []write, at address) int {
+	for i, w := range slices.Backward(writes) {
+		if w.address == at {
+			return i
+		}
+	}
+	return -1
 }
 
 // keptWrites lists the writes to a collection that the layer sees and the gateway does not, the oldest first.
@@ -88,7 +111,7 @@ func (w write) isIn(collection string) bool {
 
 func (l *layer) keptDocument(at address) (_ document, found bool) {
 	for ; l != nil; l = l.parent {
-		if i := slices.IndexFunc(l.writes, func(w write) bool { return w.address == at }); i >= 0 {
+		if i := lastWrite(l.writes, at); i >= 0 {
 			return l.writes[i].document, true
 		}
 	}
@@ -100,7 +123,7 @@ func (tx *Tx) keep(ctx context.Context, writes ...write) error {
 	if tx.layer.parent != nil {
 		tx.locked(func() {
 			for _, w := range writes {
-				tx.layer.writes = withWrite(tx.layer.writes, w)
+				tx.layer.writes = withWrite(tx.layer.writes, w, tx.run.attempt.client.inDatabase.Load())
 			}
 		})
 		return nil

@@ -232,6 +232,7 @@ func (c *Client) confirm(s *stream, b beat) bool {
 	case lease != nil:
 		s.backlogged.Store(lease.Backlogged)
 		c.level.Store(lease.Level)
+		c.inDatabase.Store(s.welcome.RecordsInDatabase)
 		c.clockUs, c.cluster = max(c.clockUs, lease.ClockUs), cmp.Or(c.cluster, lease.Cluster)
 		if b.lease != 0 && c.link.Load().stream != s {
 			c.heartbeat(s) // the one just answered was dated before the outage

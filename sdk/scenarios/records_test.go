@@ -62,6 +62,7 @@ func testRecords(t *testing.T, units bool, command ...string) {
 			playRecords(t, r.Rig, units, command)
 			r.runner = r.worker()
 			r.triggers(url)
+			r.orderOfWrites(url)
 		})
 	}
 }
@@ -140,6 +141,28 @@ func (r *recordsRig) triggers(url string) {
 	r.expect("[[0 _] [7 _]]", calling(get, setOrder("sale/7", "ada")), calling(get, op{"count", "sold"}))
 	mentions(r.t, r.start(calling(get, setOrder("sale/20", "ada"), op{"count", "sold"})).done().Error.Reason, "a trigger has changed orders/sold")
 	r.expect("[[8]]", calling(get))
+}
+
+// orderOfWrites has a trigger list the writes that reach the database, where a foreign key would see them too.
+func (r *recordsRig) orderOfWrites(url string) {
+	db, err := pgx.Connect(r.t.Context(), url)
+	must(r.t, err)
+	defer db.Close(r.t.Context())
+	_, err = db.Exec(r.t.Context(), `CREATE TABLE writes (n serial, what text);
+		CREATE FUNCTION list() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		INSERT INTO writes (what) VALUES (coalesce(NEW.key || '=' || (NEW.value->>'by'), '-' || OLD.key)); RETURN NULL; END $$;
+		CREATE TRIGGER list AFTER INSERT OR UPDATE OR DELETE ON records_orders FOR EACH ROW EXECUTE FUNCTION list()`)
+	must(r.t, err)
+	expect := func(want string, operations ...op) {
+		r.commit(operations...)
+		var got string
+		must(r.t, db.QueryRow(r.t.Context(), `WITH made AS (DELETE FROM writes RETURNING *) SELECT string_agg(what, ' ' ORDER BY n) FROM made`).Scan(&got))
+		equal(r.t, "the writes", got, want)
+	}
+	expect("head=1 line=1 head=2", setOrder("head", "1"), setOrder("line", "1"), setOrder("head", "2"))
+	expect("-head head=3", op{"delete", "head"}, setOrder("head", "3"))
+	expect("head=5 a=1 b=1 head=7",
+		setOrder("head", "4"), setOrder("head", "5"), setOrder("a", "1"), setOrder("head", "6"), setOrder("b", "1"), setOrder("head", "7"))
 }
 
 func (r *recordsRig) limits() {

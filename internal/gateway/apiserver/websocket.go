@@ -102,6 +102,7 @@ func (s *server) welcome(ctx context.Context) *api.Welcome {
 	welcome := &api.Welcome{
 		Tools: c.ListFor(callerOf(ctx).permits), Shortcuts: map[string]*api.Shortcut{},
 		MaxCalls: uint32(c.Runtime.MaxCalls), ClaimsAtBegin: c.Runtime.Claims == "begin", Level: wire.Level,
+		RecordsInDatabase: c.Runtime.Records != "",
 	}
 	for _, tool := range welcome.Tools {
 		welcome.Shortcuts[tool.Name] = c.Tools[tool.Name].Shortcut()

@@ -44,6 +44,8 @@ var slow = []string{
 	"finished-upgrade-is-not-on-disk",
 	"fresh-holds-undo-is-parked-as-late",
 	"full-standby-stops-every-commit",
+	"function-drops-a-delete-before-a-set",
+	"function-reorders-its-writes",
 	"give-up-in-bulk-strands-a-later-commit",
 	"go-schema-is-not-its-json",
 	"hex-id-runs-twice-with-a-home",

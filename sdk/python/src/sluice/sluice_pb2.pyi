@@ -29,7 +29,7 @@ NORMAL: Priority
 LOW: Priority
 
 class Welcome(_message.Message):
-    __slots__ = ("tools", "shortcuts", "max_calls", "claims_at_begin", "level")
+    __slots__ = ("tools", "shortcuts", "max_calls", "claims_at_begin", "level", "records_in_database")
     class ShortcutsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -42,12 +42,14 @@ class Welcome(_message.Message):
     MAX_CALLS_FIELD_NUMBER: _ClassVar[int]
     CLAIMS_AT_BEGIN_FIELD_NUMBER: _ClassVar[int]
     LEVEL_FIELD_NUMBER: _ClassVar[int]
+    RECORDS_IN_DATABASE_FIELD_NUMBER: _ClassVar[int]
     tools: _containers.RepeatedCompositeFieldContainer[Tool]
     shortcuts: _containers.MessageMap[str, Shortcut]
     max_calls: int
     claims_at_begin: bool
     level: int
-    def __init__(self, tools: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ..., shortcuts: _Optional[_Mapping[str, Shortcut]] = ..., max_calls: _Optional[int] = ..., claims_at_begin: bool = ..., level: _Optional[int] = ...) -> None: ...
+    records_in_database: bool
+    def __init__(self, tools: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ..., shortcuts: _Optional[_Mapping[str, Shortcut]] = ..., max_calls: _Optional[int] = ..., claims_at_begin: bool = ..., level: _Optional[int] = ..., records_in_database: bool = ...) -> None: ...
 
 class Shortcut(_message.Message):
     __slots__ = ("max_bytes", "required", "paths", "segments", "record_prefix", "record_key", "arguments", "amount", "needs_no_load")

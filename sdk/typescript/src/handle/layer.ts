@@ -7,6 +7,7 @@ import type { Call, Run } from "../run/run.js";
 import { isObject, sameJson } from "../values/json.js";
 import { Documents, type Search, type Write } from "./documents.js";
 import { Readings } from "./readings.js";
+import { needed, Unsent } from "./unsent.js";
 
 /** Something that has left a layer: a call, or with none, a submission or a function for after the commit. */
 export interface Effect {
@@ -29,7 +30,7 @@ export class Layer {
   readonly chain: readonly Layer[];
   /** Its function has thrown. */
   dropped = false;
-  readonly #unsent = new Map<string, Write>();
+  readonly #unsent = new Unsent();
   readonly #effects: Effect[] = [];
   readonly #documents: Documents;
   readonly #mayRepeat: number; // as in Call
@@ -91,7 +92,7 @@ export class Layer {
       try {
         const value = await body(layer, readings);
         if (this.chain.length === 1) await layer.#send("*");
-        for (const [resource, write] of layer.#unsent) this.#unsent.set(resource, write);
+        this.#unsent.add(layer.#unsent.take("*"));
         for (const [resource, write] of layer.written) this.written.set(resource, write);
         callers.learn(readings);
         layer.ended = { calls: this.run.calls.length, writes: this.runsWrites.length };
@@ -117,7 +118,7 @@ export class Layer {
   /** Calls a tool. The writes of any collection that it may use go ahead of it. */
   async call(tool: string, argumentsJson: string, repeat: boolean): Promise<Answer> {
     const collection = this.run.collectionOf(tool);
-    const isFree = !collection || (this.#turns.isFree && this.chain.every((layer) => layer.#unsent.size === 0));
+    const isFree = !collection || (this.#turns.isFree && this.chain.every((layer) => layer.#unsent.last.size === 0));
     if (isFree) return this.#callNow(tool, argumentsJson, repeat);
     const { answer } = await this.#turns.take(async () => {
       await this.#send(collection).catch((error) => this.run.decline(error)); // a write is lost that its function has taken for done
@@ -140,10 +141,8 @@ export class Layer {
   async #send(collection: string): Promise<void> {
     const answers: Promise<void>[] = [];
     for (const layer of this.chain) {
-      for (const [resource, write] of layer.#unsent) {
-        if (collection !== "*" && collection !== write.collection) continue;
+      for (const write of needed(layer.#unsent.take(collection), this.run.owner.job.link.recordsInDatabase)) {
         const { call, stored } = this.#documents.store(write);
-        layer.#unsent.delete(resource);
         layer.addEffect({ call });
         answers.push(stored);
       }
@@ -152,7 +151,8 @@ export class Layer {
   }
 
   write(write: Write): void {
-    for (const writes of [this.#unsent, this.written]) writes.set(`${write.collection}/${write.key}`, write);
+    this.#unsent.add([write]);
+    this.written.set(`${write.collection}/${write.key}`, write);
     this.runsWrites.push({ by: this, write });
   }
 
@@ -206,7 +206,7 @@ export class Layer {
   }
 
   #keptBack(collection: string, key: string): Write | undefined {
-    return this.chain.map((layer) => layer.#unsent.get(`${collection}/${key}`)).findLast((write) => write);
+    return this.chain.map((layer) => layer.#unsent.last.get(`${collection}/${key}`)).findLast((write) => write);
   }
 
   async find(collection: string, search: Search): Promise<[key: string, document: unknown][]> {
@@ -219,7 +219,7 @@ export class Layer {
   /** Lays the writes that are kept back over what the gateway finds. */
   async wouldFind(collection: string, { field, equals, prefix, after, limit }: Search): Promise<[key: string, document: unknown][]> {
     const search = { field, equals, prefix, after, limit };
-    const own = this.chain.flatMap((layer) => [...layer.#unsent.values()]).filter((write) => write.collection === collection);
+    const own = this.chain.flatMap((layer) => [...layer.#unsent.last.values()]).filter((write) => write.collection === collection);
     const found = await this.#documents.find(collection, { ...search, limit: (search.limit ?? Infinity) + own.length }); // each write may hide a record
     for (const { key, document } of own) {
       if (matches(search, key, document)) found.set(key, document);

@@ -46,6 +46,7 @@ export class Link {
   stream?: Stream;
   lease = 0n; // 0 while there is none
   level = 0; // of the protocol, as the latest lease has said
+  recordsInDatabase = false; // as the Welcome of that lease's stream says
   opened = 0; // how many Begins in a row have opened an attempt
   beginsUnawaited = false; // the last of those was answered before its function needed that
   outdated = false; // the cluster no longer accepts this worker's functions
@@ -265,6 +266,7 @@ export class Link {
     }
     if (lease.clockUs > this.#clockUs) this.#clockUs = lease.clockUs;
     this.level = lease.level;
+    this.recordsInDatabase = !!stream.welcome?.recordsInDatabase;
     this.#cluster ||= lease.cluster;
     stream.backlogged = lease.backlogged;
     if (this.lease !== 0n && this.stream !== stream) this.#heartbeat(stream); // the one just answered was dated before the outage

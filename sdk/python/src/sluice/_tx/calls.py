@@ -10,6 +10,7 @@ from .._types import Placeholder
 from .._values.json import Verbatim, decode, encode
 from .._wire.style import Style
 from .frame import Frame
+from .unsent import Writes, needed
 
 
 class Asked(NamedTuple):
@@ -106,13 +107,12 @@ def call_for_records(frame: Frame, tool: str, arguments: dict[str, Any]) -> Entr
 def send_writes(frame: Frame, collection: str = "*") -> list[Entry]:
     """Sends the writes to a collection that a function and its callers have kept. They can then not be dropped."""
     with frame.lock:
-        writes: dict[tuple[str, str], Any] = {}
+        writes: Writes = []
         for layer in frame.layer.chain():
-            due = [record for record in layer.kept if collection in (record[0], "*")]
-            writes = {record: layer.kept.pop(record) for record in due} | writes
+            writes = layer.kept.take(collection) + writes
             layer.has_sent |= bool(writes)
         entries = []
-        for (name, key), document in writes.items():
+        for (name, key), document in needed(writes, frame.state.link.records_in_database):
             if document is None:
                 entries.append(call_for_records(frame, f"{name}.delete", {"key": key}))
             else:

@@ -49,8 +49,8 @@ def known(frame: Frame, record: RecordId) -> Any:
     """Returns a record's JSON as a function would now read it, None if there is none, or else `UNKNOWN`."""
     with frame.lock:
         for layer in frame.layer.chain():
-            if record in layer.kept:
-                return layer.kept[record]
+            if record in layer.kept.documents:
+                return layer.kept.documents[record]
         seen = frame.run.documents.get(record)
         return UNKNOWN if seen is None or frame.run.may_have_changed(record[0], seen.index) else seen.document
 
@@ -82,8 +82,8 @@ async def find(frame: Frame, style: Style, collection: str, search: Search) -> d
 async def as_code_would_find(frame: Frame, style: Style, collection: str, search: Search) -> dict[str, Any]:
     """Lays the writes that are kept back over what the gateway finds, which has those that were sent."""
     with frame.lock:
-        layers = reversed(list(frame.layer.chain()))
-        kept = {key: document for layer in layers for (name, key), document in layer.kept.items() if name == collection}
+        layers = reversed([layer.kept.documents for layer in frame.layer.chain()])
+        kept = {key: document for layer in layers for (name, key), document in layer.items() if name == collection}
     found = {key: document for key, document in kept.items() if search.matches(key, document)}
     where = {"field": search.field, "equals": search.equals} if search.field else {}
     after, wanted = search.after, search.limit + len(kept) if search.limit else None  # each write may hide a record
@@ -205,7 +205,7 @@ def _may_miss_a_trigger(frame: Frame, record: RecordId) -> bool:
     """Reports whether a write has been sent since the gateway last said what a record holds."""
     with frame.lock:
         seen = frame.run.documents.get(record)
-        if seen is None or any(record in layer.kept for layer in frame.layer.chain()):
+        if seen is None or any(record in layer.kept.documents for layer in frame.layer.chain()):
             return False
         return any(entry.made.tool.endswith((".put", ".delete")) for entry in frame.run.calls[max(seen.index, 0) :])
 
@@ -261,7 +261,7 @@ def _note_write(frame: Frame, record: RecordId, document: Any, applied_to: Calla
 
 async def _keep(frame: Frame, style: Style, record: RecordId, document: Any) -> None:
     with frame.lock:
-        frame.layer.kept[record] = document
+        frame.layer.kept.add([(record, document)])
     if frame.layer.parent is None:
         await confirm_writes(frame, send_writes(frame), style, alone=True)
 

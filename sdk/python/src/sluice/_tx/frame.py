@@ -10,6 +10,7 @@ from .._runs.attempt import AttemptState
 from .._runs.run import Entry, RecordId, Run
 from .._wire.event import Event
 from .._wire.style import Style
+from .unsent import Unsent
 
 if TYPE_CHECKING:
     from .documents import Search
@@ -42,8 +43,8 @@ class Layer:
 
     def __init__(self, parent: "Layer | None"):
         self.parent = parent
-        self.kept: dict[RecordId, Any] = {}  # the JSON of each write that is not sent yet, or None to delete
-        self.written: dict[RecordId, Any] = {}  # the same, sent or not
+        self.kept = Unsent()
+        self.written: dict[RecordId, Any] = {}  # the JSON of its last write of each, sent or not, or None to delete
         self.read: dict[RecordId, Any] = {}  # the JSON that it, or anything within it, was last given
         self.searches: list[tuple[str, Search]] = []  # likewise, each with its collection
         self.touched: set[str] = set()  # the collections that its tools may have changed, or "*"

@@ -8,6 +8,7 @@ from .calls import confirm_writes, send_writes
 from .documents import keep_readings
 from .frame import Frame, Layer
 from .steps import Step
+from .unsent import Unsent
 
 if TYPE_CHECKING:
     from .handle import BaseTx
@@ -105,12 +106,12 @@ class Scope:
         except Exception as error:
             self._drop(error)
             raise
-        caller.layer.kept |= layer.kept
+        caller.layer.kept.add(layer.kept.take())
 
     def _drop(self, error: BaseException) -> None:
         """Ends the workflow if that cannot take back all of it. Its mail would go out, and its order be dropped."""
         run, layer = self.frame.run, self.frame.layer
-        layer.kept.clear()
+        layer.kept = Unsent()
         if not (self._running or layer.has_acted()):
             return
         if isinstance(error, Exception) and run.abandoned is None:

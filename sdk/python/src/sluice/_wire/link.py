@@ -69,6 +69,7 @@ class Link:
         self.lease = 0
         self.level = 0  # the protocol level in force, as the last heartbeat was told
         self.may_hold_text_bytes = True  # likewise
+        self.records_in_database = False  # as the Welcome of that heartbeat's stream says
         self.opened = 0  # how many Begins in a row have opened an attempt
         self.details = False  # the cluster has recorded some attempt's details
         self.begins_unawaited = False  # the last of those was answered before its function needed that
@@ -266,6 +267,7 @@ class Link:
         self._clock_us = max(self._clock_us, response.lease.clock_us)
         stream.backlogged = response.lease.backlogged
         self.level = response.lease.level
+        self.records_in_database = stream.welcome.records_in_database
         self.may_hold_text_bytes = level3.may_hold_text_bytes(response.lease)
         self._cluster = self._cluster or response.lease.cluster
         if renewed and self.stream is not stream:

@@ -1,0 +1,32 @@
+# function-reorders-its-writes: a line reached PostgreSQL before its order
+
+**Fixed.** Found by a model that tested the clients from outside.
+
+## How it showed
+
+The records were in PostgreSQL, where each line had a foreign key to its order. A Go function set an order, set its line and updated the order's total, and its commit was refused every time. In Python and TypeScript that happened to a function which moved a line to a new order. Outside a function, the same writes committed.
+
+## Cause
+
+A function kept one write for each record: in Go at the place of the last, and in the other two at that of the first. Neither place is right for both programs.
+
+## Fix
+
+A gateway's `Welcome` says whether the records are in a database. A function then sends every delete, and the first and the last put of each record since any delete, each in its own place. Of several puts in a row it sends the last. With embedded records nothing can tell the order, so a function still sends one write for each record.
+
+To send every write would be exact. But a function that adds 200 lines, and updates a running total after each, would then exceed `max_calls`.
+
+## What is left
+
+A put between a record's first and last is left out. A foreign key can still refuse a function that needs it, as one that moves a line, deletes its old order, and then changes the line again.
+
+## Cost
+
+- In PostgreSQL, a record that is written again after another takes two calls, and a delete before a `set` takes one more. A large function can therefore newly exceed `max_calls`.
+- Constraints and triggers see the first put too, as they do outside a function. So a second put is now refused if a trigger has changed the record in between: see [sound-work-is-refused](sound-work-is-refused.md).
+- A worker that connected before a change of `runtime.records` goes by the old setting until it connects again.
+
+## Tests
+
+`orderOfWrites` in sdk/scenarios/records_test.go, which all three SDKs play. It fails in each if the gateway does not set the flag.
+The script is internal/lab/repro/scripts/clients/function_reorders_its_writes.py.
