@@ -73,10 +73,14 @@ func withWrite(writes []write, w write, inDatabase bool) []write {
 	if !inDatabase {
 		return append(slices.DeleteFunc(writes, func(old write) bool { return old.address == w.address }), w)
 	}
-	isPut := func(i int) bool { return i >= 0 && writes[i].document != noRecord }
-	last := lastWrite(writes, w.address)
-	if w.document != noRecord && isPut(last) && (last == len(writes)-1 || isPut(lastWrite(writes[:last], w.address))) {
-		writes = slices.Delete(writes, last, last+1)
+	start := len(writes) // of the puts since the last delete
+	for start > 0 && writes[start-1].document != noRecord {
+		start--
+	}
+	puts := writes[start:]
+	last := lastWrite(puts, w.address)
+	if w.document != noRecord && last >= 0 && (last == len(puts)-1 || lastWrite(puts[:last], w.address) >= 0) {
+		writes = slices.Delete(writes, start+last, start+last+1)
 	}
 	return append(writes, w)
 }

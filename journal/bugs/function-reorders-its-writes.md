@@ -12,13 +12,13 @@ A function kept one write for each record: in Go at the place of the last, and i
 
 ## Fix
 
-A gateway's `Welcome` says whether the records are in a database. A function then sends every delete, and the first and the last put of each record since any delete, each in its own place. Of several puts in a row it sends the last. With embedded records nothing can tell the order, so a function still sends one write for each record.
+A gateway's `Welcome` says whether the records are in a database. A function then sends every delete, and the first and the last put of each record since the last delete of any record, each in its own place. Of several puts in a row it sends the last. With embedded records nothing can tell the order, so a function still sends one write for each record.
 
 To send every write would be exact. But a function that adds 200 lines, and updates a running total after each, would then exceed `max_calls`.
 
 ## What is left
 
-A put between a record's first and last is left out. A foreign key can still refuse a function that needs it, as one that moves a line, deletes its old order, and then changes the line again.
+A put between a record's first and last is left out, unless a delete follows it. A constraint can still refuse a function that needs that put, as one that frees a unique value, gives it to another record, and then changes the first again.
 
 ## Cost
 
@@ -28,5 +28,5 @@ A put between a record's first and last is left out. A foreign key can still ref
 
 ## Tests
 
-`orderOfWrites` in sdk/scenarios/records_test.go, which all three SDKs play. It fails in each if the gateway does not set the flag.
-The script is internal/lab/repro/scripts/clients/function_reorders_its_writes.py.
+`orderOfWrites` in sdk/scenarios/records_test.go, which all three SDKs play.
+The script is internal/lab/repro/scripts/clients/function_reorders_its_writes.py, which failed in each SDK before the fix.

@@ -45,6 +45,7 @@ var slow = []string{
 	"fresh-holds-undo-is-parked-as-late",
 	"full-standby-stops-every-commit",
 	"function-drops-a-delete-before-a-set",
+	"function-drops-a-put-before-a-delete",
 	"function-reorders-its-writes",
 	"give-up-in-bulk-strands-a-later-commit",
 	"go-schema-is-not-its-json",

@@ -36,9 +36,13 @@ export function needed(writes: Write[], inDatabase: boolean): Write[] {
   const kept = new Map(writes.entries());
   const puts = new Map<string, number[]>(); // the places of each record's kept puts since any delete
   for (const [place, write] of writes.entries()) {
+    if (write.document === null) {
+      puts.clear();
+      continue;
+    }
     const own = puts.get(resourceOf(write)) ?? [];
-    if (write.document !== null && (own.length > 1 || own[0] === place - 1)) kept.delete(own.pop()!);
-    puts.set(resourceOf(write), write.document === null ? [] : [...own, place]);
+    if (own.length > 1 || own[0] === place - 1) kept.delete(own.pop()!);
+    puts.set(resourceOf(write), [...own, place]);
   }
   return [...kept.values()];
 }

@@ -41,10 +41,10 @@ def needed(writes: Writes, in_database: bool) -> Writes:
     kept = dict(enumerate(writes))
     puts: dict[RecordId, list[int]] = {}  # the places of each record's kept puts since any delete
     for place, (record, document) in enumerate(writes):
-        own = puts.setdefault(record, [])
         if document is None:
-            own.clear()
+            puts.clear()
             continue
+        own = puts.setdefault(record, [])
         if len(own) > 1 or own == [place - 1]:
             del kept[own.pop()]
         own.append(place)
