@@ -64,11 +64,15 @@ func put[K comparable, V any](m *map[K]V, key K, value V) {
 	(*m)[key] = value
 }
 
+// maxExactWrites lets a loop that updates a running total stay within max_calls.
+const maxExactWrites = 32
+
 // withWrite adds a write, in place of those that it makes needless. In a database, a foreign key needs more than the last:
 //
 //	a function sets an order, and then its line     it updates the order     the line must not come before the order
 //
-// So there a put replaces only a put that comes right before it, or one that is not its record's first since any delete.
+// So there a put replaces only a put that comes right before it. Beyond maxExactWrites, it also replaces one that is not its
+// record's first since any delete.
 func withWrite(writes []write, w write, inDatabase bool) []write {
 	if !inDatabase {
 		return append(slices.DeleteFunc(writes, func(old write) bool { return old.address == w.address }), w)
@@ -79,7 +83,7 @@ func withWrite(writes []write, w write, inDatabase bool) []write {
 	}
 	puts := writes[start:]
 	last := lastWrite(puts, w.address)
-	if w.document != noRecord && last >= 0 && (last == len(puts)-1 || lastWrite(puts[:last], w.address) >= 0) {
+	if w.document != noRecord && last >= 0 && (last == len(puts)-1 || len(writes) >= maxExactWrites && lastWrite(puts[:last], w.address) >= 0) {
 		writes = slices.Delete(writes, start+last, start+last+1)
 	}
 	return append(writes, w)

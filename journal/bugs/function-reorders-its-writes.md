@@ -12,17 +12,17 @@ A function kept one write for each record: in Go at the place of the last, and i
 
 ## Fix
 
-A gateway's `Welcome` says whether the records are in a database. A function then sends every delete, and the first and the last put of each record since the last delete of any record, each in its own place. Of several puts in a row it sends the last. With embedded records nothing can tell the order, so a function still sends one write for each record.
+A gateway's `Welcome` says whether the records are in a database. A function then sends its writes in their order, and of several puts of one record in a row only the last. With embedded records nothing can tell the order, so a function still sends one write for each record.
 
-To send every write would be exact. But a function that adds 200 lines, and updates a running total after each, would then exceed `max_calls`.
+A function that adds 200 lines, and updates a running total after each, would then exceed `max_calls`. So after its first 32 writes, a put also replaces an earlier one that is not its record's first, unless a delete lies between them.
 
 ## What is left
 
-A put between a record's first and last is left out, unless a delete follows it. A constraint can still refuse a function that needs that put, as one that frees a unique value, gives it to another record, and then changes the first again.
+In a function with over 32 writes, a put between a record's first and last may be left out. A constraint can still refuse a function that needs that put, as one that frees a unique value, gives it to another record, and then changes the first again.
 
 ## Cost
 
-- In PostgreSQL, a record that is written again after another takes two calls, and a delete before a `set` takes one more. A large function can therefore newly exceed `max_calls`.
+- In PostgreSQL, a record that is written again after another takes another call, and a delete before a `set` takes one more. A large function can therefore newly exceed `max_calls`.
 - Constraints and triggers see the first put too, as they do outside a function. So a second put is now refused if a trigger has changed the record in between: see [sound-work-is-refused](sound-work-is-refused.md).
 - A worker that connected before a change of `runtime.records` goes by the old setting until it connects again.
 

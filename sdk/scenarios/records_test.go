@@ -161,10 +161,15 @@ func (r *recordsRig) orderOfWrites(url string) {
 	}
 	expect("head=1 line=1 head=2", setOrder("head", "1"), setOrder("line", "1"), setOrder("head", "2"))
 	expect("-head head=3", op{"delete", "head"}, setOrder("head", "3"))
-	expect("head=5 a=1 b=1 head=7",
+	expect("head=5 a=1 head=6 b=1 head=7",
 		setOrder("head", "4"), setOrder("head", "5"), setOrder("a", "1"), setOrder("head", "6"), setOrder("b", "1"), setOrder("head", "7"))
 	expect("line=2 new=1 line=3 -head line=4",
 		setOrder("line", "2"), setOrder("new", "1"), setOrder("line", "3"), op{"delete", "head"}, setOrder("line", "4"))
+	var lines []op // with a put of their total after each, they would exceed max_calls
+	for i := range 150 {
+		lines = append(lines, setOrder(fmt.Sprint("line/", i), "1"), setOrder("head", fmt.Sprint(i)))
+	}
+	r.commit(lines...)
 }
 
 func (r *recordsRig) limits() {

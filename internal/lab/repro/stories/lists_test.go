@@ -46,6 +46,7 @@ var slow = []string{
 	"full-standby-stops-every-commit",
 	"function-drops-a-delete-before-a-set",
 	"function-drops-a-put-before-a-delete",
+	"function-drops-a-put-before-a-unique-one",
 	"function-reorders-its-writes",
 	"give-up-in-bulk-strands-a-later-commit",
 	"go-schema-is-not-its-json",

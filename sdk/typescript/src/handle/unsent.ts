@@ -1,6 +1,8 @@
 // The record writes that a function keeps back until it returns.
 import type { Write } from "./documents.js";
 
+const maxExactWrites = 32; // so that a loop which updates a running total stays within max_calls
+
 const resourceOf = ({ collection, key }: Write): string => `${collection}/${key}`;
 
 export class Unsent {
@@ -29,7 +31,8 @@ export class Unsent {
  *
  *   a function sets a line, and then a new order     it moves the line there     that must not come before the order
  *
- * So there a put replaces only a put that comes right before it, or one that is not its record's first since any delete.
+ * So there a put replaces only a put that comes right before it. Beyond maxExactWrites, it also replaces one that is not its
+ * record's first since any delete.
  */
 export function needed(writes: Write[], inDatabase: boolean): Write[] {
   if (!inDatabase) return [...new Map(writes.map((write) => [resourceOf(write), write])).values()];
@@ -41,7 +44,7 @@ export function needed(writes: Write[], inDatabase: boolean): Write[] {
       continue;
     }
     const own = puts.get(resourceOf(write)) ?? [];
-    if (own.length > 1 || own[0] === place - 1) kept.delete(own.pop()!);
+    if (own.at(-1) === place - 1 || (own.length > 1 && place >= maxExactWrites)) kept.delete(own.pop()!);
     puts.set(resourceOf(write), [...own, place]);
   }
   return [...kept.values()];

@@ -5,6 +5,8 @@ from typing import Any
 
 from .._runs.run import RecordId
 
+MAX_EXACT_WRITES = 32  # so that a loop which updates a running total stays within max_calls
+
 Writes = list[tuple[RecordId, Any]]
 """Each has its record's JSON, or None to delete. The oldest comes first."""
 
@@ -33,8 +35,8 @@ def needed(writes: Writes, in_database: bool) -> Writes:
 
         a function sets a line, and then a new order     it moves the line there     that must not come before the order
 
-    So there a put replaces only a put that comes right before it, or one that is not its record's first since any
-    delete.
+    So there a put replaces only a put that comes right before it. Beyond `MAX_EXACT_WRITES`, it also replaces one
+    that is not its record's first since any delete.
     """
     if not in_database:
         return list(dict(writes).items())
@@ -45,7 +47,7 @@ def needed(writes: Writes, in_database: bool) -> Writes:
             puts.clear()
             continue
         own = puts.setdefault(record, [])
-        if len(own) > 1 or own == [place - 1]:
+        if own[-1:] == [place - 1] or (len(own) > 1 and place >= MAX_EXACT_WRITES):
             del kept[own.pop()]
         own.append(place)
     return list(kept.values())
