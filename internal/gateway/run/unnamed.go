@@ -89,9 +89,10 @@ func (t *Attempt) heldResources(c *Call) []string {
 		return c.Resources
 	}
 	var implied []string
-	own := t.tables[c.Tool]
-	own.Inserted = nil // or else each new order would wait for all that are open
 	for _, rival := range t.reversibleRivals(c) {
+		// An insert waits only for calls that could delete its row, or else each new order would wait for all that are open.
+		own := t.tables[c.Tool]
+		own.Inserted = slices.DeleteFunc(slices.Clone(own.Inserted), func(table string) bool { return !slices.Contains(t.tables[rival].Deleted, table) })
 		if own.MayChange(t.tables[rival]) || t.tables[rival].MayChange(own) {
 			implied = append(implied, rival.FirstSegments()...)
 		}
