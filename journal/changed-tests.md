@@ -446,6 +446,8 @@ A model that wrote none of these changes compared the texts, and ran nothing. It
 | d4190cd4, `TestAllThatAListedStandbyLacksIsNamedHoweverFarItLags` | Its text is the same, but it no longer runs under the race detector |
 | 803af31a, `TestSeedsWithPromises` | It got 40 more seeds after the first 40 had stopped reaching a refused second pass. All 80 must pass, which is stricter. But each path now has twice as many seeds in which to be reached |
 | 803af31a and cbf0290e, the scripts of `done-is-refused-for-a-restored-tick` and `join-hears-a-commit-that-was-taken-back` | They demand what they did, but are now in `slow`, so CI plays only their bugs' Go tests. The first has its tick 6 to 66 s after it begins, where it had 4 |
+| the simulator's `allowPreparing` | A new refusal failed `TestSeedsWithPromises`, so the simulated operator now follows it and lets the database prepare. Seeds, limits and checks are the same. But it goes by the refusal's words, so a needless one would pass, and the rest of such a seed has no database that cannot prepare |
+| `TestIsTotal`, for [new-key-fails-after-a-grouped-count](bugs/new-key-fails-after-a-grouped-count.md) | A count by one label, with a parameter, had to be no total, and must now be one. If that parameter is the key, the label is one row's value. No test has that case any more |
 
 ### Stricter
 
@@ -475,3 +477,7 @@ A model that wrote none of these changes compared the texts, and ran nothing. It
 | cbf0290e, `give_up_in_bulk_strands_a_later_commit.py` | It still tries the older commit first, and wants both aborted. The rest is now done by one command, and `TestAnEqualValueDoesNotLetAnOlderCommitBeTakenBackFirst` does it by id |
 | the mutant `worker-drops-an-approval` | It quotes the new line, and still lets a worker that starts drop an approval |
 | `TestFixed`, `TestAPutDoesNotReviveARowThatItsSnapshotHasSeen`, and the tests of a hidden cache, a bearer token, a drain and MCP's handle | A new signature, a shared helper or more cases. Each old expectation stands |
+| `flow_test.go`'s seals | They stop the clock by the gateway's own rule, and not by a copy of it. No script's output differs |
+| 045dcec5, `withAdd` | Its load could not take its own keys, which is now a reason not to be blind. No assertion differs |
+| `kept_read_ends_before_its_writes.py` | It follows a refusal only if that came before the call and names the setting. It then runs the story again, and wants the same end. Only its set-up may take longer |
+| `quoted_word_makes_a_trigger_lock_its_table.py` | It waits 60 s for the commit, and not 6. The other program's write stays open for all that time, so a lock on the table still fails it |

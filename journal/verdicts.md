@@ -7,17 +7,17 @@ Of 405 promises, 68 were broken, 317 held and 20 are not tried. A verdict is of 
 | promise | verdict | at | how it was tried |
 | --- | --- | --- | --- |
 | B1 | broken | e5696c85 | idle-trigger-stalls-booked-checks, blind-put-of-an-unloadable-key-is-parked, put-outgrows-max-answer. It was broken at 79299325: two-booked-checks-wait-for-each-other. It was broken at ae0300e5: scripts in record/; recover_commits_an_aborted_workflow.py, recovery_hides_a_databases_loss.py; purchase_waits_behind_a_writes_backlog, purchase_waits_behind_anothers_mail: the charge stands and the purchase is parked; final states matched the model in every load run |
-| B2 | broken | e5696c85 | retry-all-runs-an-aborted-commits-child, idle-trigger-stalls-booked-checks, join-hears-a-commit-that-was-taken-back. It was broken at 341ee262: generated-date-parks-a-read-back. It was broken at ae0300e5: scripts in record/; the same two scripts |
+| B2 | broken | e5696c85 | retry-all-runs-an-aborted-commits-child, idle-trigger-stalls-booked-checks, join-hears-a-commit-that-was-taken-back. It was broken at 341ee262: generated-date-parks-a-read-back. It was broken at ae0300e5: scripts in record/; the same two scripts. Attempts to break the later fixes found give-up-fails-another-commits-child |
 | B3 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; load with Go and TypeScript workers under kills, pauses, cuts and restarts: effects on one key arrived in epoch order, and none without a commit |
 | B4 | not tried |  | The host was short of CPU |
 | B5 | held | e5696c85 | A later workflow and its mail waited for an open one that had declared the record as its scope, and got the later epoch |
 | B6 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; load with Go and TypeScript workers under kills, pauses, cuts and restarts: no effect stood without a commit |
 | B7 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; load/stalls.py: a SIGSTOPped worker's scope was free in 3.0 s; runs with paused and killed workers drained |
-| B8 | broken | e5696c85 | rest-uses-up-a-readers-deadline; three slow workflows did commit beside eight quick ones on an embedded record, with no abort |
+| B8 | broken | e5696c85 | rest-uses-up-a-readers-deadline; three slow workflows did commit beside eight quick ones on an embedded record, with no abort. Attempts to break the later fixes found audit-lines-undo-each-others-workflows |
 | B9 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; load with Go and TypeScript workers under kills, pauses, cuts and restarts, with lost and late answers: each committed effect stood once |
 | B10 | broken | e5696c85 | join-hears-a-commit-that-was-taken-back, withheld-submission-is-not-found, taken-back-id-is-said-to-have-committed, give-up-in-bulk-strands-a-later-commit. It was broken at ae0300e5: recover_commits_an_aborted_workflow.py |
 | B11 | broken | e5696c85 | vercel-drops-a-tools-declared-repeat, reopening-by-sql-is-dropped, blind-put-of-an-unloadable-key-is-parked, put-outgrows-max-answer. It was broken at 79299325: store-backlog-starts-over-after-each-503. An earlier tester's checker found no violation in 1,631 workflows on two databases under kills, pauses and cuts. It was broken at 341ee262: mcp_ping_starves_its_call; Eight runs of random workflows on two databases, 37,000 in all, five of them under kills, pauses, cuts and failovers, replayed by a checker. It was broken at ae0300e5: scripts in record/; the two purchase_waits scripts: a committed purchase is parked though its venue is healthy; exactly once held in every load run |
-| B12 | broken | e5696c85 | join-hears-a-commit-that-was-taken-back, retry-all-runs-an-aborted-commits-child, taken-back-id-is-said-to-have-committed, give-up-in-bulk-strands-a-later-commit, undo-overwrites-a-statement-without-resources. It was broken at ae0300e5: sdk_refusal_disowns_a_booking.py: a booking stands after the abort, with nothing parked; recover_commits_an_aborted_workflow.py |
+| B12 | broken | e5696c85 | join-hears-a-commit-that-was-taken-back, retry-all-runs-an-aborted-commits-child, taken-back-id-is-said-to-have-committed, give-up-in-bulk-strands-a-later-commit, undo-overwrites-a-statement-without-resources. It was broken at ae0300e5: sdk_refusal_disowns_a_booking.py: a booking stands after the abort, with nothing parked; recover_commits_an_aborted_workflow.py. In a later build it held: after a recovery and a give-up, retry-all, resend and a retry of its mail sent nothing of the aborted commit |
 | B13 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; only as far as a record shows it: order of effects by epoch under load, and a scope in load/stalls.py |
 | B14 | broken | e5696c85 | subscription-escapes-the-guard, statement-overtakes-its-workflows-insert, kept-read-ends-before-its-writes, function-drops-a-delete-before-a-set, second-drain-misses-the-booking, undo-overwrites-a-statement-without-resources. It was broken at 79299325: put-trigger-overwrites-a-snapshots-read. It was broken at 341ee262: snapshot-guard-misses-a-cascade, another-tables-row-clears-a-snapshot, snapshot-put-revives-a-deleted-row, read-back-splits-a-row-from-itself. It was broken at ae0300e5: scripts in record/; late_copy_of_a_call_loses_an_update.py and mcp_repair_forgets_a_failed_read.py; it held under load/run.py |
 | B15 | held | ae0300e5 | load/stalls.py: SIGSTOP of a Python worker, freed in 3.0 s, once |
@@ -38,7 +38,7 @@ Of 405 promises, 68 were broken, 317 held and 20 are not tried. A verdict is of 
 | D9 | held | ae0300e5 | a record of 28,395 workflows under 224 faults; load/run.py: each mail had its own workflow's result; an MCP "Session not found" on a resumed stream was not taken for a refusal; mails that quote deciding calls, purchases and hosted calls got those results |
 | D10 | broken | ae0300e5 | restored_decider_lists_a_key_never_sent.py |
 | D10a | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
-| D11 | broken | 79299325 | store-backlog-starts-over-after-each-503 |
+| D11 | broken | 79299325 | store-backlog-starts-over-after-each-503. Attempts to break the later fixes found old-429-skips-a-sessions-ping |
 | D11a | broken | ae0300e5 | keyed_rate_misses_loads: twice a key's rate; rates with no key held in runs c and d |
 | D11b | held | ae0300e5 | run e: spells of 429 parked nothing; the slowing was not measured |
 | D11c | held | 79299325 | Its rules in internal/lab/outside had no violation in one run of 24 trials (seed 664322) |
@@ -166,7 +166,7 @@ Of 405 promises, 68 were broken, 317 held and 20 are not tried. A verdict is of 
 | N15 | held | 341ee262 | Python refused both writes |
 | N16 | held | 341ee262 | Python refused a record with a field's name in place of its alias |
 | N17 | held | e5696c85 | In Python a step returned a copy, recorded no error, and was refused after the start |
-| N18 | broken | e5696c85 | vercel-drops-a-tools-declared-repeat, reopening-by-sql-is-dropped. It was broken at 341ee262: patch_to_a_default_is_taken_for_a_repeat; 1 was 1.0, and reads and puts were made again |
+| N18 | broken | e5696c85 | vercel-drops-a-tools-declared-repeat, reopening-by-sql-is-dropped. It was broken at 341ee262: patch_to_a_default_is_taken_for_a_repeat; 1 was 1.0, and reads and puts were made again. In a later build it held: four respelled repeats of a call and open, shut, open went through the three Python adapters with a scripted model, and each repeat was made once |
 | N19 | held | e5696c85 | Four of the eight programs were run in Python, and did what the table says |
 | N20 | held | 341ee262 | Python ran a function that raised a retryable error five times |
 | N21 | held | e5696c85 | A new attempt's reversible call waited for a stuck undo, and followed it |
@@ -184,10 +184,10 @@ Of 405 promises, 68 were broken, 317 held and 20 are not tried. A verdict is of 
 | N33 | held | 341ee262 | 400 increments from four Python threads gave 400, through a proxy that cut every 0.15 s |
 | N34 | held | ae0300e5 | a local gateway was paused for 5 s: 40 workflows mailed once each, the slowest in 1.1 s |
 | N35 | held | 341ee262 | a workflow that slept for 7 s committed in its first attempt |
-| N36 | broken | 79299325 | overdue-workflows-exceed-their-slots |
+| N36 | broken | 79299325 | overdue-workflows-exceed-their-slots. Attempts to break the later fixes found after-commit-keeps-its-childs-slot |
 | N37 | held | 79299325 | A worker whose workflow's body was only ... submitted beside a real worker and all results came, and a configured tool's default of None did not reach the service |
 | N38 | held | 341ee262 | a sleeping coroutine was cancelled at its timeout, and a plain function failed after its sleep |
-| N39 | broken | e5696c85 | renamed-field-of-a-step-is-zero |
+| N39 | broken | e5696c85 | renamed-field-of-a-step-is-zero. Attempts to break the later fixes found providers-dict-fails-its-step |
 | N40 | held | 341ee262 | an unfrozen class, an append to a record's list and an update of a missing record each raised as stated |
 | N41 | held | 341ee262 | unset fields stayed unset in an argument, an input and a step's result, and an input could have the member id |
 | N42 | held | 341ee262 | the same arguments were a repeat, and others ID_REUSED |
@@ -195,7 +195,7 @@ Of 405 promises, 68 were broken, 317 held and 20 are not tried. A verdict is of 
 | N44 | held | ae0300e5 | TypeScript: an unhandled failed call aborted the attempt (only this clause) |
 | N45 | broken | ae0300e5 | typescript_append_alters_other_elements.py --result: a Date in a direct run's result; Map, Set, NaN, a class and undefined were refused |
 | N46 | not tried |  | Its tester did not reach it |
-| N47 | broken | e5696c85 | renamed-field-of-a-step-is-zero, go-schema-is-not-its-json. It was broken at ae0300e5: go_any_rounds_some_ids.py |
+| N47 | broken | e5696c85 | renamed-field-of-a-step-is-zero, go-schema-is-not-its-json. It was broken at ae0300e5: go_any_rounds_some_ids.py. Attempts to break the later fixes found go-enum-fails-its-schema |
 | N48 | broken | e5696c85 | go-schema-is-not-its-json |
 | N49 | held | 341ee262 | in three Python adapters a repair asked only the two turns after the changed read; no crash was tried |
 | N50 | held | 341ee262 | three Python adapters raised on calls or an answer that were cut short, and on an answer with no reason |
@@ -232,13 +232,13 @@ Of 405 promises, 68 were broken, 317 held and 20 are not tried. A verdict is of 
 | N81 | held | 79299325 | The file's index and a worker's both worked, and the file's approval = false beat the worker's approval |
 | N82 | held | 79299325 | A put with a wrong, null or off-by-one 64-bit expect was refused, and one that spelled the value otherwise wrote |
 | N83 | held | 79299325 | 100 records with nested lists were renamed beside 100 updates with nothing lost, and a conflicting record was listed and left |
-| N84 | broken | e5696c85 | function-reorders-its-writes, function-drops-a-delete-before-a-set |
+| N84 | broken | e5696c85 | function-reorders-its-writes, function-drops-a-delete-before-a-set. Attempts to break the later fixes found function-drops-a-put-before-a-delete and function-drops-a-put-before-a-unique-one, on a fix that had not landed |
 | N85 | held | e5696c85 | config apply refused a move of embedded records to PostgreSQL, the way back, and a move to another database by service and by URL |
 | N86 | held | e5696c85 | A search after a statement was INVALID, and a trigger's change of a later search or of a record that was then overwritten was refused; a search in the writing function itself committed without the trigger's row, as the protocol says |
 | N87 | held | 341ee262 | a key of 513 bytes, a value of 66,000 and a 257th call were refused, as was a snapshot of over 4 MiB |
 | N88 | held | 79299325 | Five workflows read, thought and overwrote one queued record, and the step ran five times |
 | N89 | held | ae0300e5 | a record of 28,395 workflows under 224 faults |
-| N90 | broken | e5696c85 | write-before-a-snapshot-fails |
+| N90 | broken | e5696c85 | write-before-a-snapshot-fails. Attempts to break the later fixes found cast-hides-a-functions-overwrite, upsert-trigger-overwrites-a-snapshots-read |
 | N91 | broken | e5696c85 | snapshot-tool-misses-its-workflows-insert |
 | N92 | held | 341ee262 | 20 slow snapshots had 8 open transactions, with 16 connections |
 | N93 | held | 341ee262 | Retry ran the function again, a refusal reached the workflow, and a refused undo was parked |
@@ -247,7 +247,7 @@ Of 405 promises, 68 were broken, 317 held and 20 are not tried. A verdict is of 
 | N96 | broken | ae0300e5 | sdk_refusal_disowns_a_booking.py: the workflow aborts on a refusal that the function never gave |
 | N97 | held | e5696c85 | A keyed function that raised three times aborted its workflow, was run again under its key until it returned, and was undone; the half hour was not waited for |
 | N98 | held | 341ee262 | reads saw all of eight slow held calls that had just committed |
-| N99 | broken | e5696c85 | statement-overtakes-its-workflows-insert |
+| N99 | broken | e5696c85 | statement-overtakes-its-workflows-insert. Attempts to break the later fixes found audit-line-fails-a-reversible-statement |
 | N100 | held | 79299325 | A second worker changed code, description, repeat, undo_leaves_trace and may_refuse beside an open workflow, version 2 ran beside them, and a changed timeout was refused |
 | N101 | held | 341ee262 | config functions listed the declarations, and forget refused one that was offered |
 | N102 | held | 341ee262 | stop returned after a running held call had finished |
@@ -255,7 +255,7 @@ Of 405 promises, 68 were broken, 317 held and 20 are not tried. A verdict is of 
 | N104 | held | 341ee262 | NOT_FOUND for an unknown name, and ID_REUSED for another name |
 | N105 | held | 79299325 | A submitted workflow's result was read by id from another App through another gateway, and over HTTP |
 | N106 | held | 79299325 | status with a wait of 30 s returned 0.2 s after the start of a workflow that paused; parking and ending were not timed |
-| N107 | broken | e5696c85 | renamed-field-of-a-step-is-zero |
+| N107 | broken | e5696c85 | renamed-field-of-a-step-is-zero. Attempts to break the later fixes found moved-field-of-a-step-is-zero |
 | N108 | held | 79299325 | A paused workflow freed a worker's only slot, and asked again when its question had changed |
 | N109 | held | e5696c85 | A paused workflow's call stood until a rival needed its resource, and was then undone and made again after the answer; the day was not waited for |
 | N110 | held | 79299325 | A workflow that always raised was tried at 0, 1, 11 and 111 s, was undone four times, and result raised ParkedError |
