@@ -448,6 +448,7 @@ A model that wrote none of these changes compared the texts, and ran nothing. It
 | 803af31a and cbf0290e, the scripts of `done-is-refused-for-a-restored-tick` and `join-hears-a-commit-that-was-taken-back` | They demand what they did, but are now in `slow`, so CI plays only their bugs' Go tests. The first has its tick 6 to 66 s after it begins, where it had 4 |
 | the simulator's `allowPreparing` | A new refusal failed `TestSeedsWithPromises`, so the simulated operator now follows it and lets the database prepare. Seeds, limits and checks are the same. But it goes by the refusal's words, so a needless one would pass, and the rest of such a seed has no database that cannot prepare |
 | `TestIsTotal`, for [new-key-fails-after-a-grouped-count](bugs/new-key-fails-after-a-grouped-count.md) | A count by one label, with a parameter, had to be no total, and must now be one. If that parameter is the key, the label is one row's value. No test has that case any more |
+| `anAgentOutlivesItsWorker` | With only the kill's lost lease it demands what it did. Each further one now allows one more refund and charge, and nothing asks why that lease was lost. Exactly one charge must still stand |
 
 ### Stricter
 

@@ -2,7 +2,7 @@
 
 [The README](../README.md#known-issues) lists the open bugs that have a test. These still need one, or the proof that they cannot happen. Models found them all.
 
-A fix whose entry records no attempt to break it has had none. That is so of most of the latest.
+A fix whose entry records no attempt to break it has had none.
 
 ## On a host that is short of CPU
 
@@ -12,9 +12,8 @@ A fix whose entry records no attempt to break it has had none. That is so of mos
 | the trials `chaos` and `homes` | At e5696c85, with the seed 904417 on a host that withheld 40% of its CPU, they broke no rule of safety. But they drained only after 236 and 303 s, where the limit is 150, and nothing accounted for 563 and 531 deadlines. Neither has been run since |
 | [two-databases-meets-deadlines](bugs/unnamed-rows-convoy.md) | Nothing accounted for 57 deadlines among the 16,752 workflows of the trial `two_databases` |
 | result-collector-thrashes, sick-gateway-unexplained-stall | Starved nodes waste work, or stall |
-| a row that another program keeps updating | At e5696c85, workflows that read it took up to 263 s. With no fault, 3 of 91 met their deadlines, and at least two of those were waiting for the rest of the unnamed rows |
+| a row that another program keeps updating | At e5696c85, workflows that read it took up to 263 s. With no fault, 3 of 91 met their deadlines. Two of those were waiting for a rest, which [no longer uses up a default deadline](bugs/rest-uses-up-a-readers-deadline.md). The load has not been run again |
 | D29b | Two searching workflows that slept outside a step held up writers for 40 of 140 s |
-| `retry_for` | At 79299325, with 16 s, parking took 27 to 30 s |
 
 ## Seen from outside, and not traced
 
@@ -30,16 +29,21 @@ Models that tested e5696c85 saw these, most of them once, and had no time for a 
 | a service's name that was dropped under 0.2.0 | If it is given to an empty database after the upgrade, that is barred for "lost" commits. It was not compared with a cluster that began at level 5 |
 | a rule on a held table | With `DO ALSO UPDATE`, every promise fails with "WITH cannot be used in a query that is rewritten by rules", though `tools check` finds no mistake |
 | N160 | A purchase whose answers are lost until its hold expires should be parked. While its venue granted new holds, it was sent again under each, and was not parked in 90 s |
+| a Python step's result, in a later build | A workflow was parked whose step returned a model with bytes, a set and a `Decimal` in an `Any` |
 | an MCP service that answers 307 | It is reported as "the connection was lost, or spoke another protocol" |
 
 ## Found by reading, or left by a fix
 
 | where | what is reported |
 | --- | --- |
+| [an insert without resources](unnamed-statements.md#what-is-left) | It does not wait for an open reversible call that only updates. If that call's undo matches the new row, it overwrites it |
+| [new-key-fails-after-a-grouped-count](bugs/new-key-fails-after-a-grouped-count.md) | A count by one label is taken for a total even if its parameter is the key. So a put may revive a deleted row that a snapshot has seen only in that way |
 | a recovery | A read-only commit in a survivor's tail gets no notice if it has only searched where an unconfirmed commit deleted a record |
 | [renamed-field-of-a-step-is-zero](bugs/renamed-field-of-a-step-is-zero.md) | A TypeScript step has no schema for its result, so new code gets the old shape |
 | [abort-misses-a-submission](bugs/abort-misses-a-submission.md) | `sluice abort` cannot reach an attempt that is run directly and of which the log has not heard. It fails, and says that the attempt can still commit |
 | [overdue-workflows-exceed-their-slots](bugs/overdue-workflows-exceed-their-slots.md) | A Go or TypeScript function that ignores its cancellation still frees its slot |
+| [function-reorders-its-writes](bugs/function-reorders-its-writes.md) | In a function with over 32 writes, a constraint can refuse the commit for want of a put that was left out |
+| [go-schema-is-not-its-json](bugs/go-schema-is-not-its-json.md) | A call with a nil embedded pointer still fails its schema |
 
 [The verdicts](verdicts.md) say which promises have not been tried, and why.
 
@@ -53,7 +57,7 @@ Models that tested e5696c85 saw these, most of them once, and had no time for a 
 | the trial `survivor` | PostgreSQL, deciders, blind writes, hosted functions and ids that run twice |
 | the outside check's cases | Faults, and the Go and TypeScript SDKs |
 | the outside check's probes | A newcomer that dies in a move to a new address |
-| the simulator | Two promoted standbys, and a second database beside an old primary. No fresh seed gates a merge. Second readers found two checks weaker: consent, and claims after a lost attempt. A change of a read's terms still excuses a stopped replay |
+| the simulator | Two promoted standbys, and a second database beside an old primary. No fresh seed gates a merge. Second readers found two checks weaker: consent, and claims after a lost attempt. A change of a read's terms still excuses a stopped replay, and its operator follows a refusal that names `max_prepared_transactions` without asking whether that was due |
 | the tests of idle attempts and heartbeats | A real lack of CPU |
 | `TestASlowLaneNamesTheOldSnapshot` | A lane that folds |
 | B4, and admission's first wave | The first has no rule, and the second a bound of 150 ms where it had 100 |

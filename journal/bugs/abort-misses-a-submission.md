@@ -13,3 +13,5 @@
 **Tests.** `abort_misses_a_submission.py` fails without the fix. `TestCommands` has the two answers.
 
 **Cost.** None. A second abort of a submission that has failed now succeeds, as a second cancellation does.
+
+**The attempt to break it,** by a model that had not written it. Aborted a delayed submission, a running one with only a held call, a committed one, an unknown id and a child parked by a recovery. Each answer was right, and no aborted one sent its mail.

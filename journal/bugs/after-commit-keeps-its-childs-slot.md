@@ -21,3 +21,5 @@ Hooks and losing branches do not count towards `workflow_slots`, as in 0.3.0.
 ## Tests
 
 The script is internal/lab/repro/scripts/clients/after_commit_keeps_its_childs_slot.py.
+
+**The attempt to break it,** by a model that had not written it. I read the change, and its script and the first bug's script pass. I tried nothing new.

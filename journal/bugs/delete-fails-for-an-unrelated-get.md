@@ -26,3 +26,5 @@ One rehearsal for each such delete and changed row, only where the delete used t
 ## Tests
 
 `TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, and the script `delete_fails_for_an_unrelated_get.py`.
+
+**The attempt to break it,** by a model that had not written it. Read the change, and ran only a get and a cascading delete after a snapshot of another table, which committed.

@@ -33,3 +33,5 @@ A write that is made again draws its sequences again. Where no key is known and 
 Each statement, and each table with triggers, is described every 5 s. A trigger that only inserts costs nothing else.
 
 **A wrong guess.** The first try broke a test of an audit trigger's cost, and that was taken for the price of the proofs. It came from describing a table's inserts apart from its updates.
+
+**The attempt to break it,** by a model that had not written it. Ran triggers, functions, a view, a MERGE and partitions beside another program's commits, and all gave the results of e5696c85. A trigger with the string 'create' in its body locked its table, and waited for another row's writer.

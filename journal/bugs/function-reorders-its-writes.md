@@ -30,3 +30,5 @@ In a function with over 32 writes, a put between a record's first and last may b
 
 `orderOfWrites` in sdk/scenarios/records_test.go, which all three SDKs play.
 The script is internal/lab/repro/scripts/clients/function_reorders_its_writes.py, which failed in each SDK before the fix.
+
+**The attempt to break it,** by a model that had not written it. In Python, leaving out a record's middle put broke two programs that had worked: [function-drops-a-put-before-a-delete](function-drops-a-put-before-a-delete.md) and [function-drops-a-put-before-a-unique-one](function-drops-a-put-before-a-unique-one.md). The second still failed after the fix of the first.

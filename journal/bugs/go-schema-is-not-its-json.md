@@ -28,3 +28,5 @@ A function with one of the mended types has a new schema, so its old workers mus
 
 `TestAFunctionTakesTheJSONOfItsOwnInput` in client, which failed before the fix. `TestASchemaThatWasRightIsAsRelease030DeclaredIt` compares the text with the library's.
 The script is internal/lab/repro/scripts/clients/go_schema_is_not_its_json.py.
+
+**The attempt to break it,** by a model that had not written it. An enum whose MarshalJSON refuses zero still failed its schema: [go-enum-fails-its-schema](go-enum-fails-its-schema.md). The rest was only read.

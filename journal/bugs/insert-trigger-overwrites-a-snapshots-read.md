@@ -21,3 +21,5 @@ An insert whose trigger sets a column of a changed list fails, until the run rea
 ## Tests
 
 `TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, and the script `insert_trigger_overwrites_a_snapshots_read.py`.
+
+**The attempt to break it,** by a model that had not written it. Ran inserts with several kinds of trigger after a snapshot, on this build and on e5696c85. A BEFORE INSERT trigger that upserts still lost an update, and two sound inserts that had committed now failed (a reversible one with no rival, and one whose trigger adds and notes in one UPDATE).

@@ -21,3 +21,5 @@ The two payments abort. They are not both made, since unequal values do not prov
 ## Test
 
 The script internal/lab/repro/scripts/clients/masked_argument_drops_a_payment.py, which failed before the fix.
+
+**The attempt to break it,** by a model that had not written it. Four respelled repeats, and open, shut, open, gave the same results as at e5696c85 in all three Python adapters.

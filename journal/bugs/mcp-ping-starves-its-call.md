@@ -20,3 +20,5 @@ If the server restarts just after that 429, and answers 500 to forgotten session
 ## Tests
 
 The script `connectors/mcp_ping_starves_its_call.py`. The handshake's rule has no test.
+
+**The attempt to break it,** by a model that had not written it. After a read's 429s and a restart of the server, another workflow's effect skipped its ping and was parked: [old-429-skips-a-sessions-ping](old-429-skips-a-sessions-ping.md). Both bugs' scripts pass after that was fixed.

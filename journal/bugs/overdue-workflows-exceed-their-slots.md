@@ -26,3 +26,5 @@ Go and TypeScript are unchanged. They signal the function at its deadline, but b
 ## Tests
 
 `test_a_function_that_outlives_its_grant_keeps_its_slot` in sdk/python/tests/test_durable.py, and the script internal/lab/repro/scripts/clients/overdue_workflows_exceed_their_slots.py.
+
+**The attempt to break it,** by a model that had not written it. A full worker recovered from a pause of 7 s, and overdue coroutines freed their slots. A hook that waited for a child hung the worker, and a losing branch kept its slot: [after-commit-keeps-its-childs-slot](after-commit-keeps-its-childs-slot.md).

@@ -15,3 +15,5 @@ LangChain's adapter now also keeps the text of such a float, so that it is not r
 
 **Tests.** `test_a_model_whose_client_keeps_no_text_is_asked_for_a_long_amount_as_a_string` in sdk/python/tests/test_agent_values.py, and the script `clients/providers_client_rounds_an_amount.py`.
 The script's model now writes a string when it is told to. Before, it made its one call and ignored the answer, so that no adapter could have passed. It still demands every digit.
+
+**The attempt to break it,** by a model that had not written it. Amounts of 17 digits through OpenAI's client, alone and in parallel calls, were not refused and kept their digits in all three Python adapters.

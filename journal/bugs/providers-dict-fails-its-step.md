@@ -17,3 +17,5 @@ The dict is recorded as it came, with a digest of the paths that its type drops.
 ## Tests
 
 The script is internal/lab/repro/scripts/clients/providers_dict_fails_its_step.py, which failed before the fix.
+
+**The attempt to break it,** by a model that had not written it. Results with a Decimal, odd floats, a computed field, a union and None were each reused after a pause. A dict with an extra member for a dataclass fails, as it did before; one model with bytes, a set and a Decimal in an Any was parked, and I did not trace why.

@@ -25,3 +25,5 @@ A put on a table whose trigger uses `EXECUTE` now needs the snapshot's reads unc
 ## Tests
 
 `TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, and the script `put_trigger_overwrites_a_snapshots_read.py`.
+
+**The attempt to break it,** by a model that had not written it. Read the change, and ran a put of a new key after a grouped count. That now failed with a rival, though it had committed at e5696c85.

@@ -31,3 +31,5 @@ A release that removes a field pays for the step once more, as does a record of 
 
 `TestAStepRunsAgainIfItsTypeWouldDropAPartOfItsRecord` in client, and `test_renamed_field_of_a_step_is_zero` in sdk/python/tests/test_steps.py. Both failed before the fix.
 The script is internal/lab/repro/scripts/clients/renamed_field_of_a_step_is_zero.py.
+
+**The attempt to break it,** by a model that had not written it. Unchanged Python steps that return a provider's dict failed or were never reused ([providers-dict-fails-its-step](providers-dict-fails-its-step.md)). A field that had moved into a nested model was still 0 ([moved-field-of-a-step-is-zero](moved-field-of-a-step-is-zero.md)). Go was only read.

@@ -12,3 +12,5 @@ The commit's parked effects had the same gap, by reading. Their `retry` is now r
 **Test.** `TestWhatAnUnconfirmedCommitHasSubmittedRunsOnlyIfItStands`, `TestWhatAnUnconfirmedCommitOwesIsSentOnlyIfItStands`, and the script of this name.
 
 **Cost.** An operator must resolve the notice before the commit's effects and children.
+
+**The attempt to break it,** by a model that had not written it. Tried retry, retry-all, resend, a signal and abort on a withheld commit's children and mail, before and after give-up, and retry-all after done. Nothing ran early, but a give-up failed a child whose id a later commit had also submitted.

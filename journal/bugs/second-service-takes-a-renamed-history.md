@@ -15,3 +15,5 @@ After a rename, a second service was added with the same `url` and a name that s
 **Tests.** `TestAHistoryFollowsItsDatabase`, and the script `databases/second_service_takes_a_renamed_history.py`.
 
 **Cost.** One file cannot both rename a database and split it into two services. The log keeps the names of a dropped service's routes.
+
+**The attempt to break it,** by a model that had not written it. Applied eleven ordinary changes of two services on one database (merges, renames, new urls, and their rollbacks), with commits after each. None was refused. No restore was tried.

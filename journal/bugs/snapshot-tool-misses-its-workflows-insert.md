@@ -9,3 +9,5 @@ A workflow added a shipment with a statement that had no `resources`. A tool wit
 **Fix.** [A statement without resources touches its tables](../unnamed-statements.md), which also has the cost.
 
 **Test.** `TestAStatementWithoutResourcesComesBeforeOnlyTheCallsOnItsTables`. The script `snapshot_tool_misses_its_workflows_insert.py`.
+
+**The attempt to break it,** by a model that had not written it. A snapshot tool on another table, after an insert without resources, still worked. Nothing else was tried.

@@ -9,3 +9,5 @@ A workflow inserted an order with a statement that had no `resources`, and marke
 **Fix.** [A statement without resources touches its tables](../unnamed-statements.md), which also has the cost.
 
 **Test.** `TestAStatementWithoutResourcesComesBeforeOnlyTheCallsOnItsTables`. The script `statement_overtakes_its_workflows_insert.py`.
+
+**The attempt to break it,** by a model that had not written it. An audit line followed by a reversible statement whose trigger also only inserts there now failed, with no rival.

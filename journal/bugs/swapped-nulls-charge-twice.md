@@ -38,3 +38,5 @@ The script is internal/lab/repro/scripts/clients/swapped_nulls_charge_twice.py.
 ## The attempt to break it
 
 By a model that had not written it. Tried pairs of calls with long decimals, other scales, secrets, excluded fields, sets and serializers in the three Python adapters. A serializer that masks a field makes two different payments one: [masked-argument-drops-a-payment](masked-argument-drops-a-payment.md).
+
+**Another attempt to break it,** by a model that had not written it. A repeat that spelled out a null default was made once in all three Python adapters, as at e5696c85. TypeScript and MCP were only read.

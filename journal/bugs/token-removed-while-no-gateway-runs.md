@@ -11,3 +11,5 @@
 **Tests.** `TestATokenThatIsRemovedWhileNoGatewayRunsEndsItsWorkflows`, and `TestAGatewayWithAnotherFileEndsNoWorkflow` for its neighbour.
 
 **Cost.** Up to 64 bytes for each token. A file that comes back in another place counts as another: [token-removed-as-its-file-moves](token-removed-as-its-file-moves.md).
+
+**The attempt to break it,** by a model that had not written it. Removed a token while all gateways were down. Its workflow was aborted and refunded, one that had moved to a new token stayed open, and a restart with the same file aborted nothing.

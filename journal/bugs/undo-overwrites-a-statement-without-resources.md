@@ -9,3 +9,5 @@ A workflow marked an order as paid, reversibly. Another cancelled it with a buff
 **Fix.** [A statement without resources touches its tables](../unnamed-statements.md), which also has the cost.
 
 **Test.** The script `undo_overwrites_a_statement_without_resources.py`.
+
+**The attempt to break it,** by a model that had not written it. Ran inserts without resources beside reversible statements, on both builds. Workflows that shared only an audit table were undone and committed one at a time, and an insert of one order failed the mail of another.

@@ -21,3 +21,5 @@ None measured.
 ## Tests
 
 `TestFixed`, `TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, and the script `upsert_fails_for_another_rows_change.py`.
+
+**The attempt to break it,** by a model that had not written it. Gave a function a time that it casts to its row's date. The write was taken for another row's and lost an update, which e5696c85 had refused.

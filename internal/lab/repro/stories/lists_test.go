@@ -5,6 +5,7 @@ package stories
 // racy has the bugs that depend on timing, so that their scripts may pass while they are open.
 var racy = []string{
 	"bought-seat-is-parked-as-refused",
+	"branches-swap-a-pure-steps-results",
 	"one-401-spends-the-token-quota",
 	"purchase-waits-behind-its-own-writes",
 	"refusal-after-a-credit-collapses",
