@@ -6,6 +6,6 @@
 
 **Cause.** `_tx/steps.py` counts a pure step's occurrences over the whole run. Go and TypeScript count them for each branch.
 
-**Fix.** One was begun, in which each function keeps its own steps' results. It was not ready in time, and is not in the code.
+**Fix.** In one attempt, each function kept its own steps' results. That passed its own test, but was never tried with agents, so it was not kept.
 
 **Test.** The script `branches_swap_a_pure_steps_results.py` is expected to fail. It depends on timing, so it may also pass.
