@@ -1,5 +1,5 @@
 # `make test` is all that CI runs.
-.PHONY: build test quick same-traces soak test-full-load test-slow-stories outside prerequisites postgres chromium spin shellcheck
+.PHONY: build compile-releases test quick same-traces soak test-full-load test-slow-stories outside prerequisites postgres chromium spin shellcheck
 .PHONY: lint lint-go lint-shell generate generated vulnerabilities peers mutants fuzz fuzz-fixed
 
 install = GOBIN=$(CURDIR)/bin go install
@@ -16,6 +16,13 @@ test:
 # One stage. For example, make test-repro ARGS="-v -run ClockStep"
 test-%:
 	@go run ./internal/lab/ci $* $(ARGS)
+
+# Fills Go's cache for the scripts that build an earlier release, so that compiling does not use up their time.
+compile-releases:
+	for release in 7b7186fe ae0300e5; do \
+		source=$$(mktemp -d); git archive $$release | tar -x -C $$source && go -C $$source build -trimpath -buildvcs=false ./cmd/sluice; \
+		status=$$?; rm -rf $$source; [ $$status = 0 ] || exit $$status; \
+	done
 
 # Judges a change to the protocol within a minute, and needs only Go.
 quick:

@@ -194,3 +194,11 @@ The replay alone then outlasts the minute that the tests give one request. `slui
 `recalled_verdicts_crash.py` must get 200 commits into a lane whose database is locked. A lane takes nobody once it has been silent for `repair_queue`, so the script had 3 s for that, and on a quarter of a core only 33 to 49 got in.
 Our first guess was its wait, which counted open workflows. That was wrong too, but mending it changed nothing. The script now sets `repair_queue` to a minute, and waits until all 200 wait for a verdict.
 On a quarter of a core its set-up failed in 8 of 8 runs before, and in 1 of 12 after, for a reason that we did not find. With the fix of [its bug](bugs/verdicts-too-large.md) taken out, it still shows the panic.
+
+## Four failures beside other work
+
+They came in one run of CI, while other work kept the load average near 200. **The tests were wrong.**
+
+Three scripts build an earlier release, and with a cold cache that took all of their 175 s. CI now compiles both releases in a stage of its own, before those scripts. Their limit is unchanged.
+
+`TestTypeScriptVercelAI/kills` had a charge and a refund too many, as [foreseen](#an-extra-retraction) for a lease that is lost after the charge. It now allows one such pair for each lease that the cluster says was lost. With only the kill's, it demands what it did.

@@ -163,7 +163,9 @@ func anAgentOutlivesItsWorker(a *agency) {
 	must(a.t, err)
 	equal(a.t, "the starts, of which each but the first follows a lost lease", status.Starts, 1+status.Lost)
 	resumed.says("Done.", "stop")
-	a.returns("Done.", "charge()", "refund()", "charge()")
+	// The kill undoes one charge, and any other lost lease at most one more.
+	undone := min(max(1, len(a.shop.Effects(a.order))/2), max(1, int(status.Lost)))
+	a.returns("Done.", append([]string{"charge()"}, slices.Repeat([]string{"refund()", "charge()"}, undone)...)...)
 	a.awaitEvents("note", "notify", "saved: Done.")
 	a.hasStreamed(strings.Repeat("<retracted>", max(1, int(status.Lost))) + "Done.")
 }

@@ -33,11 +33,12 @@ var stages = []stage{
 	{name: "install-node", cores: 2, command: "make -s -j2 typescript mcp-node examples/memory/node_modules"},
 	{name: "install-system", cores: 1, command: "make -s postgres chromium spin shellcheck"},
 	{name: "build", cores: 4, command: "make -s build"},
+	{name: "build-old", cores: 4, command: "make -s compile-releases"},
 	{name: "build-race", cores: 8, command: "go list -race " + tags + " -export -test -deps ./... > /dev/null"},
 
 	{name: "sdk", needs: installed, cores: 3, shards: 6, long: "TestPythonSuite", packages: "sdk/.*"},
 	{name: "node", needs: installed, cores: 3, shards: 4, packages: "internal/node"},
-	{name: "stories", needs: installed, cores: 4, shards: 3, parallel: 5, packages: "internal/lab/repro/stories"},
+	{name: "stories", needs: append([]string{"build-old"}, installed...), cores: 4, shards: 3, parallel: 5, packages: "internal/lab/repro/stories"},
 	{name: "fuzz", cores: 3, command: "make -s fuzz-fixed"},
 	{name: "lint-go", cores: 4, command: "make -s -k lint-go vulnerabilities"},
 	{name: "sim", cores: 4, packages: "internal/lab/sim|internal/txn", instrument: checkptr},
