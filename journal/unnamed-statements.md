@@ -24,9 +24,9 @@ A bufferable SQL statement need not have `resources`, since its lane orders it w
 A model that had not written it found that inserts paid for the rule. Twenty workflows that each took their own seat, and then inserted into an audit table that the seats' trigger fills too, committed one at a time, and 19 were undone first.
 A new order waited for any open payment, and failed another order's mail after a snapshot. So two inserts now share nothing, a seal gets no resources for an insert, and a trigger with `EXECUTE` is taken to keep a history.
 `TestAnInsertWithoutResourcesIsApartFromOtherInserts` has those.
-That went too far: an undo that deletes all of a cart's lines erased a rival's committed insert. So an insert does wait for the tools that delete from its table, as `undo_erases_a_rivals_insert.py` shows.
+That went too far: an undo that deletes all of a cart's lines erased a rival's committed insert. So an insert [does wait](bugs/undo-erases-a-rivals-insert.md) for the tools that delete from its table, or update it other than by key.
 
 ## What is left
 
-- An insert without resources does not wait for an open reversible call that only updates. If that call's undo matches the new row, it overwrites it.
+- An insert without resources does not wait for an open reversible call that only updates by key. If that is the new row's key, [its undo overwrites the row](bugs/undo-overwrites-a-rivals-new-key.md).
 - A reversible statement with `resources = []` is still isolated from no other workflow, as the manual says.

@@ -4,7 +4,7 @@
 
 **Cause.** The insert got all the resources of a reversible tool whose trigger fills that table too.
 
-**Fix.** A seal gets no resources for an insert.
+**Fix.** A seal gets no resources for an insert, [unless the tool may change a new row](undo-erases-a-rivals-insert.md).
 
 **Test.** The script `audit_lines_undo_each_others_workflows.py`.
 

@@ -8,7 +8,8 @@ type Tables struct {
 	Known bool
 	// These have no schemas. A table that the tool only inserts into is not among those that it uses.
 	Used, Changed, Inserted []string
-	Deleted                 []string // those among Changed from which it deletes
+	// Swept are those among Changed from which it deletes, or whose rows it does not pick by their whole key.
+	Swept []string
 }
 
 // MayChange reports whether one tool may write a table that another uses.

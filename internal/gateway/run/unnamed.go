@@ -90,10 +90,10 @@ func (t *Attempt) heldResources(c *Call) []string {
 	}
 	var implied []string
 	for _, rival := range t.reversibleRivals(c) {
-		// An insert waits only for calls that could delete its row, or else each new order would wait for all that are open.
-		own := t.tables[c.Tool]
-		own.Inserted = slices.DeleteFunc(slices.Clone(own.Inserted), func(table string) bool { return !slices.Contains(t.tables[rival].Deleted, table) })
-		if own.MayChange(t.tables[rival]) || t.tables[rival].MayChange(own) {
+		// An insert waits only for calls that sweep its table, or else each new order would wait for all that are open.
+		own, theirs := t.tables[c.Tool], t.tables[rival]
+		own.Inserted = slices.DeleteFunc(slices.Clone(own.Inserted), func(table string) bool { return theirs.Known && !slices.Contains(theirs.Swept, table) })
+		if own.MayChange(theirs) || theirs.MayChange(own) {
 			implied = append(implied, rival.FirstSegments()...)
 		}
 	}

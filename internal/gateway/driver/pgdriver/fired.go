@@ -95,6 +95,11 @@ func (w write) amends(first write) bool {
 	})
 }
 
+// fixesKey reports whether a write's arguments give the whole key of its rows.
+func (w write) fixesKey() bool {
+	return len(w.table.Key) > 0 && !slices.ContainsFunc(w.table.Key, func(column string) bool { return len(w.fixed[column]) == 0 })
+}
+
 // setBeforeWrites tells which columns of a new row a table's BEFORE triggers may set.
 func (s *sources) setBeforeWrites(r *relation) func(column string) bool {
 	var assigned []string

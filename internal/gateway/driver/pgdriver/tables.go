@@ -38,8 +38,8 @@ func (s *sources) tablesOf(statements []string) *driver.Tables {
 				tables.Known = tables.Known && w.cause != driver.Direct
 			case w.Verb == sqltext.Insert:
 				tables.Inserted = append(tables.Inserted, w.table.Root)
-			case w.Verb == sqltext.Delete:
-				tables.Deleted = append(tables.Deleted, w.table.Root)
+			case w.Verb == sqltext.Delete || !w.fixesKey():
+				tables.Swept = append(tables.Swept, w.table.Root)
 				fallthrough
 			default:
 				tables.Changed = append(tables.Changed, w.table.Root)
