@@ -1,6 +1,6 @@
 # The closing runs
 
-The latest runs are [in the last section](#the-final-code-of-level-4). Those above [level 4](#level-4-on-two-databases-and-under-faults) are from before 0.2.0.
+The latest runs are [in the last section](#level-5-in-turn-with-030). Those above [level 4](#level-4-on-two-databases-and-under-faults) are from before 0.2.0.
 
 **Conclusion of those earlier runs.** No run had a violation, an effect in doubt or a failed workflow. Tidewater's CPU is 0.81 to 0.86 of 70e1150's, on a host whose crowding flatters that ratio.
 **One 32-core machine did not hold `growth.toml` at `--scale 0.25`**, and nor did 70e1150 on it. `postgres.toml` had a p99 of 2.7 s, whose cause is not known.
@@ -256,3 +256,19 @@ We began a run of `real-faults` without those rules, and stopped it at once when
 | 2583029816 | 2, 3 | 77.8, 79.7 | 172, 189 | 115, 118 | 258, 294 | 3.58, 3.63 | 1.29, 1.30 |
 
 In each pair the run with more host wait was the slower. No host was as crowded as in the collapses, so these runs do not compare the two under overload.
+
+## Level 5, in turn with 0.3.0
+
+ae0300e5 and 66987e21 took turns on a 32-core EPYC VM that ran nothing else, with `--for 60s` and fresh seeds. The round's last fixes came later, and were not timed.
+Every run is here. None had a violation, an effect in doubt, or a failed or lost workflow. Each cell is ae0300e5, then 66987e21. A host wait covers a run of `tidewater` and the run of `real-day` after it.
+
+| workload | seeds | p50 | p99 | p99.9 | `ship`'s p99 | runtime CPU | host wait |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `tidewater` | 3866220912, 2006986467 | 14.6, 15.4 | 27.6, 35.8 | 474; 1,024 | 23.9, 25.3 | 2.48, 2.70 | 56, 75 |
+| | 1112800611, 586139921 | 15.5, 14.8 | 122, 88.3 | 964, 586 | 25.2, 65.8 | 2.67, 2.56 | 38, 8 |
+| | 3788486593, 1424994598 | 14.4, 14.8 | 36.3, 28.5 | 1,125; 599 | 23.4, 24.4 | 2.38, 2.55 | 50, 55 |
+| `real-day` | 2690991359, 325866397 | 94.4, 117 | 1,082; **2,673** | 4,189; **27,981** | 173, 215 | 3.86, 4.24 | 56, 75 |
+| | 1041518066, 762514256 | 88.9, 85.0 | 896, 500 | 1,786; 1,650 | 138, 124 | 3.89, 3.90 | 38, 8 |
+| | 2490330216, 3595952660 | 83.3, 96.3 | 803; **2,554** | 2,138; **9,030** | 134, 144 | 3.79, 4.05 | 50, 55 |
+
+By the medians the runtime takes 3 to 5% more CPU. On two databases the tail is worse in the two runs that waited longer for their host, though 0.3.0 waited about as long. That was not traced.

@@ -36,7 +36,6 @@ Models that tested e5696c85 saw these, most of them once, and had no time for a 
 
 | where | what is reported |
 | --- | --- |
-| [an insert without resources](unnamed-statements.md#what-is-left) | It does not wait for an open reversible call that only updates. If that call's undo matches the new row, it overwrites it |
 | [new-key-fails-after-a-grouped-count](bugs/new-key-fails-after-a-grouped-count.md) | A count by one label is taken for a total even if its parameter is the key. So a put may revive a deleted row that a snapshot has seen only in that way |
 | a reversible insert after a snapshot | Its trigger may restore the snapshot's value by `EXECUTE`, unnoticed |
 | two services that share a url | If a collection moves from one to the other, a loss bars only one of them |
