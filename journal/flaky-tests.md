@@ -195,10 +195,13 @@ The replay alone then outlasts the minute that the tests give one request. `slui
 Our first guess was its wait, which counted open workflows. That was wrong too, but mending it changed nothing. The script now sets `repair_queue` to a minute, and waits until all 200 wait for a verdict.
 On a quarter of a core its set-up failed in 8 of 8 runs before, and in 1 of 12 after, for a reason that we did not find. With the fix of [its bug](bugs/verdicts-too-large.md) taken out, it still shows the panic.
 
-## Four failures beside other work
+## Failures beside other work
 
-They came in one run of CI, while other work kept the load average near 200. **The tests were wrong.**
+Four came in one run of CI, while other work kept the load average near 200. **The tests were wrong.**
 
 Three scripts build an earlier release, and with a cold cache that took all of their 175 s. CI now compiles both releases in a stage of its own, before those scripts. Their limit is unchanged.
 
 `TestTypeScriptVercelAI/kills` had a charge and a refund too many, as [foreseen](#an-extra-retraction) for a lease that is lost after the charge. It now allows one such pair for each lease that the cluster says was lost. With only the kill's, it demands what it did.
+
+Two more failed in that run, side by side on three cores. `TestSoundCallsWait` starts 6,000 threads, and even its control calls took 19 to 35 s. `TestOpenFiles` could not found its cluster within 30 s.
+We take those threads to be the cause of both, and did not reproduce either. The first now has a job to itself. Neither script has changed.

@@ -44,7 +44,7 @@ var stages = []stage{
 	{name: "sim", cores: 4, packages: "internal/lab/sim|internal/txn", instrument: checkptr},
 	{name: "faults", needs: built, cores: 4, packages: "internal/lab/faulttest"},
 	{name: "command", needs: installed, cores: 3, shards: 3, packages: "cmd/.*"},
-	{name: "repro", needs: installed, cores: 3, shards: 2, packages: "internal/lab/repro"},
+	{name: "repro", needs: installed, cores: 3, shards: 3, long: "TestSoundCallsWait", packages: "internal/lab/repro"},
 	{name: "deploy", needs: []string{"build"}, cores: 3, command: "make -s bin/helm && go -C release test -count=1 ./..."},
 	{name: "lint-scripts", needs: []string{"install-system", "install-python", "install-node"}, cores: 3,
 		command: "make -s -k lint-python lint-typescript lint-shell generated"},
