@@ -205,3 +205,9 @@ Three scripts build an earlier release, and with a cold cache that took all of t
 
 Two more failed in that run, side by side on three cores. `TestSoundCallsWait` starts 6,000 threads, and even its control calls took 19 to 35 s. `TestOpenFiles` could not found its cluster within 30 s.
 We take those threads to be the cause of both, and did not reproduce either. The first now has a job to itself. Neither script has changed.
+
+## A confirmed commit that a recovery withholds
+
+`TestAnEntryThatStopsABusyClusterCostsNoConfirmedCommit` failed once in CI: a confirmed workflow was `OPEN` after the recovery. A survivor knows that a commit reached a majority only from a later entry, and under load the poisoned entry can be the last.
+Since [unconfirmed-commit-can-be-read](bugs/unconfirmed-commit-can-be-read.md), such a commit is withheld until an operator resolves its notice. **The test lacked that step.** It now says `done` to each notice, and then demands what it did.
+A replica that stops on an entry has applied it, and so knows that all before it were committed. To keep that on its disk would spare the operator the step, and has not been built.

@@ -156,6 +156,11 @@ func TestAnEntryThatStopsABusyClusterCostsNoConfirmedCommit(t *testing.T) {
 		worker.Close()
 		load.Wait()
 	})
+	// The survivor may not have noted that its last commits reached a majority. These did, since two replicas applied a later entry.
+	for _, notice := range c.curl("ListParked", "{'limit':1000}").Get(`parked.#(service=="(recovery)")#`).Array() {
+		t.Log("it withholds the commit of", notice.Get("workflow"))
+		c.resolveAfterTimeout("DONE", notice)
+	}
 	for id := range confirmed.Range {
 		c.curl("GetOutcome", fmt.Sprintf("{'workflow':'%s'}", id)).has("state", "COMMITTED")
 	}
