@@ -482,3 +482,8 @@ A model that wrote none of these changes compared the texts, and ran nothing. It
 | 045dcec5, `withAdd` | Its load could not take its own keys, which is now a reason not to be blind. No assertion differs |
 | `kept_read_ends_before_its_writes.py` | It follows a refusal only if that came before the call and names the setting. It then runs the story again, and wants the same end. Only its set-up may take longer |
 | `quoted_word_makes_a_trigger_lock_its_table.py` | It waits 60 s for the commit, and not 6. The other program's write stays open for all that time, so a lock on the table still fails it |
+
+## The test of a poisoned entry under load
+
+A reader who had not written [the change](flaky-tests.md#a-confirmed-commit-that-a-recovery-withholds) found the old test wrong, since the runbook withholds such commits.
+The new one still catches a lost commit, but is **weaker:** it accepts needless notices, and looks at the effects only once those are resolved. On that reader's advice it now also demands that a withheld workflow is `OPEN`.

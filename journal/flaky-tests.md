@@ -209,5 +209,5 @@ We take those threads to be the cause of both, and did not reproduce either. The
 ## A confirmed commit that a recovery withholds
 
 `TestAnEntryThatStopsABusyClusterCostsNoConfirmedCommit` failed once in CI: a confirmed workflow was `OPEN` after the recovery. A survivor knows that a commit reached a majority only from a later entry, and under load the poisoned entry can be the last.
-Since [unconfirmed-commit-can-be-read](bugs/unconfirmed-commit-can-be-read.md), such a commit is withheld until an operator resolves its notice. **The test lacked that step.** It now says `done` to each notice, and then demands what it did.
+Since [unconfirmed-commit-can-be-read](bugs/unconfirmed-commit-can-be-read.md), such a commit is withheld until an operator resolves its notice. **The test lacked that step.** It now says `done` to each notice, and then demands what it did. Two of 12 runs on a busy host had notices.
 A replica that stops on an entry has applied it, and so knows that all before it were committed. To keep that on its disk would spare the operator the step, and has not been built.

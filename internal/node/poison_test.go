@@ -158,7 +158,7 @@ func TestAnEntryThatStopsABusyClusterCostsNoConfirmedCommit(t *testing.T) {
 	})
 	// The survivor may not have noted that its last commits reached a majority. These did, since two replicas applied a later entry.
 	for _, notice := range c.curl("ListParked", "{'limit':1000}").Get(`parked.#(service=="(recovery)")#`).Array() {
-		t.Log("it withholds the commit of", notice.Get("workflow"))
+		c.curl("GetOutcome", "{'workflow':'"+notice.Get("workflow").Str+"'}").has("state", "OPEN")
 		c.resolveAfterTimeout("DONE", notice)
 	}
 	for id := range confirmed.Range {
