@@ -211,3 +211,9 @@ We take those threads to be the cause of both, and did not reproduce either. The
 `TestAnEntryThatStopsABusyClusterCostsNoConfirmedCommit` failed once in CI: a confirmed workflow was `OPEN` after the recovery. A survivor knows that a commit reached a majority only from a later entry, and under load the poisoned entry can be the last.
 Since [unconfirmed-commit-can-be-read](bugs/unconfirmed-commit-can-be-read.md), such a commit is withheld until an operator resolves its notice. **The test lacked that step.** It now says `done` to each notice, and then demands what it did. Two of 12 runs on a busy host had notices.
 A replica that stops on an entry has applied it, and so knows that all before it were committed. To keep that on its disk would spare the operator the step, and has not been built.
+
+## A stalled call that was sent again
+
+`TestADatabaseAndACallDecideTogether` failed once in CI, because a change of the configuration succeeded while a call should have been open. **The test was wrong.**
+Its shop stalls one request, and on a slow host the test outlasted that request's 10 s. The call was sent again and answered, so the workflow had committed.
+The shop now answers 503 to such repeats until the test lets it go on. With a pause of 7 s put in, the old test failed in the same way, and the new one passed. No check has changed.

@@ -145,6 +145,7 @@ func (c promising) awaitOneParked(reason string) (parked gjson.Result) {
 func TestADatabaseAndACallDecideTogether(t *testing.T) {
 	c := startPromising(t)
 	answer := c.callOut("first", "7")
+	c.shop.fail("/sit", http.StatusServiceUnavailable) // on a slow host the call times out, and is sent again
 	c.want("10 3 0 1")
 	c.once("passes", "pick", "{'key':'a','n':1}")
 	if err := c.apply(false, "own_keys", "sole_writer"); !strings.Contains(fmt.Sprint(err), "records.parcels") {
@@ -153,6 +154,7 @@ func TestADatabaseAndACallDecideTogether(t *testing.T) {
 	if err := c.apply(false, "first words", "other words"); !strings.Contains(fmt.Sprint(err), "is in force") {
 		t.Fatalf("a change to a description got %v", err)
 	}
+	c.shop.fail("/sit", 0)
 	(<-answer()).has("outcome.state", "COMMITTED")
 	c.want("6 0 1 0")
 
