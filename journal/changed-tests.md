@@ -487,3 +487,7 @@ A model that wrote none of these changes compared the texts, and ran nothing. It
 
 A reader who had not written [the change](flaky-tests.md#a-confirmed-commit-that-a-recovery-withholds) found the old test wrong, since the runbook withholds such commits.
 The new one still catches a lost commit, but is **weaker:** it accepts needless notices, and looks at the effects only once those are resolved. On that reader's advice it now also demands that a withheld workflow is `OPEN`.
+
+## The test of a database and a call
+
+A reader who had not written [the change](flaky-tests.md#a-stalled-call-that-was-sent-again) found its checks unchanged, and the test slightly weaker: a call that is sent again too early now gets a 503, where it might have failed the test.

@@ -217,3 +217,8 @@ A replica that stops on an entry has applied it, and so knows that all before it
 `TestADatabaseAndACallDecideTogether` failed once in CI, because a change of the configuration succeeded while a call should have been open. **The test was wrong.**
 Its shop stalls one request, and on a slow host the test outlasted that request's 10 s. The call was sent again and answered, so the workflow had committed.
 The shop now answers 503 to such repeats until the test lets it go on. With a pause of 7 s put in, the old test failed in the same way, and the new one passed. No check has changed.
+
+## A worker that could not join after a flood
+
+`TestKnownLimitAFullOrdererStarvesTheFeedOfAHome` failed once in CI, on a host that withheld nearly half of its CPU. Its worker dials as a flood of 30 s begins, and no heartbeat was confirmed for a minute.
+**The cause is not known.** The flood leaves 64 MB queued, which is slow under the race detector, but nothing shows that this explains the last 30 s. To dial before the flood would hide the question, so the test is unchanged, and may fail again.
