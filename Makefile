@@ -19,7 +19,7 @@ test-%:
 
 # Fills Go's cache for the scripts that build an earlier release, so that compiling does not use up their time.
 compile-releases:
-	for release in 7b7186fe ae0300e5; do \
+	for release in 7b7186fe ae0300e5 30ebb663; do \
 		source=$$(mktemp -d); git archive $$release | tar -x -C $$source && go -C $$source build -trimpath -buildvcs=false ./cmd/sluice; \
 		status=$$?; rm -rf $$source; [ $$status = 0 ] || exit $$status; \
 	done

@@ -12,7 +12,7 @@ import "fmt"
 // CONTRIBUTING.md says how to make a change that needs a level.
 
 // Level is the newest that this build knows.
-const Level = 5
+const Level = 6
 
 // OldestLevel is the oldest that this build can work under, and whose data it opens.
 const OldestLevel = 3
