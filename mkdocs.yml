@@ -97,8 +97,6 @@ nav:
       - Operators' slips: protocol/slips.md
       - What an operator's commands check: protocol/operators.md
       - Nodes under pressure: protocol/nodes.md
-      - What differs at level 4: protocol/level4.md
-      - What differs at level 3: protocol/level3.md
       - A map of the code: protocol/code.md
       - The protocol's terms: protocol/terms.md
       - Design journal: repository/journal/README.md

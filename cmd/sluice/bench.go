@@ -8,7 +8,6 @@ import (
 
 	"sluice/internal/lab/age"
 	"sluice/internal/lab/bench"
-	"sluice/internal/transport/wire"
 )
 
 func benchCommand() *cobra.Command {
@@ -63,7 +62,6 @@ func benchCommand() *cobra.Command {
 	flags.IntVar(&options.Sleepers.Stampede, "stampede", 0, "with --asleep, how many of those fall due at once, halfway through the load")
 	flags.StringVar(&options.Aged, "aged", "", "start the replicas on the disk that sluice age made in this `directory`, on the run's file system")
 	flags.StringVar(&options.UpgradeFrom, "upgrade-from", "", "start the cluster on this older `binary`, and upgrade it node by node under the load")
-	flags.Uint32Var(&options.FromLevel, "from-level", wire.Level-1, "the protocol `level` of that older binary")
 	// Front ends keep the gateways on HTTP/1.1, at half the CPU a request, at rates for which one stub has too few sockets. They are
 	// off because they cost the lab 0.47 ms of CPU a commit. Turn them on for such rates. See journal/lab-at-scale.md.
 	flags.BoolVar(&options.Frontends, "frontends", false, "give each gateway a front end to the stubs, and so use HTTP/1.1 at any rate")

@@ -20,39 +20,46 @@ import (
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
 	"sluice/internal/lab/cluster"
 	"sluice/internal/lab/testbuild"
+	"sluice/internal/transport/wire"
 )
 
-// releases has a commit for each format that has been stored, the oldest first.
-var releases = []string{releaseAt[2], releaseAt[3], releaseAt[4]}
+// paths lists, by their levels, the releases by way of which a cluster may come to this one.
+var paths = [][]int{{2, 3, 5}, {2, 3, 4, 5}, {3, 5}, {4, 5}, {5}}
 
 // A cluster is founded by one release. That and some later ones store work and are killed, and this one must find it all.
 func TestWhatEarlierReleasesStoredOpensWhole(t *testing.T) {
-	var servers, workers []string
-	for _, commit := range releases {
+	servers, workers := map[int]string{}, map[int]string{}
+	for level, commit := range releaseAt {
 		server, source := buildRelease(t, commit)
-		servers, workers = append(servers, server), append(workers, buildStoredWorker(t, source))
+		servers[level], workers[level] = server, buildStoredWorker(t, source)
 	}
 	worker := filepath.Join(t.TempDir(), "worker")
 	execute(t, "go", "build", "-o", worker, "./testdata/storedworker")
-	for _, span := range [][2]int{{0, 1}, {1, 1}, {0, 2}, {2, 2}} {
-		founder, last := span[0], span[1]
-		t.Run(releases[founder][:7]+"-"+releases[last][:7], func(t *testing.T) {
-			s := newStore(t, founder > 0)
-			for i := founder; i <= last; i++ {
-				s.keepsStrings = releases[i] == releaseAt[4]
-				s.open(servers[i])
-				s.leaveWork(releases[i]+"-checkpoint", workers[i])
-				s.await("there is a checkpoint", func() bool {
-					return s.succeeds("backup", s.replicas[0], filepath.Join(t.TempDir(), "backup"))
-				})
-				s.leaveWork(releases[i]+"-log", workers[i])
-			}
-			s.open(testbuild.Sluice(t))
-			s.findWork(worker)
-			if releases[founder] != releaseAt[4] {
-				s.confirmStrings()
-			}
-		})
+	for _, path := range paths {
+		for _, isKilledAtEachFinish := range []bool{false, true} {
+			t.Run(fmt.Sprint(path, isKilledAtEachFinish), func(t *testing.T) {
+				s := newStore(t, path[0] > 2)
+				for i, level := range path {
+					s.keepsStrings = level >= 4
+					if s.upgradeTo(servers[level]); i > 0 && isKilledAtEachFinish {
+						continue
+					}
+					s.leaveWork(fmt.Sprint(level, "-checkpoint"), workers[level])
+					backup := s.takeCheckpoint()
+					s.leaveWork(fmt.Sprint(level, "-log"), workers[level])
+					if level < wire.OldestLevel {
+						s.wantRefusalOfOldData(backup, map[bool]string{true: "0.2.0", false: "0.4.0"}[level == 2])
+					}
+				}
+				if s.upgradeTo(testbuild.Sluice(t)); isKilledAtEachFinish {
+					s.upgradeTo(testbuild.Sluice(t))
+				}
+				s.findWork(worker)
+				if path[0] < 4 {
+					s.confirmStrings()
+				}
+			})
+		}
 	}
 }
 
@@ -72,6 +79,7 @@ type store struct {
 	mended    atomic.Bool
 	delivered sync.Map // has the paths that have been served
 	names     []string // of the work that has been left
+	binary    string   // that the node last ran
 
 	keepsStrings bool // the release that is running does not read a string as JSON text
 }
@@ -126,13 +134,57 @@ func kill(p *cluster.Process) {
 	}
 }
 
-// open kills the node, starts another release on its disk, and finishes the upgrade.
-func (s *store) open(binary string) {
+// open kills the node, and starts a release on its disk. It returns what that has said if it refuses the disk.
+func (s *store) open(binary string) (refusal string) {
 	kill(s.node)
+	log := filepath.Join(s.dir, "logs/node.log")
+	before, _ := os.ReadFile(log)
 	s.node.Replace(binary)
 	s.must(s.node.Start())
-	s.must(cluster.AwaitHTTP(s.t.Context(), "http://"+s.gateways[0]+"/ready"))
+	s.await("the node serves or stops", func() bool { return !s.node.Running() || s.succeeds("ready", s.gateways[0]) })
+	if !s.node.Running() {
+		return s.read(log)[len(before):] + " It has stopped."
+	}
+	s.binary = binary
+	return ""
+}
+
+// upgradeTo kills the node, starts another release on its disk, and finishes the upgrade. It follows the advice of a refusal.
+func (s *store) upgradeTo(binary string) {
+	if refusal := s.open(binary); refusal != "" {
+		s.wantIn(refusal, "stopped before it had saved the new level")
+		s.wantIn("<"+s.open(s.binary)+">", "<>")
+		s.takeCheckpoint() // as it would within the time that the advice gives
+		s.wantIn("<"+s.open(binary)+">", "<>")
+	}
 	s.await("the upgrade is finished", func() bool { return s.succeeds("upgrade", "finish") })
+}
+
+func (s *store) takeCheckpoint() (backup string) {
+	backup = filepath.Join(s.t.TempDir(), "backup")
+	s.await("there is a checkpoint", func() bool { return s.succeeds("backup", s.replicas[0], backup) })
+	return backup
+}
+
+// wantRefusalOfOldData has this release start on the disk, recover it and restore its backup. Each must name a release, and leave the log alone.
+func (s *store) wantRefusalOfOldData(backup, release string) {
+	kill(s.node)
+	readLog := func() (all string) {
+		segments, _ := filepath.Glob(filepath.Join(s.data(0), "data/log/*"))
+		for _, segment := range segments {
+			all += segment + s.read(segment)
+		}
+		return all
+	}
+	before, restored := readLog(), s.t.TempDir()
+	s.wantIn(s.open(testbuild.Sluice(s.t)), "by way of "+release)
+	_, err := sluice(s.t.Context(), "recover", "--cluster", "test", "--replicas", "1="+s.replicas[0], "--id", "1", "--data", s.data(0), "--accept-loss")
+	s.wantIn(fmt.Sprint(err), "by way of "+release)
+	_, err = sluice(s.t.Context(), "restore", backup, "--id", "1", "--data", restored)
+	s.wantIn(fmt.Sprint(err), "by way of "+release)
+	if _, err := os.Stat(filepath.Join(restored, "data")); err == nil || before == "" || readLog() != before {
+		s.t.Fatal("a refusal has changed the log, or left a restored disk")
+	}
 }
 
 func (s *store) succeeds(args ...string) bool {

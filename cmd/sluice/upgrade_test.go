@@ -40,17 +40,10 @@ func execute(t *testing.T, command ...string) {
 }
 
 func TestALoadedClusterIsUpgradedNodeByNode(t *testing.T) {
-	upgradeUnderLoad(t, wire.Level-1)
-}
-
-func TestALoadedClusterOfTheOldestLevelIsUpgradedDirectly(t *testing.T) {
-	upgradeUnderLoad(t, wire.OldestLevel)
-}
-
-func upgradeUnderLoad(t *testing.T, from int) {
+	const from = wire.Level - 1
 	older, _ := buildRelease(t, releaseAt[from])
 	out := filepath.Join(t.TempDir(), "run")
-	execute(t, testbuild.Sluice(t), "bench", "testdata/upgrade.toml", "--upgrade-from", older, "--from-level", fmt.Sprint(from),
+	execute(t, testbuild.Sluice(t), "bench", "testdata/upgrade.toml", "--upgrade-from", older,
 		"--homes", "1", "--gateways", "2", "--out", out)
 
 	report, err := figures.Read(out)

@@ -77,9 +77,6 @@ func Join(life context.Context, config Config) (*Gateway, error) {
 	}
 	sent := config.Clock.Now()
 	reply, err := config.LeaderClient.Do(life, &wire.Command{Body: &wire.Command_Join{Join: join}})
-	if err == nil && reply.Error != nil {
-		reply, err = config.joinAtLevel3(life, reply)
-	}
 	if err != nil {
 		return nil, err
 	}

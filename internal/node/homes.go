@@ -50,7 +50,7 @@ func RunHome(ctx context.Context, config replica.Config, orderer Orderer) error 
 	streams.Go(func() { puller.CopyFeed(copying) })
 	streams.Go(func() { copier.CopyReturns(copying) })
 
-	config.Load = loadHome
+	config.Load, config.Vet = loadHome, home.RequireLevel
 	config.MayFound = func(ctx context.Context) error { return checkNewHome(ctx, copier.Orderer, config.Home) }
 	err := replica.Run(ctx, config)
 	stop()

@@ -6,7 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"sluice/internal/gateway/leaderclient"
+	"sluice/internal/replica"
 	"sluice/internal/transport/wire"
 )
 
@@ -44,4 +47,26 @@ func TestAGatewayThatWouldSkipALevelIsRefused(t *testing.T) {
 			t.Errorf("a gateway that knows level %d was told %v", newest, reply.Error)
 		}
 	}
+}
+
+// launchAtLevel starts a cluster whose nodes have all been upgraded, and which is still at an older level.
+func (c *cluster) launchAtLevel(level uint32) *cluster {
+	t := c.t
+	c.beforeGateways = func() {
+		link := leaderclient.Dial(leaderclient.Config{Gateway: wire.LocalGateway | 99, Replicas: c.config.Replicas})
+		defer link.Close()
+		join := &wire.Join{Level: level, Text: c.config.Catalog.Text, Settings: c.config.Catalog.Settings()}
+		_, err := link.Do(t.Context(), &wire.Command{Body: &wire.Command_Join{Join: join}})
+		must(t, err)
+	}
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	return c
+}
+
+func TestAClusterOfTheLevelBeforeIsUpgraded(t *testing.T) {
+	t.Parallel()
+	c := prepare(t).launchAtLevel(wire.Level - 1)
+	c.once("before", "note", "{'key':'1'}")
+	c.await("the upgrade finishes", func() bool { return c.curl("Upgrade", "{}").Get("level").Int() == wire.Level })
+	c.once("after", "note", "{'key':'2'}")
 }

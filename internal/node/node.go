@@ -37,7 +37,7 @@ import (
 
 // RunReplica serves as a replica of the orderer until ctx ends.
 func RunReplica(ctx context.Context, config replica.Config) error {
-	config.Load = loadMachine
+	config.Load, config.Vet = loadMachine, txn.RequireLevel
 	return replica.Run(ctx, config)
 }
 
@@ -61,7 +61,7 @@ func Restore(config replica.Config, backup io.Reader) error {
 			return machine
 		}
 		machine := txn.Load(rows)
-		machine.FinishUpgrade(erasingTools)
+		machine.FinishUpgrade()
 		machine.Restore(origin.Taken.UnixMilli(), time.Now().UnixMilli())
 		if origin.Cluster != nil {
 			machine.NoteOriginal(*origin.Cluster)

@@ -331,10 +331,3 @@ func TestARestoreKeepsReservationsUntilTheyAreResolved(t *testing.T) {
 		})
 	}
 }
-
-func TestAPromiseWaitsForTheUpgrade(t *testing.T) {
-	w := preparePromising(t, ownURL).launchBeforeTheSwitch().begin("w")
-	w.call("pick", "{'key':'a','n':1}").has("answer.kind", "OK")
-	w.call("ship", "{'key':'7'}").fails(http.StatusBadRequest, "INVALID", "upgrade finish")
-	w.commit().has("outcome.state", "COMMITTED")
-}

@@ -84,7 +84,11 @@ func (r *recovery) run(
 	}
 	defer func() { err = errors.Join(err, r.survivor.Close()) }()
 	r.survivor.DropUnconfirmed = r.dropUnconfirmed
-	trial, err := amend(r.survivor.Checkpoint())
+	var trial replica.Machine
+	err = core.Catch(func() (err error) {
+		trial, err = amend(r.survivor.Checkpoint())
+		return err
+	})
 	if r.Poisoned = r.survivor.Poisoned; r.Poisoned != nil {
 		trial, err = amend(r.survivor.Checkpoint())
 	}
@@ -103,7 +107,7 @@ func (r *recovery) amendOrderer(rows replica.Store) (replica.Machine, error) {
 	lostSinceMs, err := r.replay(machine, machine.LastWallMs(), func() { certain = machine.EndConfirmed() })
 	if err == nil {
 		r.Unconfirmed = machine.Unconfirmed()
-		machine.FinishUpgrade(erasingTools)
+		machine.FinishUpgrade()
 		machine.Recover(certain, lostSinceMs, time.Now().UnixMilli())
 	}
 	return machine, err

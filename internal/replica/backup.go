@@ -250,7 +250,8 @@ func restoreAside(cfg Config, from io.Reader, amend func(Store, Origin) Machine)
 	if err != nil {
 		return err
 	}
-	return errors.Join(d.restore(cfg.Home, bufio.NewReader(from), amend), d.close())
+	err = core.Catch(func() error { return d.restore(cfg.Home, bufio.NewReader(from), amend) })
+	return errors.Join(err, d.close())
 }
 
 func (d disk) restore(home uint32, from *bufio.Reader, amend func(Store, Origin) Machine) error {

@@ -58,6 +58,10 @@ type Config struct {
 	Load func(Store) Machine
 
 	// The rest is optional.
+
+	// Vet may refuse a checkpoint, by panicking as Load would. It runs before the replica votes or writes, and must be quick.
+	Vet func(Store)
+
 	Locate     func(id uint64) string // where a peer is now, asked at each dial; by default, its entry in Peers
 	TLS        *tls.Config            // used to accept and to dial
 	Logger     *slog.Logger

@@ -64,6 +64,11 @@ func serve(ctx context.Context, cfg Config, sockets <-chan net.Conn) error {
 	if err != nil {
 		return err
 	}
+	if cfg.Vet != nil {
+		if err := core.Catch(func() error { cfg.Vet(d.store); return nil }); err != nil {
+			return errors.Join(err, d.close())
+		}
+	}
 	if err := bindMembership(cfg, d); err != nil {
 		return errors.Join(err, d.close())
 	}

@@ -398,35 +398,3 @@ func (m *Machine) outdatedPendingCall(p *wire.PendingCall) *api.Error {
 	}
 	return api.Errorf(api.Error_SERVICE_FAILED, "%s has just been changed in the configuration, so this call was not made", name)
 }
-
-// raiseLevel switches on the rules of the next level, from this position of the log on. The gateway
-// that sends it has asked every replica. One that has been put back since then stops here.
-func (m *Machine) raiseLevel(level uint32, erasing *wire.ErasingTools) *wire.Reply {
-	switch now := m.log.Level(); {
-	case level <= now:
-	case now == 0 || level > now+1:
-		return cluster.Failure(api.Error_INVALID, "the cluster is at level %d, and can only go on to the next, not to %d", now, level)
-	default:
-		wire.RequireLevel(level)
-		m.enterNextLevel(erasing)
-		m.dispatch.ShareSettings()
-	}
-	return &wire.Reply{Status: m.summary()}
-}
-
-func (m *Machine) enterNextLevel(erasing *wire.ErasingTools) {
-	now := m.log.Level()
-	m.log.Settings.Level++
-	m.outbox.ExemptAtSwitch(now, now+1)
-	if now == 3 {
-		m.noteErasingTools(erasing)
-		m.submissions.LeaveLevel3()
-	}
-	if now == 4 {
-		m.tail.LeaveLevel4(m.intents.LaneStates())
-		if m.hasBeenAtLevel3() {
-			m.tail.RequireCounts(m.intents.LaneStates())
-		}
-		m.tail.FollowRenames(m.log.Settings, m.log.Settings, m.timelines)
-	}
-}

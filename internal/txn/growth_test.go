@@ -16,22 +16,20 @@ func (w *world) callWith(attempt, name string, kib int) (open bool) {
 }
 
 func TestAtTwiceTheBoundOnlyTheOldestAttemptGrows(t *testing.T) {
-	for level, bounded := range map[string]bool{"3": false, "4": true} {
-		w := newWorld(t)
-		w.settings.MaxKeptMib = 1
-		w.playSeam("limit", "start-at-level "+level, "grant w", "take w", "submit old", "young: keep-alive", "small: keep-alive", "old: runs-on w", "old: keep-alive")
-		if !w.callWith("young", "a", 600) || !w.callWith("young", "b", 600) || !w.callWith("old", "c", 1000) {
-			t.Fatal("an attempt that had begun is aborted below twice the bound")
-		}
-		if !w.callWith("old", "d", 1) {
-			t.Error("the oldest is aborted, though it was submitted before the others began")
-		}
-		if got := w.playSeam("small: put stock/1 1", "small: seal"); !strings.Contains(got, "committed") {
-			t.Errorf("an attempt that does not grow must commit, and:\n%s", got)
-		}
-		if w.callWith("young", "e", 1) == bounded || (w.machine.log.Kept() < 1<<20) != bounded {
-			t.Errorf("at level %s the replicas keep %d KiB after a younger attempt's call", level, w.machine.log.Kept()>>10)
-		}
+	w := newWorld(t)
+	w.settings.MaxKeptMib = 1
+	w.playSeam("limit", "grant w", "take w", "submit old", "young: keep-alive", "small: keep-alive", "old: runs-on w", "old: keep-alive")
+	if !w.callWith("young", "a", 600) || !w.callWith("young", "b", 600) || !w.callWith("old", "c", 1000) {
+		t.Fatal("an attempt that had begun is aborted below twice the bound")
+	}
+	if !w.callWith("old", "d", 1) {
+		t.Error("the oldest is aborted, though it was submitted before the others began")
+	}
+	if got := w.playSeam("small: put stock/1 1", "small: seal"); !strings.Contains(got, "committed") {
+		t.Errorf("an attempt that does not grow must commit, and:\n%s", got)
+	}
+	if w.callWith("young", "e", 1) || w.machine.log.Kept() >= 1<<20 {
+		t.Errorf("the replicas keep %d KiB after a younger attempt's call", w.machine.log.Kept()>>10)
 	}
 }
 
@@ -46,20 +44,18 @@ func (w *world) beginWide(attempt string) (open bool) {
 }
 
 func TestScopesCountTowardsWhatIsKept(t *testing.T) {
-	for level, want := range map[string]int{"4": 10, "5": 4} {
-		w := newWorld(t)
-		w.settings.MaxKeptMib = 1
-		w.playSeam("limit", "start-at-level "+level)
-		open := 0
-		for open < 10 && w.beginWide(fmt.Sprint("w", open)) {
-			open++
-		}
-		if open != want {
-			t.Errorf("at level %s, %d attempts with large scopes fit in a MiB, and not %d", level, open, want)
-		}
-		if w.playSeam("w0: abort"); !w.beginWide("next") {
-			t.Errorf("at level %s, the end of a scope makes no room", level)
-		}
+	w := newWorld(t)
+	w.settings.MaxKeptMib = 1
+	w.playSeam("limit")
+	open := 0
+	for open < 10 && w.beginWide(fmt.Sprint("w", open)) {
+		open++
+	}
+	if open != 4 {
+		t.Errorf("%d attempts with large scopes fit in a MiB, and not 4", open)
+	}
+	if w.playSeam("w0: abort"); !w.beginWide("next") {
+		t.Error("the end of a scope makes no room")
 	}
 }
 

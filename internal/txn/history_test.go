@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"testing"
@@ -26,7 +27,7 @@ var longMoves = []string{
 	"postpone $job pause=$time", "tick 25s", "resend $service", "resend $service", "diverges",
 }
 
-// Random scripts start at level 3 or 4, switch at any moment, and have all groups or one home restored at any moment. Besides
+// Random scripts start at this level or the one before, switch at any moment, and have all groups or one home restored at any moment. Besides
 // the world's own checks, the counts of undos must be right after every step, and a restored cluster sends nothing by itself.
 func TestWorkInFlightSurvivesTheSwitchAndRestores(t *testing.T) {
 	for seed := range *historySeeds {
@@ -49,7 +50,7 @@ func playHistory(t *testing.T, seed uint64) {
 	s.tainted = true
 	defer func() {
 		if failure := recover(); failure != nil || t.Failed() {
-			t.Errorf("%v after the script:\n%s", failure, &s.out)
+			t.Errorf("%v after the script:\n%s\n%s", failure, &s.out, debug.Stack())
 		}
 	}()
 	play := func(line string) {
@@ -58,7 +59,7 @@ func playHistory(t *testing.T, seed uint64) {
 		s.checkUndoCounts()
 	}
 	if seed%2 == 0 {
-		play("start-at-level 3")
+		play("start-at-level 5")
 	}
 	play("given stock/1=9 bank/1=9 bank/2=0")
 	play("start-gateway 2")

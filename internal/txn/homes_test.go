@@ -28,7 +28,7 @@ func TestScriptsTellTheSameStoryWithAnAddedHome(t *testing.T) {
 	}
 	datadriven.Walk(t, "testdata/scripts", func(t *testing.T, path string) {
 		t.Parallel()
-		if strings.Contains(strings.Replace(path, "level3_", "", 1), "/home_") || strings.HasSuffix(path, "/outcome_expiry") { // see home_outcome_expiry
+		if strings.Contains(path, "/home_") || strings.HasSuffix(path, "/outcome_expiry") { // see home_outcome_expiry
 			return
 		}
 		w := newWorld(t)

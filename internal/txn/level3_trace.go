@@ -7,13 +7,6 @@ import (
 	"sluice/internal/txn/attempts"
 )
 
-// noteErasingTools keeps what a call from level 3 does not say: whether its tool denied a trace, or was only silent.
-func (m *Machine) noteErasingTools(erasing *wire.ErasingTools) {
-	if erasing != nil {
-		m.log.ErasingTools = wire.Copy(erasing)
-	}
-}
-
 // mayLeaveUndescribedTrace reports whether level 3 has ended, c was logged by its rules, and c's tool has not denied a trace.
 func (m *Machine) mayLeaveUndescribedTrace(c *attempts.Call) bool {
 	erasing := m.log.ErasingTools

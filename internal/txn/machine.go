@@ -238,7 +238,7 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 	case *wire.Command_Chunks:
 		return m.dispatch.Receive(body.Chunks)
 	case *wire.Command_RaiseLevel:
-		return m.raiseLevel(body.RaiseLevel, command.ErasingTools)
+		return m.raiseLevel(body.RaiseLevel)
 	case *wire.Command_Callers:
 		return m.admitCallers(body.Callers)
 	case *wire.Command_TokenRemoved:

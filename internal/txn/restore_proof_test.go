@@ -38,21 +38,6 @@ func TestAResendLeavesACallThatAStageHears(t *testing.T) {
 		lose()
 		w.wantParkedUnsent("e1 of p", "resend carrier")
 	})
-	t.Run("a backup of level 4", func(t *testing.T) {
-		w := newWorld(t)
-		w.step("start-at-level 4")
-		w.playSeam(story...)
-		w.restoreSeam(maps.Clone(w.twinStore))
-		w.wantParkedUnsent("e1 of p", "resend carrier")
-	})
-}
-
-func TestTheSwitchExemptsWhatAHomeHasInheritedAtLevel4(t *testing.T) {
-	w := newWorld(t)
-	w.playSeam("start-at-level 4", "add-home", "grant w", "take w slots=0")
-	w.playSeam("p: hold carrier/1 is=irreversible,chained", "p: submits heard after=EFFECTS", "p: seal")
-	w.playSeam("restore-home 1", "reconnect-home 1", "tick 100ms", "start-gateway 1", "raise-level")
-	w.wantParkedUnsent("e1 of p", "resend carrier")
 }
 
 func TestARetryWithoutAHoldIsHeededWhyEverThePurchaseIsParked(t *testing.T) {
@@ -119,7 +104,7 @@ func TestADecidingCallIsListedAfterARestoreAsItWasSent(t *testing.T) {
 }
 
 func TestARecoveryParksEachUnconfirmedCommitWithAllThatItOwes(t *testing.T) {
-	for _, level := range []string{"4", "5"} {
+	for _, level := range []string{"5", "6"} {
 		t.Run("level "+level, func(t *testing.T) {
 			w := newWorld(t)
 			w.playSeam("start-at-level "+level, "grant w", "take w slots=0")

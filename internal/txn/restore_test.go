@@ -61,16 +61,3 @@ func TestAReportFromALostHistoryDoesNotEndAnEffectBeforeItsTurn(t *testing.T) {
 		t.Errorf("the second mail is not left to the operator:\n%s", got)
 	}
 }
-
-func TestAtLevel3AReportOutOfTurnStopsNoReplica(t *testing.T) {
-	for _, end := range [][]string{{"resolve e1 DONE"}, {"resolve e1 RETRY", "deliver e1"}, {"raise-level", "resend mail", "deliver e1"}} {
-		w := newWorld(t)
-		w.playSeam("start-at-level 3", "a: hold mail/1 is=chained", "a: hold mail/2 is=chained", "a: seal", "back-up-orderer", "deliver e1")
-		late := *w.named("e2")
-		w.playSeam("restore-orderer", "start-gateway 1")
-		w.report(&late, &wire.Result{})
-		if got := w.playSeam(end...); w.machine.dispatch.Owed("mail") != 0 {
-			t.Errorf("a mail is still owed:\n%s", got)
-		}
-	}
-}

@@ -111,9 +111,6 @@ func (w *world) join(gateway uint64) {
 	}
 	w.gateways[gateway] = true
 	join := &wire.Join{Level: wire.Level, Settings: w.settings, Identity: &wire.Identity{Cluster: "test"}}
-	if w.machine.log.Level() == 3 {
-		join.Level = 4 // as a gateway announces there
-	}
 	w.log(gateway, &wire.Command{Body: &wire.Command_Join{Join: join}}, nil)
 	for _, h := range w.homes {
 		w.logAt(h.number, gateway, &wire.Command{Body: &wire.Command_HeartbeatBatch{HeartbeatBatch: &wire.HeartbeatBatch{}}}, nil)

@@ -23,12 +23,8 @@ func (a admin) Upgrade(ctx context.Context, _ *api.UpgradeRequest) (*api.Upgrade
 	if err := checkWorkers(status); err != nil {
 		return nil, err
 	}
-	erasing, err := a.gateway.ErasingTools(ctx)
-	if err != nil {
-		return typed(&api.UpgradeResponse{}, err)
-	}
 	for level := status.Level + 1; level <= wire.Level; level++ { // the log goes through every level
-		raise := &wire.Command{ErasingTools: erasing, Body: &wire.Command_RaiseLevel{RaiseLevel: level}}
+		raise := &wire.Command{Body: &wire.Command_RaiseLevel{RaiseLevel: level}}
 		if _, err := wire.UnlessRefused(a.gateway.LeaderClient.Do(ctx, raise)); err != nil {
 			return typed(&api.UpgradeResponse{}, err)
 		}

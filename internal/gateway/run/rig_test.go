@@ -179,7 +179,6 @@ func (u rigLeaderClient) Ask(_ context.Context, q *wire.Query) (*wire.Reply, err
 }
 
 func (u rigLeaderClient) Do(ctx context.Context, c *wire.Command) (*wire.Reply, error) {
-	u.chooseLevel(c)
 	if u.before != nil {
 		u.before(c)
 	}

@@ -34,7 +34,6 @@ type Options struct {
 	Setup
 	Binary      string // the sluice executable
 	UpgradeFrom string // an older executable, on which the cluster starts, or empty
-	FromLevel   uint32 // the protocol level of that executable
 	Claims      string
 	Gateways    int // 0 chooses by the rate
 	Homes       int // to add to the cluster
@@ -239,20 +238,15 @@ func (r *run) startStubs(ctx context.Context) (path string, err error) {
 	}
 	path = filepath.Join(r.dir, "sluice.toml")
 	told := r.workload
-	if r.LearnRates || r.startsAtLevel3() {
+	if r.LearnRates {
 		told = stub.WithoutRates(told)
 	}
 	r.config = configure(told, urls, r.Claims)
 	if r.rig != nil {
 		r.config = append(r.config, r.rig.Tools()...)
 	}
-	if r.startsAtLevel3() {
-		return path, os.WriteFile(path, stub.ForLevel3(r.config), 0o644)
-	}
 	return path, os.WriteFile(path, r.config, 0o644)
 }
-
-func (r *run) startsAtLevel3() bool { return r.UpgradeFrom != "" && r.FromLevel == 3 }
 
 func (r *run) play(ctx context.Context) (history.Manifest, error) {
 	if err := r.startWorkers(); err != nil {

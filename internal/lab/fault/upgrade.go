@@ -14,7 +14,7 @@ import (
 // Upgrade replaces the executable of every node, as an operator would.
 type Upgrade struct {
 	From, To string
-	Config   []byte        // which level 3 cannot parse, and which is applied just before the upgrade is finished
+	Config   []byte        // which is applied just before the upgrade is finished
 	Over     time.Duration // the length of the load. The steps are spread over its first three quarters
 }
 
@@ -55,9 +55,6 @@ func (in *Injector) playUpgrade(ctx context.Context) error {
 		if i == len(steps)-1 {
 			if level, err := in.Admin.Upgrade(ctx); err == nil && level != before.Level {
 				return fmt.Errorf("the cluster went to level %d while %s had the old release", level, step.process.Name)
-			}
-			if before.Level == 3 && in.Admin.Configure(ctx, in.Upgrade.Config) == nil {
-				return fmt.Errorf("the cluster took new keys while %s had the old release", step.process.Name)
 			}
 		}
 		if err := in.replace(ctx, step); err != nil {

@@ -151,9 +151,6 @@ var mutants = []mutant{
 	{name: "held-call-overtakes-a-renewal", file: "internal/txn/gate.go", edits: []edit{
 		{", waitFor(m.purchaseOn(resource)))", ")"},
 	}},
-	{name: "spare-hold-stops-nobody", file: "internal/txn/outbox/level3_spares.go", edits: []edit{
-		{"if !o.mayHaveSpares(e) {", "if true {"},
-	}},
 	{name: "no-fencing-of-relays", file: "internal/txn/outbox/jobs.go", edits: []edit{
 		{"job == nil || job.Grant != a.Grant {", "job == nil {"},
 	}},

@@ -16,7 +16,6 @@ func init() {
 		one("resumed-before-its-refund", submit, "row.OwedUndos == 0 &&", ""),
 		one("refusal-outlives-a-pause", detach, "\tm.forgetRefusals(t)\n", ""),
 		one("late-outage-is-a-loss", table+"states.go", "row.TimedOut = grant", "_ = grant"),
-		one("outage-always-aborts", "internal/txn/level3_outage.go", "if outage == nil ||", "if true ||"),
 		one("unanswered-never-stand-back", "internal/txn/standback.go", "asksForTurn && m.mustStandBack(t)", "asksForTurn && false"),
 		one("balance-outlives-a-pause", detach, "\tm.endWaitForPerson(t)\n", ""),
 		one("any-grant-holds", table+"submissions.go", " && row.Grant == grant", ""),

@@ -554,7 +554,6 @@ class Check:
             if times >= 100:
                 self.rule("a repair ends", False, call, "was made", times, "times")
         owned, last, written = set(), {}, set()
-        upgraded = any(event.get("lane") == "upgrade" for event in self.r.harness)
         for outcome in self.commits:
             trace, irreversible, booked = outcome["result"], [], None
             for tool, args, told in trace["calls"]:
@@ -626,11 +625,11 @@ class Check:
                     )
                     last[args["key"]] = effect
             if len(irreversible) > 1:
-                # Purchases go first. A trial with an upgrade also has commits of level 3, where they do not.
-                orders = [sorted(irreversible, key=lambda effect: effect["tool"] != "book")] + [irreversible] * upgraded
+                # Purchases go first.
+                order = sorted(irreversible, key=lambda effect: effect["tool"] != "book")
                 self.rule(
                     "effects go out in order",
-                    any(all(a["t"] < b["t"] for a, b in zip(order, order[1:], strict=False)) for order in orders),
+                    all(a["t"] < b["t"] for a, b in zip(order, order[1:], strict=False)),
                     "within a workflow",
                     irreversible,
                 )
@@ -828,8 +827,7 @@ class Check:
 
     def keys(self):
         counters = self.r.state["counters"]
-        if self.r.harness[0].get("name") != "upgrade":
-            self.rule("a key is a UUID", not counters.get("uuid/false"), counters.get("uuid/false"), "are not")
+        self.rule("a key is a UUID", not counters.get("uuid/false"), counters.get("uuid/false"), "are not")
 
     def people(self):
         approved, words = defaultdict(list), defaultdict(set)

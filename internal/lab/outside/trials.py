@@ -507,8 +507,6 @@ def upgrade(c, seconds):
     """A cluster of the last release, with a home, is upgraded node by node. Two nodes are put back first."""
     old = builds.last_release(c)
     c.binary = old
-    traces = "undo_leaves_trace = false, "
-    c.words[traces] = ""  # as in a file of the last release
     load(c, 200, 0.001)
     c.boot_group(1)
     rng, nodes = random.Random(c.seed), [*members(0), *members(1), *GATEWAYS, "local"]
@@ -533,7 +531,6 @@ def upgrade(c, seconds):
         )
     for name in nodes[:2] + nodes[6:]:
         replace(name, c.tools.binary)
-    del c.words[traces]
     version = c.insist("GetConfiguration").get("version", 0)
     began, stated = time.time(), c.ask("Configure", "g1", 30, text=c.configuration(), replaces=version)
     c.log("configured", seconds=time.time() - began)

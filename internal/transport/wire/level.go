@@ -15,7 +15,7 @@ import "fmt"
 const Level = 6
 
 // OldestLevel is the oldest that this build can work under, and whose data it opens.
-const OldestLevel = 3
+const OldestLevel = 5
 
 // MayJoin reports whether a gateway that announces a level is let into a cluster. Replicas of every release agree on it.
 func MayJoin(announced, inForce uint32) bool { return inForce == announced || inForce == announced-1 }
@@ -28,9 +28,18 @@ func (e *LevelError) Error() string {
 		return fmt.Sprintf("the cluster has been switched to protocol level %d, and this release knows only up to %d: run the newer release",
 			e.InForce, e.Newest)
 	}
-	return fmt.Sprintf("the cluster is at protocol level %d, and this release needs at least %d: "+
-		"upgrade by way of the releases between, with `sluice upgrade finish` after each. If that has been done, "+
-		"the last of them was stopped before it had saved the new level: start it again, and let it run for 30 s", e.InForce, e.Oldest)
+	return fmt.Sprintf("the cluster or its data is at protocol level %d, and this release needs at least %d. Upgrade by way of %s: "+
+		"start every node with that release, or restore a backup with it, run `sluice upgrade finish` until it succeeds, and let the nodes run for 30 s more. "+
+		"If that has been done, this node was stopped before it had saved the new level: start it with that release again, and let it run for 30 s beside its cluster",
+		e.InForce, e.Oldest, nextRelease(e.InForce))
+}
+
+// nextRelease names the newest release that opens data of an old level.
+func nextRelease(level uint32) string {
+	if level < 3 {
+		return "0.2.0"
+	}
+	return "0.4.0"
 }
 
 // RequireLevel stops a state machine, by panicking with a LevelError, unless this build knows a level. 0 is no level yet.

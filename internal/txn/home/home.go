@@ -60,6 +60,11 @@ func Load(store table.Store) *Machine {
 	return m
 }
 
+// RequireLevel panics as Load would if this build cannot work at a checkpoint's level. It reads one row.
+func RequireLevel(store table.Store) {
+	wire.RequireLevel(table.LoadSingle[wire.HomeStateRow](table.NewSet(store), 'h').Row.Settings.GetLevel())
+}
+
 // owedSpans is about all homes, since a workflow's writes need not be in the home of its outcome.
 func (m *Machine) owedSpans() outbox.Spans { return m.state.OwedSpans }
 

@@ -132,25 +132,3 @@ func TestTheTailKeepsWhatAStandbyMayLack(t *testing.T) {
 		t.Errorf("%d bytes stay for a standby that has them", tail.bytes)
 	}
 }
-
-func TestTheFirstFloorHasOnlyWhatADatabaseMustHave(t *testing.T) {
-	_, tail := open(table.Memory{})
-	for _, key := range []string{"kept", "lost", "lost"} {
-		tail.Append(&wire.Confirmed{Databases: []string{"db"}, Server: "s", Key: key})
-	}
-	for number := range uint64(3) {
-		joint := intent(number+1, 0)
-		joint.Databases = append(joint.Databases, "participant")
-		tail.Append(joint)
-	}
-	tail.Name(&wire.Lacking{Database: "db", Ids: []uint64{3}})
-	tail.Report(at(2), false)
-	tail.log.Settings = &wire.Settings{Level: 5}
-	tail.LeaveLevel4([]*wire.LaneState{{Service: "db", Incarnation: 7, Written: []*wire.ParticipantMark{{Service: "db", Number: 3}, {Service: "participant", Number: 1}}}})
-	if f := tail.Floor("db"); len(f.Statements) != 1 || f.Statements[0].Key != "kept" || len(f.Reaches) != 1 || f.Reaches[0].Number != 2 {
-		t.Errorf("the coordinator's floor is %v", f)
-	}
-	if f := tail.Floor("participant"); len(f.GetReaches()) != 1 || f.Reaches[0].Number != 1 {
-		t.Errorf("the participant's floor is %v", f)
-	}
-}

@@ -67,6 +67,8 @@ type Outbox struct {
 	trips    *prefetch.Queue
 	expected []uint64 // see prefetch.go
 	given    wire.Job // the job last given out, whose memory the next one uses
+
+	ending []*wire.Effect // have left the outbox, and their followers are being let go. It is empty between commands
 }
 
 // Load opens the outbox's tables, whose prefixes are capital letters, 7 and 8.
@@ -232,8 +234,7 @@ func (o *Outbox) remove(e *wire.Effect, result *wire.Result, inJob uint64) {
 		if !o.linger(e, result) {
 			o.owner.Finished(e, result)
 		}
-		o.releaseFollowers(e, result, inJob)
-		o.leaveUndoOrder(e)
+		o.releaseInOrder(e, result, inJob)
 		o.releaseNextUndo(e)
 	}
 }

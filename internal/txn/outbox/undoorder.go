@@ -1,6 +1,10 @@
 package outbox
 
-import "sluice/internal/transport/wire"
+import (
+	"slices"
+
+	"sluice/internal/transport/wire"
+)
 
 // A restore parks all the undos of an attempt, so that an operator sees them together. That would end their order (stall.go),
 // though none has failed. So they are kept in a list of their own, and each waits to be sent until it is the first there.
@@ -35,15 +39,31 @@ func (o *Outbox) leaveUndoOrder(e *wire.Effect) {
 	newer, older := e.Links.NewerUndo, e.Links.OlderUndo
 	e.Links.NewerUndo, e.Links.OlderUndo = 0, 0
 	if newer != 0 {
-		o.edit(newer).Links.OlderUndo = older
+		o.neighbourInOrder(newer).Links.OlderUndo = older
 	}
 	if older == 0 {
 		return
 	}
-	next := o.edit(older)
+	next := o.neighbourInOrder(older)
 	next.Links.NewerUndo = newer
 	if newer == 0 && next.Links.AwaitsNewerUndo {
 		next.Links.AwaitsNewerUndo = false
 		o.unblock(next)
 	}
+}
+
+// releaseInOrder lets go what waits for an effect that has left the outbox. An older undo may end at once, as when it has
+// nothing to undo, and must then still find e in the list.
+func (o *Outbox) releaseInOrder(e *wire.Effect, result *wire.Result, inJob uint64) {
+	o.ending = append(o.ending, e)
+	o.releaseFollowers(e, result, inJob)
+	o.ending = slices.Delete(o.ending, len(o.ending)-1, len(o.ending))
+	o.leaveUndoOrder(e)
+}
+
+func (o *Outbox) neighbourInOrder(id uint64) *wire.Effect {
+	if i := slices.IndexFunc(o.ending, func(e *wire.Effect) bool { return e.Id == id }); i >= 0 {
+		return o.ending[i]
+	}
+	return o.edit(id)
 }

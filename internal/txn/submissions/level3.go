@@ -2,9 +2,6 @@ package submissions
 
 import (
 	"cmp"
-	"slices"
-
-	"sluice/internal/transport/wire"
 )
 
 // keepsOffers is false at level 3, where a replica of 0.2.0 would store a Take without them.
@@ -15,18 +12,6 @@ func (s *Table) boundsTakes() bool { return s.log.Level() >= 4 }
 
 // goesByTimeOfDay is true at level 3, whose due times are times of day.
 func (s *Table) goesByTimeOfDay() bool { return s.log.Level() == 3 }
-
-// LeaveLevel3 has the due times go on from the present time of day, so that none need be rewritten.
-// It also ends the Takes that wait, whose offers were not kept. Their workers then ask again.
-func (s *Table) LeaveLevel3() {
-	s.log.DueOffsetMs = s.log.WallMs - s.log.ClockUs/1000
-	s.log.ShelvingBelow = s.log.Position + 1
-	for _, taker := range slices.SortedFunc(s.takers.All(), bySince) {
-		if waiter := s.stopWaiting(taker); waiter != nil {
-			s.owner.Tell(waiter, &wire.Reply{})
-		}
-	}
-}
 
 // FollowTimeOfDay notices that most replicas' clocks have been stepped, by more than two leaders' may differ.
 // Between two leaders any time may really have passed.

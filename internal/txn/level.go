@@ -1,0 +1,43 @@
+package txn
+
+import (
+	"sluice/api"
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/cluster"
+	"sluice/internal/txn/table"
+)
+
+// RequireLevel panics as Load would if this build cannot work at a checkpoint's level. It reads one row.
+func RequireLevel(store table.Store) { cluster.Load(table.NewSet(store)) }
+
+// raiseLevel switches on the rules of the next level, from this position of the log on. The gateway
+// that sends it has asked every replica. One that has been put back since then stops here.
+func (m *Machine) raiseLevel(level uint32) *wire.Reply {
+	switch now := m.log.Level(); {
+	case level <= now:
+	case now == 0 || level > now+1:
+		return cluster.Failure(api.Error_INVALID, "the cluster is at level %d, and can only go on to the next, not to %d", now, level)
+	default:
+		wire.RequireLevel(level)
+		m.enterNextLevel()
+		m.dispatch.ShareSettings()
+	}
+	return &wire.Reply{Status: m.summary()}
+}
+
+func (m *Machine) enterNextLevel() {
+	m.log.Settings.Level++
+}
+
+// FinishUpgrade precedes Restore and Recover. A restore decides once what is in doubt, and a later switch cannot
+// make up for a rule that it lacked. Its state has no other replica yet, so none can disagree if the level rises first.
+func (m *Machine) FinishUpgrade() {
+	if before := m.log.Level(); before == 0 || before == wire.Level {
+		return
+	}
+	m.log.StartEntry(m.log.LastWallMs)
+	for m.log.Level() < wire.Level {
+		m.enterNextLevel() // the restore tells the homes
+	}
+	m.orderLosses()
+}
