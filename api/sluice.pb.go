@@ -8998,7 +8998,10 @@ type ResolveRequest struct {
 	Round uint32 `protobuf:"varint,4,opt,name=round,proto3" json:"round,omitempty"`
 	By    string `protobuf:"bytes,5,opt,name=by,proto3" json:"by,omitempty"` // who is asking, in their own words. The gateway puts the token's name in front
 	// For REPLAY: also run SQL statements, triggers and defaults again, although they may store other values than they did.
-	Inexact       bool `protobuf:"varint,7100,opt,name=inexact,proto3" json:"inexact,omitempty"`
+	Inexact bool `protobuf:"varint,7100,opt,name=inexact,proto3" json:"inexact,omitempty"`
+	// For REPLAY: the caller's word on which of the lost commits the database has. It names the oldest whose writes are missing:
+	// "none", "oldest" or an effect's id. A replay needs it if Sluice's tables in the database show no earlier commit.
+	FirstMissing  string `protobuf:"bytes,10500,opt,name=first_missing,json=firstMissing,proto3" json:"first_missing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9087,6 +9090,13 @@ func (x *ResolveRequest) GetInexact() bool {
 		return x.Inexact
 	}
 	return false
+}
+
+func (x *ResolveRequest) GetFirstMissing() string {
+	if x != nil {
+		return x.FirstMissing
+	}
+	return ""
 }
 
 // ResolveResponse counts the workflows of a REPLAY.
@@ -11753,7 +11763,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	" \x01(\rR\x05round\x12\x10\n" +
 	"\x03key\x18\v \x01(\tR\x03key\x12(\n" +
 	"\x10call_result_json\x18\f \x01(\tR\x0ecallResultJson\x120\n" +
-	"\x14has_followers_in_run\x18\xfc\a \x01(\bR\x11hasFollowersInRun\"\xa2\x03\n" +
+	"\x14has_followers_in_run\x18\xfc\a \x01(\bR\x11hasFollowersInRun\"\xc8\x03\n" +
 	"\x0eResolveRequest\x12\x18\n" +
 	"\aservice\x18\x06 \x01(\tR\aservice\x12\"\n" +
 	"\fwithout_hold\x18\xb0; \x01(\bR\vwithoutHold\x12\x16\n" +
@@ -11763,7 +11773,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"resultJson\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\rR\x05round\x12\x0e\n" +
 	"\x02by\x18\x05 \x01(\tR\x02by\x12\x19\n" +
-	"\ainexact\x18\xbc7 \x01(\bR\ainexact\"\x9d\x01\n" +
+	"\ainexact\x18\xbc7 \x01(\bR\ainexact\x12$\n" +
+	"\rfirst_missing\x18\x84R \x01(\tR\ffirstMissing\"\x9d\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05RETRY\x10\x01\x12\b\n" +

@@ -7525,6 +7525,17 @@ func (m *ResolveRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FirstMissing) > 0 {
+		i -= len(m.FirstMissing)
+		copy(dAtA[i:], m.FirstMissing)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FirstMissing)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.WithoutHold {
 		i--
 		if m.WithoutHold {
@@ -12383,6 +12394,10 @@ func (m *ResolveRequest) SizeVT() (n int) {
 	}
 	if m.WithoutHold {
 		n += 4
+	}
+	l = len(m.FirstMissing)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -31543,6 +31558,38 @@ func (m *ResolveRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WithoutHold = bool(v != 0)
+		case 10500:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstMissing", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstMissing = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -138,5 +138,6 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [mixed-seeds](mixed-seeds.md) | a range of seeds in which any two features meet, and invariants after each entry |
 | [restoring-at-the-newest-level](restoring-at-the-newest-level.md) | why a restore of an old backup raises the protocol level first |
 | [proving-a-history](proving-a-history.md) | floors, exact replays and the wait for standbys, in place of guesses from counts and start times |
+| [what-a-database-has](what-a-database-has.md) | dropped tables and lost commits; naming a loss beyond the tail |
 | [renamed-databases](renamed-databases.md) | which service answers for a history whose name has left the configuration |
 | [strict-checks](strict-checks.md) | thirty checks that excused too much, what each now demands, and what that found |

@@ -9,11 +9,11 @@ import (
 )
 
 func replayCommand() *cobra.Command {
-	var by string
+	var by, firstMissing string
 	var inexact bool
 	cmd := adminCommand("replay SERVICE", "Apply again the commits that a database has lost, and reopen its lane", 1,
 		func(ctx context.Context, o *admin.Operator, args []string) error {
-			return o.Replay(ctx, args[0], by, inexact)
+			return o.Replay(ctx, args[0], by, inexact, firstMissing)
 		})
 	cmd.Long = cmd.Short + `.
 A database loses commits when a standby that was behind is promoted, or a backup is restored. Nothing then uses it,
@@ -21,7 +21,17 @@ and "sluice parked" lists the workflows whose writes are lost. First make sure t
 
 This looks for each again, and applies the missing writes in the order of their commits. It stops at the first that it
 cannot store exactly as it was, or that would overwrite something newer. Make that one yourself and resolve it as done,
-or give it up, and replay again. If this command is interrupted, run it again: nothing is applied twice.`
+or give it up, and replay again. If this command is interrupted, run it again: nothing is applied twice.
+
+Sluice knows what a database has by its own tables there. If those show no earlier commit, they may have been dropped
+by a migration, or left out of a dump. Then this applies nothing until you have looked for the parked writes in your rows:
+
+  --first-missing none     all are there. Nothing is written to your tables
+  --first-missing 4107     they are there up to this effect, which is the first to be applied
+  --first-missing oldest   none is there, as in a backup from before Sluice's first commit
+
+Never restore Sluice's tables by themselves. Sluice would believe them, and apply again what your tables have.`
+	cmd.Flags().StringVar(&firstMissing, "first-missing", "", "the oldest lost commit whose writes the database lacks: none, oldest or an effect's id")
 	cmd.Flags().BoolVar(&inexact, "inexact", false, "also run bufferable SQL, triggers and defaults again, which may draw other ids and times, or overwrite newer values")
 	timeout := cmd.Flags().Lookup("timeout")
 	timeout.DefValue = "1h"

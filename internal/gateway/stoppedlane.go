@@ -42,7 +42,7 @@ func (g *Gateway) PrepareResolution(ctx context.Context, r *api.ResolveRequest) 
 }
 
 func (g *Gateway) retryLost(ctx context.Context, e *wire.Effect, r *api.ResolveRequest) error {
-	counts, err := g.Relay.Replay(ctx, e.Service, e.Id, r.By, r.Inexact)
+	counts, err := g.Relay.Replay(ctx, e.Service, r)
 	if err == nil && counts.Kept > 0 {
 		return api.Errorf(api.Error_INVALID, "effect %d cannot be replayed, and stays parked with the reason", e.Id)
 	}

@@ -213,6 +213,7 @@ func TestLostCommitsAreNamedAndReplayedInOrderIfTheirReadsHold(t *testing.T) {
 
 func TestALaneReopensOnceItsLostCommitsAreResolved(t *testing.T) {
 	c, databases := startLossy(t, "db")
+	c.commitFirst()
 	databases["db"].detach()
 	c.commitAll("lost", "db_add", "{'key':'a','n':10}")
 	c.commitAll("retried", "db_add", "{'key':'b','n':5}")
@@ -244,6 +245,7 @@ func TestAReplayRepeatsNothingThatTheDatabaseHasAfterAll(t *testing.T) {
 func TestLostCommitsAreReplayedUnderANewUrl(t *testing.T) {
 	c, databases := startLossy(t, "db")
 	db := databases["db"]
+	c.commitFirst()
 	db.detach()
 	c.commitAll("lost", "db_add", "{'key':'a','n':10}")
 	must(t, c.apply(false, db.url, db.standby.URL))
@@ -258,6 +260,7 @@ func TestLostCommitsAreNotReplayedIntoAnotherTable(t *testing.T) {
 	c, databases := startLossy(t, "db")
 	db := databases["db"]
 	db.primary.Run(t, "CREATE TABLE others (LIKE counts INCLUDING ALL)")
+	c.commitFirst()
 	db.detach()
 	c.commitAll("lost", "db_add", "{'key':'a','n':10}")
 	db.promote()

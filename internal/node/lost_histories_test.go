@@ -32,6 +32,7 @@ func TestAReplayStopsAtWhatItCannotStoreExactly(t *testing.T) {
 			c, databases := startLossy(t, "db")
 			db := databases["db"]
 			db.primary.Run(t, test.migration)
+			c.commitFirst()
 			db.detach()
 			c.commitAll("first", test.tool, test.arguments)
 			c.commitAll("second", "db_add", "{'key':'a','n':1}")
@@ -53,6 +54,7 @@ func TestAReplayStopsAtWhatItCannotStoreExactly(t *testing.T) {
 func TestNoReplayOverwritesANewerWrite(t *testing.T) {
 	c, databases := startLossy(t, "db")
 	db := databases["db"]
+	c.commitFirst()
 	db.detach()
 	c.commitAll("older", "db_put", "{'key':'a','value':{'n':1}}")
 	db.promote()
@@ -65,6 +67,7 @@ func TestNoReplayOverwritesANewerWrite(t *testing.T) {
 func TestAReplayedAddMakesARowOnlyIfTheOriginalDid(t *testing.T) {
 	c, databases := startLossy(t, "db")
 	db := databases["db"]
+	c.commitFirst()
 	db.detach()
 	c.commitAll("opens", "db_add", "{'key':'c','n':1}")
 	c.commitAll("credits", "db_add", "{'key':'a','n':30}")
@@ -272,6 +275,7 @@ func TestARestoreOfSluiceHidesNoLossOfADatabase(t *testing.T) {
 		t.Run(story, func(t *testing.T) {
 			c, databases := startLossy(t, "db")
 			db, name := databases["db"], c.config.Cluster
+			c.commitFirst()
 			db.detach()
 			c.commitAll("lost", "db_add", "{'key':'a','n':10}")
 			if story == "named" || story == "another name" {

@@ -106,6 +106,7 @@ func TestAReplayStopsAtAWordThatReadsTheClock(t *testing.T) {
 			c, databases := launchLossy(t, strings.Replace(lossyConfig, "columns = ['n']", "columns = ['n', 'at']", 1), directly, "db")
 			db := databases["db"]
 			db.primary.Run(t, "ALTER TABLE counts ADD at "+kind)
+			c.commitFirst()
 			db.detach()
 			c.commitAll("lost", "db_put", "{'key':'c','value':{'n':1,'at':"+test.value+"}}")
 			db.promote()

@@ -136,7 +136,7 @@ func (m *Machine) keepLosses(from, to uint64) {
 	barred, from := m.losses.Restored(from)
 	m.tail.NoteGap(from, to)
 	for _, database := range barred {
-		m.intents.Bar(database, lossTrouble(database))
+		m.intents.Bar(database, m.lossTrouble(database))
 	}
 }
 

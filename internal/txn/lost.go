@@ -44,7 +44,10 @@ func (m *Machine) noteTimeline(reached *wire.Reached) *wire.Reply {
 	return &wire.Reply{Timeline: newest}
 }
 
-func lossTrouble(database string) string {
+func (m *Machine) lossTrouble(database string) string {
+	if m.losses.Get(database).GetBlank() {
+		return fmt.Sprintf("service %s has lost committed writes, or only Sluice's tables, as when a migration drops those; see `sluice replay --help`", database)
+	}
 	return fmt.Sprintf("service %s has lost committed writes; see `sluice replay --help`", database)
 }
 
@@ -63,16 +66,20 @@ func (m *Machine) patienceForMs(database string) uint32 {
 //	A's replay finds none                                    both customers have been promised it
 func (m *Machine) takeLoss(loss *wire.Lacking) {
 	database, lacked := strings.Clone(m.tail.PresentName(loss.Database)), m.tail.Lower(loss)
+	blank := loss.Blank && m.doubtsBlankDatabases()
 	park := func(c *wire.Confirmed, reason string) {
 		if database != loss.Database {
 			c.FormerName = loss.Database
+		}
+		if blank {
+			reason = blankReason(c)
 		}
 		m.parkLost(database, c, reason)
 	}
 	for _, r := range loss.Behind {
 		news, forgotten := m.tail.Report(r, r.In(lacked) != nil)
 		if news {
-			m.intents.EndLane(r.Lane, r.Incarnation, lossTrouble(database))
+			m.intents.EndLane(r.Lane, r.Incarnation, m.lossTrouble(database))
 		}
 		if forgotten > 0 {
 			park(&wire.Confirmed{Lane: r.Lane, Incarnation: r.Incarnation, Number: r.Number + forgotten}, beyondTail(r, forgotten))
@@ -82,8 +89,8 @@ func (m *Machine) takeLoss(loss *wire.Lacking) {
 		park(c, m.whyParked(database, c))
 	}
 	if m.losses.Get(database) != nil {
-		m.losses.NoteServer(database, loss.Server)
-		m.intents.Bar(database, lossTrouble(database))
+		m.losses.NoteServer(database, loss.Server, blank)
+		m.intents.Bar(database, m.lossTrouble(database))
 	}
 }
 
@@ -100,6 +107,15 @@ func (m *Machine) whyParked(database string, c *wire.Confirmed) string {
 		return "the database has lost a change to this workflow's reservation, which has none of its writes: see `sluice replay --help`"
 	}
 	return "it committed, and the database has lost its writes: see `sluice replay --help`"
+}
+
+// blankReason is for a database whose tables of Sluice's show no commit: see relay/blank.go.
+func blankReason(c *wire.Confirmed) string {
+	const doubt = ", and Sluice's tables in the database show no commit. They may have been dropped, so the writes may be there: see `sluice replay --help`"
+	if c.Workflow == "" {
+		return "more workflows have committed before those that are parked" + doubt
+	}
+	return "it committed" + doubt
 }
 
 func beyondTail(r *wire.Reach, forgotten uint64) string {
@@ -211,7 +227,7 @@ func (m *Machine) noteInterruptedReplay(row *wire.LossRow) {
 
 func cannotRetryLost(effect uint64) *wire.Reply {
 	return cluster.Failure(api.Error_INVALID, "effect %d stands for lost writes, and of those only the oldest commit that no replay has tried "+
-		"can be retried: see `sluice replay --help`, or make them yourself and say DONE, or GIVE_UP", effect)
+		"can be retried: see `sluice replay --help`, or make them yourself unless they are there and say DONE, or GIVE_UP", effect)
 }
 
 // settleStopped takes what the databases have shown of the stopped lanes' intents.
@@ -265,7 +281,7 @@ func (m *Machine) endReplay(database string) {
 	if over {
 		m.intents.Unbar(database)
 	} else if m.losses.IsOrdered(database) {
-		m.intents.Bar(database, lossTrouble(database))
+		m.intents.Bar(database, m.lossTrouble(database))
 	}
 	for _, id := range unapplied {
 		if e := m.outbox.Parked(id); m.intents.StoppedIntent(e) != nil {
@@ -302,6 +318,8 @@ func (m *Machine) rememberMended(e *wire.Effect, step *wire.Replay) {
 		m.rememberWithoutCopies(e.Service, lost.Under(mark))
 	case lost.Surplus:
 		m.tail.Contest(lost.NameFor(lost, e.Service), lost)
+	case lost.Workflow == "" && step.Step == wire.Replay_REPLAYED && m.doubtsBlankDatabases(): // on an operator's word
+		m.tail.Require(e.Service, mark)
 	case lost.Workflow == "": // it stands for all that is beyond the tail
 		m.tail.Require(lost.NameFor(lost, e.Service), lost)
 	default:

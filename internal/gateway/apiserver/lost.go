@@ -17,7 +17,7 @@ func (a admin) replay(ctx context.Context, r *api.ResolveRequest) (*api.ResolveR
 	if r.Effect != 0 {
 		return nil, api.Errorf(api.Error_INVALID, "REPLAY is for all that a database has lost: name the service and no effect")
 	}
-	counts, err := a.gateway.Relay.Replay(ctx, r.Service, 0, r.By, r.Inexact)
+	counts, err := a.gateway.Relay.Replay(ctx, r.Service, r)
 	if err == nil {
 		slog.Info("replayed a database's lost commits", "service", r.Service, "replayed", counts.Replayed, "kept", counts.Kept, "by", r.By)
 	}

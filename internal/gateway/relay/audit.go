@@ -430,9 +430,15 @@ func (a *auditor) checkForgotten(forgotten []*wire.Reach) {
 func (a *auditor) report(ctx context.Context) error {
 	slices.Sort(a.loss.Ids)
 	a.loss.Server = a.asked.Server
+	if len(a.loss.Ids)+len(a.loss.Behind) > 0 && len(a.loss.Has.Statements) == 0 {
+		var err error
+		if a.loss.Blank, err = a.isBlank(ctx); err != nil {
+			return err
+		}
+	}
 	var parts []*wire.Lacking
 	for ids := range slices.Chunk(a.loss.Ids, lostAtOnce) {
-		parts = append(parts, &wire.Lacking{Database: a.loss.Database, Server: a.loss.Server, Ids: ids})
+		parts = append(parts, &wire.Lacking{Database: a.loss.Database, Server: a.loss.Server, Ids: ids, Blank: a.loss.Blank})
 	}
 	if n := len(parts); n > 0 {
 		last := parts[n-1]

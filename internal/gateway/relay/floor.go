@@ -56,7 +56,7 @@ func (e *retryLoop) aboveFloor(ctx context.Context, request func(driver.Floor) d
 	case err != nil:
 		return driver.Answer{Kind: driver.Retry, NotSent: true, Reason: "it is not yet known whether commits are lost: " + err.Error()}
 	case reply.GetFloor().GetBarred():
-		return driver.Answer{Kind: driver.Retry, NotSent: true, Reason: "service " + name + " has lost committed writes; see `sluice replay --help`"}
+		return driver.Answer{Kind: driver.Retry, NotSent: true, Reason: "service " + name + " has lost committed writes, or Sluice's record of them; see `sluice replay --help`"}
 	}
 	if known, _ := e.witnessed.LoadOrStore(name, uint64(0)); known != reply.GetPromotions() {
 		if answer := e.checkTimeline(ctx); answer.Kind != driver.Done {

@@ -108,7 +108,7 @@ func (e *retryLoop) askParticipant(l *lane, mark *wire.ParticipantMark) driver.A
 func (e *retryLoop) checkDecided(l *lane, coordinator driver.Replicated, number uint64) driver.Answer {
 	lanes, answer := coordinator.Progress(l.life, e.deadline())
 	if answer.Kind == driver.Done && lanes[e.laneName(l.service, l.incarnation)].Number < number {
-		return driver.Answer{Kind: driver.Mismatch, Reason: "service " + l.service + " has lost committed writes; see `sluice replay --help`"}
+		return driver.Answer{Kind: driver.Mismatch, Reason: "service " + l.service + " has lost committed writes, or Sluice's record of them; see `sluice replay --help`"}
 	}
 	return answer
 }

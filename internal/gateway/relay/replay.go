@@ -19,12 +19,16 @@ import (
 // It stops at the first entry that it can neither find nor store as it was: see driver.Replay.
 //
 // They go through a lane of their own, which the log numbers. So a replay may be interrupted, repeated or made twice at once.
-// Unless only is 0, no more than that effect is replayed.
-func (c *Relay) Replay(ctx context.Context, name string, only uint64, by string, inexact bool) (*api.ResolveResponse, error) {
+// If the request has an effect, no more than that is replayed.
+func (c *Relay) Replay(ctx context.Context, name string, request *api.ResolveRequest) (*api.ResolveResponse, error) {
 	if !c.logKeepsTail() {
 		return nil, api.Errorf(api.Error_INVALID, "nothing is remembered for a replay until `sluice upgrade finish`")
 	}
-	started, err := c.logReplay(ctx, &wire.Replay{Database: name, Step: wire.Replay_START, Only: only, By: by})
+	word, err := c.wordOn(ctx, name, request.FirstMissing)
+	if err != nil {
+		return nil, err
+	}
+	started, err := c.logReplay(ctx, &wire.Replay{Database: name, Step: wire.Replay_START, Only: request.Effect, By: request.By})
 	if err != nil {
 		return nil, err
 	}
@@ -42,6 +46,13 @@ func (c *Relay) Replay(ctx context.Context, name string, only uint64, by string,
 		if err != nil {
 			return nil, err
 		}
+		if started.Replay.Server != "" && !word.namesAMissingOne() && len(settled.Unapplied) > 0 {
+			if blank, err := db.isBlank(ctx); err != nil {
+				return nil, err
+			} else if blank { // their verdicts may have gone with the tables
+				settled.Unapplied = nil
+			}
+		}
 		settled.Database, settled.Step, settled.Replayer = name, wire.Replay_SETTLE, started.Replay.Replayer
 		if _, err := c.logReplay(ctx, settled); err != nil {
 			return nil, err
@@ -49,15 +60,17 @@ func (c *Relay) Replay(ctx context.Context, name string, only uint64, by string,
 		counts.InDoubt += uint32(len(l.Intents) - len(settled.Applied) - len(settled.Unapplied))
 	}
 	c.audited.Clear() // any participant may lack an intent that has just been settled
-	reaches, err := db.reaches(ctx)
-	if err == nil {
-		_, err = c.audit(ctx, name)
-	}
-	if err != nil {
+	r := replayer{databaseClient: db, inexact: request.Inexact, word: word}
+	if r.lanes, err = db.reaches(ctx); err != nil {
 		return nil, err
 	}
-	r := replayer{db, inexact, reaches}
-	return counts, r.replayAll(ctx, started.Replay.Replayer, only, counts)
+	if r.blank, err = db.isBlank(ctx); err != nil {
+		return nil, err
+	}
+	if _, err = c.audit(ctx, name); err != nil {
+		return nil, err
+	}
+	return counts, r.replayAll(ctx, started.Replay.Replayer, request.Effect, counts)
 }
 
 // replayer is one replay, after its audit.
@@ -65,6 +78,8 @@ type replayer struct {
 	databaseClient
 	inexact bool
 	lanes   []*wire.Reach // all that the database had then. If it loses more, older commits must come first
+	blank   bool          // see blank.go, as for the next
+	word    operatorsWord
 }
 
 // awaitServer gives this gateway a moment to reach the server on which another has found a loss. It may still
@@ -113,12 +128,12 @@ func (r replayer) replayAll(ctx context.Context, replayer, only uint64, counts *
 		if step, err = r.replayOne(ctx, next); err != nil {
 			return err
 		}
-		switch step.Step {
-		case wire.Replay_REPLAYED:
-			counts.Replayed++
-		case wire.Replay_FOUND:
+		switch {
+		case step.Step == wire.Replay_FOUND, step.Step == wire.Replay_REPLAYED && r.vouchesFor(next.Intent):
 			counts.Found++
-		case wire.Replay_KEPT:
+		case step.Step == wire.Replay_REPLAYED:
+			counts.Replayed++
+		case step.Step == wire.Replay_KEPT:
 			counts.Kept++
 			if next.Ordered {
 				counts.Stopped = fmt.Sprintf("effect %d: %s", next.Effect, cmp.Or(step.Reason, "the loss reaches back further than Sluice remembers"))
@@ -173,11 +188,17 @@ func (r replayer) plan(ctx context.Context, next *wire.ReplayReply, step *wire.R
 		step.Reason = "an attempt did not commit, and the database has its writes: remove them, and resolve it as done"
 	case c.Surplus, found != nil:
 		step.Step, step.Found = wire.Replay_FOUND, found
+	case r.vouchesFor(c) && c.Key != "": // no resend may repeat it
+		answer := r.StoreAnswer(ctx, r.deadline(), c.Key, []byte(emptyResult))
+		step.Step, step.Found = wire.Replay_FOUND, &wire.Confirmed{Server: answer.Server, Key: c.Key, KeyEndsWallMs: c.KeyEndsWallMs}
+		return nil, r.errorOf(answer)
+	case r.vouchesFor(c):
+		step.Step = wire.Replay_REPLAYED
+	case r.blank && !r.word.given && c.IsIntent() && (c.Workflow != "" || r.takesWordOnOlderCommits()):
+		step.Reason = blankReason
 	case c.Workflow == "": // it stands for all that is beyond the tail, and keeps its reason
-	case !c.IsIntent() && r.TimeOfDay(r.now()).UnixMilli() >= c.KeyEndsWallMs:
-		step.Reason = "the database may have forgotten its key: make it yourself unless it is there, and resolve it as done"
-	case !c.IsIntent():
-		step.Reason = "the database confirmed this, and has lost it: make it yourself, and resolve it as done"
+	case !c.IsIntent(): // its key may have expired, or have been deleted
+		step.Reason = "the database confirmed this, and no longer has its key: make it yourself unless it is there, and resolve it as done"
 	case c.Lane == wire.ReplayLane(r.service.Name) && len(c.Copies) == 0: // of level 4
 		step.Reason = "the database has lost their replay, and may have the original"
 	case slices.ContainsFunc(next.Gaps, r.hasLaneFrom):
@@ -204,6 +225,9 @@ func (r replayer) replayOne(ctx context.Context, next *wire.ReplayReply) (_ *wir
 		intent.Replay = &driver.Replay{Overwritten: next.Intent.GetOverwritten(), Inexact: r.inexact}
 	}
 	intent.Revoked = len(intent.Steps) == 0 // it must use its number all the same, and an earlier try may have applied it
+	if step.Step == wire.Replay_REPLAYED && r.vouchesFor(next.Intent) {
+		intent.Revoked, intent.Pass = false, r.passOf(nil) // the database accepts no steps, and so has a record of the entry again
+	}
 	batch := &driver.Batch{
 		Lane: r.laneName(wire.ReplayLane(r.service.Name), next.Incarnation), Grant: 1,
 		Floors: map[string]driver.Floor{r.service.Name: r.bindFloor(&wire.Floor{Reaches: r.lanes})},

@@ -152,6 +152,9 @@ func (c *Relay) withdrawStopped(ctx context.Context, name string) error {
 	return err
 }
 
+// emptyResult stands for that of a statement which an operator has made.
+const emptyResult = `{"rows":[],"count":0}`
+
 // LeaveReceipts precedes an operator's word that a lost entry or a stopped intent is done. A receipt is a key in each of its databases,
 // by which an audit misses the operator's writes if those are lost in turn. A statement keeps its own key, so that no resend repeats it.
 func (c *Relay) LeaveReceipts(ctx context.Context, effect uint64, databases []string, made *wire.Confirmed, result string) error {
@@ -174,7 +177,7 @@ func (c *Relay) LeaveReceipts(ctx context.Context, effect uint64, databases []st
 			answer = db.checkTimeline(ctx)
 		}
 		if answer.Kind == driver.Done {
-			answer = db.StoreAnswer(ctx, db.deadline(), key, []byte(cmp.Or(result, `{"rows":[],"count":0}`)))
+			answer = db.StoreAnswer(ctx, db.deadline(), key, []byte(cmp.Or(result, emptyResult)))
 		}
 		if answer.Kind != driver.Done {
 			return db.errorOf(answer)

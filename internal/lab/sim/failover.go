@@ -117,7 +117,8 @@ func (w *world) replayThrough(f *front) {
 	}
 	f.replays++
 	w.spawn(f.process, func() {
-		counts, _ := f.gateway.Relay.Replay(context.Background(), "store", 0, "the operator", false) // who simply tries again
+		request := &api.ResolveRequest{By: "the operator", FirstMissing: "oldest"}  // no table is ever dropped here
+		counts, _ := f.gateway.Relay.Replay(context.Background(), "store", request) // who simply tries again
 		f.replays--
 		if counts.GetFound() > 0 {
 			w.fail("a late relay has had the new server decide an intent that the log had a verdict for")

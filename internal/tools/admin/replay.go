@@ -7,8 +7,8 @@ import (
 )
 
 // Replay has a database's lost commits applied again. It is recorded like a resolution.
-func (o *Operator) Replay(ctx context.Context, service, by string, inexact bool) error {
-	resp, err := o.admin.Resolve(ctx, &api.ResolveRequest{Action: api.ResolveRequest_REPLAY, Service: service, By: by, Inexact: inexact})
+func (o *Operator) Replay(ctx context.Context, service, by string, inexact bool, firstMissing string) error {
+	resp, err := o.admin.Resolve(ctx, &api.ResolveRequest{Action: api.ResolveRequest_REPLAY, Service: service, By: by, Inexact: inexact, FirstMissing: firstMissing})
 	if err != nil {
 		return err
 	}

@@ -823,6 +823,7 @@ type Lacking struct {
 	Keys          []string               `protobuf:"bytes,7100,rep,name=keys,proto3" json:"keys,omitempty"`       // of those of the floor's statements that it lacks
 	Surplus       []*Reach               `protobuf:"bytes,7101,rep,name=surplus,proto3" json:"surplus,omitempty"` // the contested intents that it has, and that did not commit
 	Has           *Floor                 `protobuf:"bytes,7102,opt,name=has,proto3" json:"has,omitempty"`         // its lanes and its newest statements, which take the place of what it lacks of its floor
+	Blank         bool                   `protobuf:"varint,10500,opt,name=blank,proto3" json:"blank,omitempty"`   // Sluice's tables there show no commit, so it may have lost only those tables
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,6 +907,13 @@ func (x *Lacking) GetHas() *Floor {
 	return nil
 }
 
+func (x *Lacking) GetBlank() bool {
+	if x != nil {
+		return x.Blank
+	}
+	return false
+}
+
 // NamedRow lists the entries of one page that a Lacking has named, so that none is parked twice.
 type NamedRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -968,6 +976,7 @@ type LossRow struct {
 	Current       uint64   `protobuf:"varint,9,opt,name=current,proto3" json:"current,omitempty"`         // the effect that has the next number, or 0
 	Ordered       bool     `protobuf:"varint,7100,opt,name=ordered,proto3" json:"ordered,omitempty"`      // false in a row from level 4. Otherwise `effects` has all that are unresolved, and `open` is 0
 	Places        []uint64 `protobuf:"varint,7101,rep,packed,name=places,proto3" json:"places,omitempty"` // of those effects, ascending
+	Blank         bool     `protobuf:"varint,10500,opt,name=blank,proto3" json:"blank,omitempty"`         // as in the last Lacking
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1091,6 +1100,13 @@ func (x *LossRow) GetPlaces() []uint64 {
 		return x.Places
 	}
 	return nil
+}
+
+func (x *LossRow) GetBlank() bool {
+	if x != nil {
+		return x.Blank
+	}
+	return false
 }
 
 // Replay is one step of a replay.
@@ -2124,7 +2140,7 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"promotions\x125\n" +
 	"\tcontested\x18\xbe7 \x03(\v2\x16.sluice.wire.ConfirmedR\tcontested\x126\n" +
 	"\n" +
-	"holding_up\x18\xbf7 \x03(\v2\x16.sluice.wire.EndedLaneR\tholdingUp\"\xe6\x01\n" +
+	"holding_up\x18\xbf7 \x03(\v2\x16.sluice.wire.EndedLaneR\tholdingUp\"\xfd\x01\n" +
 	"\aLacking\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12*\n" +
@@ -2132,9 +2148,10 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x06server\x18\x04 \x01(\tR\x06server\x12\x13\n" +
 	"\x04keys\x18\xbc7 \x03(\tR\x04keys\x12-\n" +
 	"\asurplus\x18\xbd7 \x03(\v2\x12.sluice.wire.ReachR\asurplus\x12%\n" +
-	"\x03has\x18\xbe7 \x01(\v2\x12.sluice.wire.FloorR\x03has\"8\n" +
+	"\x03has\x18\xbe7 \x01(\v2\x12.sluice.wire.FloorR\x03has\x12\x15\n" +
+	"\x05blank\x18\x84R \x01(\bR\x05blank\"8\n" +
 	"\bNamedRow\x12,\n" +
-	"\x06losses\x18\x01 \x03(\v2\x14.sluice.wire.LackingR\x06losses\"\xfa\x02\n" +
+	"\x06losses\x18\x01 \x03(\v2\x14.sluice.wire.LackingR\x06losses\"\x91\x03\n" +
 	"\aLossRow\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x18\n" +
 	"\aeffects\x18\x02 \x03(\x04R\aeffects\x12\x12\n" +
@@ -2150,7 +2167,8 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"decided_id\x18\b \x01(\x04R\tdecidedId\x12\x18\n" +
 	"\acurrent\x18\t \x01(\x04R\acurrent\x12\x19\n" +
 	"\aordered\x18\xbc7 \x01(\bR\aordered\x12\x17\n" +
-	"\x06places\x18\xbd7 \x03(\x04R\x06places\"\x9d\x04\n" +
+	"\x06places\x18\xbd7 \x03(\x04R\x06places\x12\x15\n" +
+	"\x05blank\x18\x84R \x01(\bR\x05blank\"\x9d\x04\n" +
 	"\x06Replay\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12,\n" +
 	"\x04step\x18\x02 \x01(\x0e2\x18.sluice.wire.Replay.StepR\x04step\x12\x0e\n" +

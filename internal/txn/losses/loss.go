@@ -53,8 +53,11 @@ func (t *Table) Add(database string, effect uint64, c *wire.Confirmed) {
 	}
 }
 
-// NoteServer records which server has been found to lack a database's intents.
-func (t *Table) NoteServer(database, server string) { t.edit(database).Server = strings.Clone(server) }
+// NoteServer records which server has been found to lack a database's intents, and whether it shows no commit at all.
+func (t *Table) NoteServer(database, server string, blank bool) {
+	row := t.edit(database)
+	row.Server, row.Blank = strings.Clone(server), blank
+}
 
 // Resolved takes the end of a parked effect. It reports whether the database's row has gone with that.
 func (t *Table) Resolved(database string, effect uint64) (over bool) {

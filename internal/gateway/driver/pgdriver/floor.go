@@ -19,7 +19,7 @@ const (
 	hasAnswersSQL = `SELECT sluice_unexpected() WHERE EXISTS (` + unansweredSQL + `)`
 )
 
-var errBehind = errors.New("it lacks commits that it has confirmed, or a session that restores a dump is still open; see `sluice replay --help`")
+var errBehind = errors.New("it lacks commits that it has confirmed, or Sluice's record of them, or a session that restores a dump is still open; see `sluice replay --help`")
 
 // rowOf names the row that has this database's progress in a lane.
 func (d named) rowOf(lane string) string {

@@ -319,7 +319,7 @@ func (p *progress) check(batch *driver.Batch) driver.Answer {
 		return mismatch("an operator has closed this lane, or a restored cluster has. A copy of this cluster uses the same database, or this relay has been replaced")
 	case p.decided < batch.After:
 		return mismatch("the database has decided %d workflows, but the log has its verdicts for %d. It has lost committed "+
-			"writes in a restore or a failover, or the url names another database", p.decided, batch.After)
+			"writes in a restore or a failover, or Sluice's tables were dropped, or the url names another database", p.decided, batch.After)
 	case p.decided <= last && p.intentID != id:
 		return mismatch("the database's workflow number %d is not the log's. Sluice was restored from a backup, "+
 			"or a copy of this cluster uses the same database", p.decided)

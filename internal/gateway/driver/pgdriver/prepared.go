@@ -175,6 +175,6 @@ func (d *Driver) unfinished(err error) driver.Answer {
 
 func (d *Driver) lostItsHalf(other *Driver, lane string) driver.Answer {
 	return driver.Answer{Kind: driver.Mismatch, Reason: fmt.Sprintf("service %s lacks its part of workflows that service %s has committed. It has lost "+
-		`committed writes in a restore or a failover, or its url names another database. See "When a lane stops" in docs/services.md; the lane is %s`,
+		`committed writes in a restore or a failover, or Sluice's tables were dropped, or its url names another database. See "When a lane stops" in docs/services.md; the lane is %s`,
 		d.service.Name, other.service.Name, lane)}
 }

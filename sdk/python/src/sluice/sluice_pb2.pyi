@@ -1615,7 +1615,7 @@ class Parked(_message.Message):
     def __init__(self, effect: _Optional[int] = ..., workflow: _Optional[str] = ..., service: _Optional[str] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., compensation: bool = ..., in_doubt: bool = ..., lost: bool = ..., reason: _Optional[str] = ..., followers: _Optional[_Iterable[int]] = ..., round: _Optional[int] = ..., key: _Optional[str] = ..., call_result_json: _Optional[str] = ..., has_followers_in_run: bool = ...) -> None: ...
 
 class ResolveRequest(_message.Message):
-    __slots__ = ("service", "without_hold", "effect", "action", "result_json", "round", "by", "inexact")
+    __slots__ = ("service", "without_hold", "effect", "action", "result_json", "round", "by", "inexact", "first_missing")
     class Action(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ACTION_UNSPECIFIED: _ClassVar[ResolveRequest.Action]
@@ -1642,6 +1642,7 @@ class ResolveRequest(_message.Message):
     ROUND_FIELD_NUMBER: _ClassVar[int]
     BY_FIELD_NUMBER: _ClassVar[int]
     INEXACT_FIELD_NUMBER: _ClassVar[int]
+    FIRST_MISSING_FIELD_NUMBER: _ClassVar[int]
     service: str
     without_hold: bool
     effect: int
@@ -1650,7 +1651,8 @@ class ResolveRequest(_message.Message):
     round: int
     by: str
     inexact: bool
-    def __init__(self, service: _Optional[str] = ..., without_hold: bool = ..., effect: _Optional[int] = ..., action: _Optional[_Union[ResolveRequest.Action, str]] = ..., result_json: _Optional[str] = ..., round: _Optional[int] = ..., by: _Optional[str] = ..., inexact: bool = ...) -> None: ...
+    first_missing: str
+    def __init__(self, service: _Optional[str] = ..., without_hold: bool = ..., effect: _Optional[int] = ..., action: _Optional[_Union[ResolveRequest.Action, str]] = ..., result_json: _Optional[str] = ..., round: _Optional[int] = ..., by: _Optional[str] = ..., inexact: bool = ..., first_missing: _Optional[str] = ...) -> None: ...
 
 class ResolveResponse(_message.Message):
     __slots__ = ("replayed", "found", "kept", "in_doubt", "stopped")

@@ -1,0 +1,75 @@
+//go:build integration
+
+package node_test
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+)
+
+const dropOwnTables = "DROP TABLE sluice_calls, sluice_progress, sluice_verdicts"
+
+func (c *cluster) replayFrom(service, firstMissing string) response {
+	return c.curl("Resolve", "{'action':'REPLAY','service':'"+service+"','first_missing':'"+firstMissing+"'}")
+}
+
+// commitFirst lets a replay trust Sluice's tables in "db". It changes no row.
+func (c *cluster) commitFirst() { c.commitAll("earlier", "db_add", "{'key':'b','n':0}") }
+
+func TestNoReplayRepeatsAWriteWhoseRecordWasDropped(t *testing.T) {
+	t.Parallel()
+	for name, drop := range map[string]string{
+		"the tables": dropOwnTables, "the function too": dropOwnTables + "; DROP FUNCTION sluice_unexpected", "the rows": "TRUNCATE sluice_calls, sluice_progress",
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, databases := startLossy(t, "db")
+			db := databases["db"].primary
+			c.commitAll("first", "db_add", "{'key':'a','n':1}")
+			c.commitAll("sql", "db_order", "{'key':'o'}")
+			c.commitAll("holds", "db_hold", "{'key':'h'}")
+			db.Run(t, drop)
+			list := c.awaitLost("['first','sql','holds']")
+			if reason := list.Get("parked.0.reason").Str; !strings.Contains(reason, "may have been dropped") {
+				t.Errorf("the reason is %q", reason)
+			}
+			for _, inexact := range []string{"false", "true"} {
+				stopped := c.curl("Resolve", "{'action':'REPLAY','service':'db','inexact':"+inexact+"}").Get("stopped").Str
+				if !strings.Contains(stopped, "--first-missing") {
+					t.Errorf("the replay has stopped at %q", stopped)
+				}
+			}
+			c.resolveListed(list, 0, "RETRY").fails(http.StatusBadRequest, "INVALID", "stays parked")
+			c.wantCounts(db, "a,1;b,0")
+
+			c.replayFrom("db", "none").has("found", "3", "replayed", "0", "kept", "0")
+			dump := db.Dump(t)
+			c.commitAll("later", "db_add", "{'key':'a','n':10}")
+			newer := db.Dump(t)
+			c.commitAll("lost", "db_add", "{'key':'a','n':100}")
+			db.Restore(t, dump)
+			c.awaitLost("['later','lost']")
+			db.Restore(t, newer)
+			c.replay("db").has("found", "1", "replayed", "1")
+			c.wantCounts(db, "a,111;b,0")
+			if rows := db.Text(t, "SELECT (SELECT count(*) FROM orders), (SELECT count(*) FROM notes)"); rows != "1,1" {
+				t.Errorf("the orders and the notes are %s", rows)
+			}
+		})
+	}
+}
+
+func TestADumpWithoutOurTablesIsReplayedFromItsFirstMissingCommit(t *testing.T) {
+	c, databases := startLossy(t, "db")
+	db := databases["db"].primary
+	c.commitAll("dumped", "db_add", "{'key':'a','n':1}")
+	c.commitAll("lost", "db_add", "{'key':'a','n':10}")
+	c.commitAll("lost too", "db_add", "{'key':'a','n':100}")
+	db.Run(t, "UPDATE counts SET n = 1 WHERE k = 'a'; "+dropOwnTables)
+	first := c.awaitLost("['dumped','lost','lost too']").Get("parked.1.effect").String()
+	c.replayFrom("db", "all").fails(http.StatusBadRequest, "INVALID", "none, oldest or")
+	c.replayFrom("db", first).has("found", "1", "replayed", "2")
+	c.replayFrom("db", first).fails(http.StatusBadRequest, "INVALID", "not parked as lost")
+	c.commitAll("later", "db_add", "{'key':'b','n':1}")
+	c.wantCounts(db, "a,111;b,1")
+}
