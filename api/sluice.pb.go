@@ -4369,15 +4369,18 @@ func (x *AbortRequest) GetStepless() bool {
 	return false
 }
 
-// SkippedRepeat is in doubt if the run has changed a resource that the first request used between the two requests.
+// SkippedRepeat says what lies between a model's two equal requests. The commit fails if any of that is a change.
+// A client may leave out a repeat with nothing between: no call that is not excused, and no unseen change.
 type SkippedRepeat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Calls         []uint32               `protobuf:"varint,1,rep,packed,name=calls,proto3" json:"calls,omitempty"`                         // the indexes of the calls that the first request made
-	AfterCalls    uint32                 `protobuf:"varint,2,opt,name=after_calls,json=afterCalls,proto3" json:"after_calls,omitempty"`    // how many calls the run had made at the second request
-	Written       []string               `protobuf:"bytes,3,rep,name=written,proto3" json:"written,omitempty"`                             // the records written between the two, whose calls the client may have delayed
-	Read          []string               `protobuf:"bytes,8700,rep,name=read,proto3" json:"read,omitempty"`                                // the records that the first request read. The client has compared its own writes with these
-	FirstEnded    uint32                 `protobuf:"varint,8701,opt,name=first_ended,json=firstEnded,proto3" json:"first_ended,omitempty"` // how many calls the run had made when the first request ended
-	OwnWrites     []string               `protobuf:"bytes,9300,rep,name=own_writes,json=ownWrites,proto3" json:"own_writes,omitempty"`     // the records that the first request wrote, whose calls the client may have delayed too. It has compared these
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Tool       string                 `protobuf:"bytes,10700,opt,name=tool,proto3" json:"tool,omitempty"`                            // that the model asked for
+	FromCall   uint32                 `protobuf:"varint,8701,opt,name=from_call,json=fromCall,proto3" json:"from_call,omitempty"`    // how many calls the run had made when the first request began
+	AfterCalls uint32                 `protobuf:"varint,2,opt,name=after_calls,json=afterCalls,proto3" json:"after_calls,omitempty"` // how many it had made at the second request
+	// Of the calls between, those that the first request made, and those by which the client reads and writes a collection's records.
+	// A client may delay such a write, so its index does not say when it was made. It goes in unseen_changes instead.
+	ExcusedCalls []uint32 `protobuf:"varint,10701,rep,packed,name=excused_calls,json=excusedCalls,proto3" json:"excused_calls,omitempty"`
+	// What has changed that no other call shows, in words: a record, a submission, the nulls of the arguments, or the tool's context.
+	UnseenChanges []string `protobuf:"bytes,3,rep,name=unseen_changes,json=unseenChanges,proto3" json:"unseen_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4412,11 +4415,18 @@ func (*SkippedRepeat) Descriptor() ([]byte, []int) {
 	return file_api_sluice_proto_rawDescGZIP(), []int{30}
 }
 
-func (x *SkippedRepeat) GetCalls() []uint32 {
+func (x *SkippedRepeat) GetTool() string {
 	if x != nil {
-		return x.Calls
+		return x.Tool
 	}
-	return nil
+	return ""
+}
+
+func (x *SkippedRepeat) GetFromCall() uint32 {
+	if x != nil {
+		return x.FromCall
+	}
+	return 0
 }
 
 func (x *SkippedRepeat) GetAfterCalls() uint32 {
@@ -4426,30 +4436,16 @@ func (x *SkippedRepeat) GetAfterCalls() uint32 {
 	return 0
 }
 
-func (x *SkippedRepeat) GetWritten() []string {
+func (x *SkippedRepeat) GetExcusedCalls() []uint32 {
 	if x != nil {
-		return x.Written
+		return x.ExcusedCalls
 	}
 	return nil
 }
 
-func (x *SkippedRepeat) GetRead() []string {
+func (x *SkippedRepeat) GetUnseenChanges() []string {
 	if x != nil {
-		return x.Read
-	}
-	return nil
-}
-
-func (x *SkippedRepeat) GetFirstEnded() uint32 {
-	if x != nil {
-		return x.FirstEnded
-	}
-	return 0
-}
-
-func (x *SkippedRepeat) GetOwnWrites() []string {
-	if x != nil {
-		return x.OwnWrites
+		return x.UnseenChanges
 	}
 	return nil
 }
@@ -11241,17 +11237,14 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x15\n" +
 	"\x05grant\x18\x90\x03 \x01(\x04R\x05grant\x12\x1b\n" +
-	"\bstepless\x18\xbc\x05 \x01(\bR\bstepless\"\xb7\x01\n" +
-	"\rSkippedRepeat\x12\x14\n" +
-	"\x05calls\x18\x01 \x03(\rR\x05calls\x12\x1f\n" +
+	"\bstepless\x18\xbc\x05 \x01(\bR\bstepless\"\xc6\x01\n" +
+	"\rSkippedRepeat\x12\x13\n" +
+	"\x04tool\x18\xccS \x01(\tR\x04tool\x12\x1c\n" +
+	"\tfrom_call\x18\xfdC \x01(\rR\bfromCall\x12\x1f\n" +
 	"\vafter_calls\x18\x02 \x01(\rR\n" +
-	"afterCalls\x12\x18\n" +
-	"\awritten\x18\x03 \x03(\tR\awritten\x12\x13\n" +
-	"\x04read\x18\xfcC \x03(\tR\x04read\x12 \n" +
-	"\vfirst_ended\x18\xfdC \x01(\rR\n" +
-	"firstEnded\x12\x1e\n" +
-	"\n" +
-	"own_writes\x18\xd4H \x03(\tR\townWrites\"/\n" +
+	"afterCalls\x12$\n" +
+	"\rexcused_calls\x18\xcdS \x03(\rR\fexcusedCalls\x12%\n" +
+	"\x0eunseen_changes\x18\x03 \x03(\tR\runseenChangesJ\x04\b\x01\x10\x02J\x06\b\xfcC\x10\xfdCJ\x06\b\xd4H\x10\xd5H\"/\n" +
 	"\x11GetOutcomeRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\xa2\x04\n" +
 	"\aOutcome\x12.\n" +

@@ -3209,63 +3209,14 @@ func (m *SkippedRepeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.OwnWrites) > 0 {
-		for iNdEx := len(m.OwnWrites) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.OwnWrites[iNdEx])
-			copy(dAtA[i:], m.OwnWrites[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OwnWrites[iNdEx])))
-			i--
-			dAtA[i] = 0x4
-			i--
-			dAtA[i] = 0xc5
-			i--
-			dAtA[i] = 0xa2
-		}
-	}
-	if m.FirstEnded != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstEnded))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0x9f
-		i--
-		dAtA[i] = 0xe8
-	}
-	if len(m.Read) > 0 {
-		for iNdEx := len(m.Read) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Read[iNdEx])
-			copy(dAtA[i:], m.Read[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Read[iNdEx])))
-			i--
-			dAtA[i] = 0x4
-			i--
-			dAtA[i] = 0x9f
-			i--
-			dAtA[i] = 0xe2
-		}
-	}
-	if len(m.Written) > 0 {
-		for iNdEx := len(m.Written) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Written[iNdEx])
-			copy(dAtA[i:], m.Written[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Written[iNdEx])))
-			i--
-			dAtA[i] = 0x1a
-		}
-	}
-	if m.AfterCalls != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterCalls))
-		i--
-		dAtA[i] = 0x10
-	}
-	if len(m.Calls) > 0 {
+	if len(m.ExcusedCalls) > 0 {
 		var pksize2 int
-		for _, num := range m.Calls {
+		for _, num := range m.ExcusedCalls {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.Calls {
+		for _, num := range m.ExcusedCalls {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -3276,7 +3227,45 @@ func (m *SkippedRepeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0xa
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x9c
+		i--
+		dAtA[i] = 0xea
+	}
+	if len(m.Tool) > 0 {
+		i -= len(m.Tool)
+		copy(dAtA[i:], m.Tool)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tool)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x9c
+		i--
+		dAtA[i] = 0xe2
+	}
+	if m.FromCall != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FromCall))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x9f
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.UnseenChanges) > 0 {
+		for iNdEx := len(m.UnseenChanges) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnseenChanges[iNdEx])
+			copy(dAtA[i:], m.UnseenChanges[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnseenChanges[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
+	if m.AfterCalls != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterCalls))
+		i--
+		dAtA[i] = 0x10
 	}
 	return len(dAtA) - i, nil
 }
@@ -10657,36 +10646,28 @@ func (m *SkippedRepeat) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if len(m.Calls) > 0 {
-		l = 0
-		for _, e := range m.Calls {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
 	if m.AfterCalls != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterCalls))
 	}
-	if len(m.Written) > 0 {
-		for _, s := range m.Written {
+	if len(m.UnseenChanges) > 0 {
+		for _, s := range m.UnseenChanges {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Read) > 0 {
-		for _, s := range m.Read {
-			l = len(s)
-			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.FromCall != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.FromCall))
 	}
-	if m.FirstEnded != 0 {
-		n += 3 + protohelpers.SizeOfVarint(uint64(m.FirstEnded))
+	l = len(m.Tool)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.OwnWrites) > 0 {
-		for _, s := range m.OwnWrites {
-			l = len(s)
-			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	if len(m.ExcusedCalls) > 0 {
+		l = 0
+		for _, e := range m.ExcusedCalls {
+			l += protohelpers.SizeOfVarint(uint64(e))
 		}
+		n += 3 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20666,7 +20647,109 @@ func (m *SkippedRepeat) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: SkippedRepeat: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterCalls", wireType)
+			}
+			m.AfterCalls = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AfterCalls |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnseenChanges", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnseenChanges = append(m.UnseenChanges, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 8701:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromCall", wireType)
+			}
+			m.FromCall = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FromCall |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10700:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Tool", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Tool = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 10701:
 			if wireType == 0 {
 				var v uint32
 				for shift := uint(0); ; shift += 7 {
@@ -20683,7 +20766,7 @@ func (m *SkippedRepeat) UnmarshalVT(dAtA []byte) error {
 						break
 					}
 				}
-				m.Calls = append(m.Calls, v)
+				m.ExcusedCalls = append(m.ExcusedCalls, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -20718,8 +20801,8 @@ func (m *SkippedRepeat) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Calls) == 0 {
-					m.Calls = make([]uint32, 0, elementCount)
+				if elementCount != 0 && len(m.ExcusedCalls) == 0 {
+					m.ExcusedCalls = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
@@ -20737,145 +20820,11 @@ func (m *SkippedRepeat) UnmarshalVT(dAtA []byte) error {
 							break
 						}
 					}
-					m.Calls = append(m.Calls, v)
+					m.ExcusedCalls = append(m.ExcusedCalls, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Calls", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcusedCalls", wireType)
 			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AfterCalls", wireType)
-			}
-			m.AfterCalls = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AfterCalls |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Written", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Written = append(m.Written, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 8700:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Read", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Read = append(m.Read, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 8701:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstEnded", wireType)
-			}
-			m.FirstEnded = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FirstEnded |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 9300:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OwnWrites", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.OwnWrites = append(m.OwnWrites, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

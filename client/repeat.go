@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"path"
@@ -45,34 +46,29 @@ func (r *run) checkLateRepeats() {
 // Repeated returns the answer of the run's earlier call that this one would repeat: one with the same tool and
 // arguments, which has changed something, of a tool that does not declare `repeat`. Give that to a model which repeats itself.
 //
-// If the run has changed the call's resources since, the model may have meant a new call. The attempt then aborts at its commit.
-// It aborts at once if the two calls differ only in their nulls, which makes the same request of a charge, and another of a patch.
+// If the run has changed anything since, the model may have meant a new call, and the attempt aborts at its commit.
+// So it does if the two calls differ only in their nulls, which makes the same request of a charge, and another of a patch.
 func (tx *Tx) Repeated(tool string, arguments json.RawMessage) (first Answer, found bool) {
 	tx.locked(func() {
 		r := tx.run
 		next := r.newCall(signatureOf(tool, arguments))
-		if c := r.original(next, r.calls, sameArguments); c != nil && c.answer != nil {
+		c := cmp.Or(r.original(next, r.calls, sameArguments), r.original(next, r.calls, sameButForNulls))
+		if found = c != nil && c.answer != nil; found {
 			first, _ = c.result() // it has changed something, so it has no error
-			found = true
-			r.skip(c)
-		} else if c == nil && r.original(next, r.calls, sameButForNulls) != nil {
-			_ = r.attempt.refuse("the model called %s again with other nulls, so that may be a repeat or a new call. "+
-				"Give all the nulls in one call, or declare the tool with repeat", tool)
+			r.skip(c, next)
 		}
 	})
 	return first, found
 }
 
-// skip has the gateway prove at the commit that a call was only repeated.
-func (r *run) skip(c *call) {
-	after := uint32(len(r.calls))
-	if c.index+1 == after {
-		return
+// skip tells the gateway, which judges it at the commit, that a call was answered as a repeat.
+func (r *run) skip(first, again *call) {
+	repeat := &api.SkippedRepeat{Tool: first.tool, FromCall: first.index + 1, AfterCalls: uint32(len(r.calls))}
+	if !sameArguments(first, again) {
+		repeat.UnseenChanges = []string{"which of its members are null"}
 	}
-	r.skipped = append(r.skipped, &api.SkippedRepeat{Calls: []uint32{c.index}, AfterCalls: after})
-	// A gateway of 0.2.0 does not list a put as `repeat`, so "put 5, put 6, put 5" would end at 6.
-	if t := r.attempt; t.client.level.Load() < 4 && c.listed.GetTier() == "bufferable" {
-		_ = t.refuse("a second call of %s cannot be told from a repeat until `sluice upgrade finish`", c.tool)
+	if repeat.FromCall < repeat.AfterCalls || repeat.UnseenChanges != nil {
+		r.skipped = append(r.skipped, repeat)
 	}
 }
 

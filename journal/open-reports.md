@@ -22,7 +22,6 @@ Models that tested e5696c85 saw these, most of them once, and had no time for a 
 
 | where | what is reported |
 | --- | --- |
-| a model's repeated call | Over MCP, "on, off, on" through a tool with `resources = []` and an `order` key commits as off. `checkSkipped` ignores that key |
 | a statement on a collection's table | A reversible or irreversible one, which may not declare the collection's resources, runs out of order with its workflow's own put. A repaired `get` shows the workflow's later statement |
 | the guard | `CREATE OR REPLACE VIEW` passes while a promise has read through that view. A user's table whose name begins with `sluice_` is never kept |
 | a client with two clusters' gateways | A Python client with `SLUICE_CLUSTER=lab` was given that cluster's gateway and one of `sluice dev`. It ran four ids that `lab` did not know, and another client moved between the two. Two named clusters held, and the harness may be at fault |

@@ -1,5 +1,7 @@
 # A change is neither repeated nor skipped on a guess
 
+[One rule](one-rule-for-repeats.md) has replaced all of this.
+
 ## The problem
 
 [repeated-calls](repeated-calls.md) accepted two prices. A function ran again whenever a record that it wrote had changed, so [a deposit was made twice](bugs/repeated-deposit-is-made-twice.md).

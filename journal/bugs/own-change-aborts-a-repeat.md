@@ -31,4 +31,4 @@ Up to 16 reads after such a call, even if it is never repeated. Their time was n
 ## Tests
 
 The rows with `grow`, `refill` and `wrap`, and "a tool sends its write ahead", in sdk/scenarios/testdata/repeats.json.
-The script is internal/lab/repro/scripts/clients/own_change_aborts_a_repeat.py.
+Its script is gone, since [any change between two calls now aborts](../one-rule-for-repeats.md). The rows "repeated after a read" of the table keep the rest.

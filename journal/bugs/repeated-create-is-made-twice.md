@@ -20,5 +20,5 @@ If the second run writes a record that the first did not, the workflow aborts, a
 
 ## Tests
 
-`test_a_function_that_is_run_again_makes_no_second_record` in sdk/python/tests/test_agent_values.py, and its namesake in sdk/typescript/test/repeats.test.ts.
+`test_a_repeated_function_makes_no_second_record` in sdk/python/tests/test_agent_values.py.
 The script is internal/lab/repro/scripts/clients/repeated_create_is_made_twice.py.

@@ -155,9 +155,6 @@ func (t *Attempt) startEnding(ctx context.Context, r *api.CommitRequest) error {
 		}
 	}
 	if r.Decline == "" {
-		if err := t.checkSkippedByTables(ctx, r.Skipped); err != nil {
-			return t.unlessProvisional(err)
-		}
 		if err := t.lookUpSubmissions(ctx); err != nil {
 			return t.unlessProvisional(err)
 		}

@@ -36,13 +36,12 @@ undo = { path = "/refund/{order}" }
 
 func repeatsAreNotMadeAgain(s *stage) {
 	charged := s.call("charge", s.text("a"), statusOK)
-	booked := s.call("book", s.text(""), statusHeld)
-	s.call("email", s.text(referenceOf(booked)), statusHeld)
-	s.call("reserve", object{"key": s.name, "qty": 1}, statusOK)
-
 	equal(s.t, "the charge's result", s.call("charge", s.text("a"), statusRepeat, "Not made again").Value, charged.Value)
+	booked := s.call("book", s.text(""), statusHeld)
 	equal(s.t, "the booking's placeholder", s.call("book", s.text(""), statusRepeat).Value, booked.Value)
+	s.call("email", s.text(referenceOf(booked)), statusHeld)
 	s.call("email", s.text(referenceOf(booked)), statusRepeat)
+	s.call("reserve", object{"key": s.name, "qty": 1}, statusOK)
 	s.call("reserve", object{"key": s.name, "qty": json.Number("1.0")}, statusRepeat)
 	s.call("commit", nil, statusCommitted)
 	s.expect(9, "charge(a)", "book()", "email(ref-repeats)")
@@ -83,10 +82,20 @@ func aRepeatThatMayBeMeantDoesNotCommit(s *stage) {
 	s.expect(10)
 }
 
+// The shop's held calls have no resources, so nothing shows that the second undoes the first.
+func onOffOnDoesNotCommitAsOff(s *stage) {
+	s.call("book", s.text("on"), statusHeld)
+	s.call("book", s.text("off"), statusHeld)
+	s.call("book", s.text("on"), statusRepeat)
+	s.call("commit", nil, statusAborted, "call 1, book, had changed something", "declare it with repeat")
+	s.expect(10)
+}
+
 func aChargeWithOtherNullsIsNotMadeTwice(s *stage) {
 	s.call("charge", object{"order": s.name, "text": "a", "note": nil}, statusOK)
 	s.call("charge", object{"order": s.name, "text": "a", "note": nil}, statusRepeat)
-	s.call("charge", object{"order": s.name, "text": "a", "coupon": nil}, statusAborted, "a repeat or a new call")
+	s.call("charge", object{"order": s.name, "text": "a", "coupon": nil}, statusRepeat)
+	s.call("commit", nil, statusAborted, "a repeat or a new call")
 	s.expect(10, "charge(a)", "refund(a)")
 }
 

@@ -111,7 +111,7 @@ func answered(h handle, c call) reply {
 	return r
 }
 
-// repeated answers a call that has changed something already. It does not say that the change still holds, since a later call may have undone it.
+// repeated answers a call that has changed something already. If the run has changed anything since, the gateway refuses its commit.
 func repeated(h handle, first call) reply {
 	return reply{Status: statusRepeat, Workflow: h.String(), Value: first.answer.Value, wanted: true, Message: fmt.Sprintf(
 		`Not made again. You made this very call earlier, and it %s then. List it only once in commit's "calls".`, first.told())}

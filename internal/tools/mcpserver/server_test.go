@@ -160,6 +160,7 @@ func TestOnACluster(t *testing.T) {
 		"overtaking": commitOvertakesItsTurn, "beside-refusal": commitBesideARefusal, "lost-answer": callRepeatedAfterALostAnswer,
 		"late-call": commitThatNamesALateCall, "given-twice": argumentGivenTwice, "other-attempt": commitAfterAnotherAttemptsCommit,
 		"repeats": repeatsAreNotMadeAgain, "meant-repeats": someCallsAreMadeAgain, "dropped-repeat": aDroppedCallIsNoRepeat,
+		"on-off-on":                   onOffOnDoesNotCommitAsOff,
 		"other-nulls":                 aChargeWithOtherNullsIsNotMadeTwice,
 		"doubtful-repeat":             aRepeatThatMayBeMeantDoesNotCommit,
 		"lost-answer-of-a-repeatable": repeatableCallRepeatedAfterALostAnswer,

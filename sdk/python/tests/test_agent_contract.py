@@ -578,11 +578,12 @@ def test_a_repeated_call_is_answered_and_not_made(adapter, provider, play, app, 
         ("reserve", {"key": order.id + "r", "qty": 6}),
         *adding(1),
     ]
-    script = [calls + calls] if when == "in one turn" else [calls, calls]
+    twice = [call for call in calls for _ in range(2)]
+    script = [twice] if when == "in one turn" else [[call] for call in twice]
     if when == "through a repair":
         script += [[("get", order.key())], meanwhile(lambda: order.overwrite(20), "Stale.")]
     result = play(adapter.workflow(add), *script, "Done.")
-    first, again = provider.results()[:4], list(map(json.loads, provider.results()[4:8]))
+    first, again = provider.results()[:8:2], list(map(json.loads, provider.results()[1:8:2]))
     returned = [text if text.startswith("Held") else json.loads(text) for text in first]
     assert again == [{"repeat": NOT_MADE_AGAIN, "result": value} for value in returned]
     assert (result.value, result.repairs) == ("Done.", when == "through a repair")
@@ -607,9 +608,9 @@ def test_a_function_is_called_again_only_if_it_declares_that(adapter, play, orde
         counts.set(tx, order.id, counts.get(tx, order.id, 0) + seats)
         return counts.get(tx, order.id)
 
-    calls = [(name, {"seats": 1}) for name in ("hold" + order.id, "mail" + order.id, "tally")]
+    calls = [(name, {"seats": 1}) for name in ("hold" + order.id, "mail" + order.id, "tally") for _ in range(2)]
     with app:
-        play(adapter.workflow(hold, mail, tally), calls, calls, "Done.", app=app)
+        play(adapter.workflow(hold, mail, tally), calls, "Done.", app=app)
         until(lambda: len(made) >= 2 * (1 + repeat))
         assert app.run(lambda tx: tally(tx, 0)).value == 1 + repeat
     assert sorted(made) == sorted(["hold", "mail"] * (1 + repeat))
@@ -624,35 +625,21 @@ def test_calls_are_compared_by_value(adapter, play, order):
     assert order.settled() == (10, ["charge(5.0 EUR)", "charge(5.0 USD)"])
 
 
-@pytest.mark.parametrize("also", ["nothing", "charges"])
-def test_open_close_open_ends_open_unless_opening_does_more_than_write(adapter, play, app, order, also):
+@pytest.mark.parametrize("repeat", [False, True])
+def test_open_close_open_aborts_unless_its_tool_declares_repeat(adapter, play, app, order, repeat):
     doors = app.records("doors", str)
 
-    @app.transactional
+    @app.transactional(repeat=repeat)
     def turn(tx, to: str) -> None:
         doors.set(tx, order.id, to)
-        if also == "charges":
-            tx.call("charge", order.text(to))
 
-    turns = [[("turn", {"to": to})] for to in ("open", "closed", "open", "open")]
-    if also == "nothing":
+    turns = [[("turn", {"to": to})] for to in ("open", "closed", "open")]
+    if repeat:
         play(adapter.workflow(turn), *turns, "Done.")
     else:
         with pytest.raises(sluice.AbortedError, match="a repeat or a new call"):
             play(adapter.workflow(turn), *turns, "Done.")
-    state = app.run(lambda tx: doors.get(tx, order.id, None)).value, sorted(order.settled()[1])
-    undone = ["charge(closed)", "charge(open)", "refund(closed)", "refund(open)"]
-    assert state == (("open", []) if also == "nothing" else (None, undone))
-
-
-def test_a_write_of_another_record_does_not_make_a_repeat_run(adapter, play, app, add, order):
-    doors = app.records("doors", str)
-
-    def close(tx) -> None:
-        doors.set(tx, order.id, "closed")
-
-    play(adapter.workflow(add, close), adding(1), [("close", {}), ("put", order.key(value=1))], adding(1), "Done.")
-    assert count_of(app, add) == 1
+    assert app.run(lambda tx: doors.get(tx, order.id, None)).value == ("open" if repeat else None)
 
 
 def test_a_tool_of_the_same_name_after_a_handoff_is_no_repeat(client, provider, play, order):

@@ -46,30 +46,22 @@ def calling(tool, *arguments, id="call_0"):
     return AIMessage("", tool_calls=[{"name": tool, "args": each, "id": id} for each in arguments])
 
 
-@pytest.mark.parametrize("reads", ["by key", "in a function", "by a search"])
-def test_a_function_runs_again_if_what_it_read_has_changed(adapter, provider, play, app, order, reads):
-    lines, totals, runs = app.records("lines", int), app.records("totals", int), []
+@pytest.mark.parametrize("change", ["a call with no resources", "a record", "after_commit"])
+def test_any_change_puts_a_repeat_in_doubt(adapter, play, app, order, change):
+    notes = app.records("lines", int)
 
-    @app.transactional
-    def line(tx, name):
-        return lines.get(tx, order.id + name, 0)
-
-    def add_line(tx, name: str, cents: int) -> None:
-        lines.set(tx, order.id + name, cents)
-
-    def add_elsewhere(tx) -> None:
-        lines.set(tx, "other" + order.id, 1)
-
-    def total(tx) -> None:
-        if reads == "by a search":
-            runs.append(sum(lines.find(tx, prefix=order.id).values()))
+    def between(tx) -> None:
+        if change == "a record":
+            notes.set(tx, order.id, 1)
+        elif change == "after_commit":
+            tx.after_commit(print)
         else:
-            runs.append(sum(lines.get(tx, order.id + n, 0) if reads == "by key" else line(tx, n) for n in "ab"))
-        totals.set(tx, order.id, runs[-1])
+            tx.call("book", order.text())
 
-    script = [[("add_line", {"name": name, "cents": 5}), ("total", {})] for name in "ab"]
-    play(adapter.workflow(add_line, add_elsewhere, total), *script, [("add_elsewhere", {}), ("total", {})], "Done.")
-    assert (app.run(lambda tx: totals.get(tx, order.id)).value, runs) == (10, [5, 10])
+    charge = [("charge", order.text())]
+    with in_doubt(True):
+        play(adapter.workflow(between), charge, [("between", {})], charge, "Done.")
+    assert order.settled() == (10, ["charge()", "refund()"])
 
 
 def test_a_function_that_adds_to_its_own_write_is_not_run_again_for_what_it_read(adapter, play, app, add, order):
@@ -84,28 +76,6 @@ def test_a_function_that_adds_to_its_own_write_is_not_run_again_for_what_it_read
     with pytest.raises(sluice.AbortedError, match="a repeat or a new call"):
         play(adapter.workflow(sell, reprice), [("sell", {}), ("reprice", {})], [("sell", {})], "Done.")
     assert count_of(app, add) == 0
-
-
-@pytest.mark.parametrize("cart", ["same", "other"])
-def test_a_function_that_has_charged_is_no_repeat_once_its_cart_has_changed(adapter, play, app, order, cart):
-    carts = app.records("baskets", str)
-
-    def fill(tx, cart: str, item: str) -> None:
-        carts.set(tx, order.id + cart, item)
-
-    def checkout(tx) -> None:
-        item = carts.get(tx, order.id + "same")
-        carts.set(tx, order.id + "same", "")
-        pay(tx, order.id, item)
-
-    script = [[("fill", {"cart": c, "item": item}), ("checkout", {})] for c, item in (("same", "tea"), (cart, "jam"))]
-    if cart == "same":
-        with pytest.raises(sluice.AbortedError, match="a repeat or a new call"):
-            play(adapter.workflow(fill, checkout), *script, "Done.")
-        assert order.settled() == (10, ["charge(tea)", "refund(tea)"])
-    else:
-        play(adapter.workflow(fill, checkout), *script, "Done.")
-        assert order.settled() == (10, ["charge(tea)"])
 
 
 def test_a_deposit_is_not_made_again_because_its_account_has_changed(adapter, play, app, order):
@@ -144,13 +114,6 @@ def test_a_call_is_no_repeat_once_a_tool_has_changed_its_resources(adapter, play
 def test_a_change_after_a_repeat_leaves_it_a_repeat(adapter, play, order):
     play(adapter.workflow(), [("reserve", order.key(qty=qty)) for qty in (1, 1, 2)], "Done.")
     assert order.settled() == (7, [])
-
-
-def test_a_services_tool_is_known_by_its_arguments_whatever_else_has_changed(adapter, provider, play, order):
-    charge = [("charge", order.text())]
-    play(adapter.workflow(), charge, [("put", order.key(value=11))], charge, "Done.")
-    assert "Not made again" in provider.results()[-1]
-    assert order.settled() == (11, ["charge()"])
 
 
 @pytest.mark.parametrize("separate", [False, True])
@@ -423,7 +386,8 @@ def test_a_reused_id_in_an_old_history_does_not_excuse_a_second_run(app, order):
 
 
 @pytest.mark.parametrize("texts", [("tea", "jam"), ("tea", "tea")])
-def test_conversations_side_by_side_are_told_apart_though_their_calls_have_one_id(app, order, texts):
+@pytest.mark.parametrize("calls", [1, 2])
+def test_conversations_side_by_side_are_told_apart_though_their_calls_have_one_id(app, order, texts, calls):
     abreast = threading.Barrier(2, timeout=MAX_WAIT_SECONDS)
 
     def buy(tx, text: str) -> str:
@@ -431,7 +395,7 @@ def test_conversations_side_by_side_are_told_apart_though_their_calls_have_one_i
         return text
 
     def clerk(text):
-        ask = asking(*[calling("buy", {"text": text})] * 2, "Done.")
+        ask = asking(*[calling("buy", {"text": text})] * calls, "Done.")
         loop = StateGraph(MessagesState).add_node(
             "model", lambda state: (abreast.wait(), ask(state), abreast.wait())[1]
         )
@@ -446,18 +410,10 @@ def test_conversations_side_by_side_are_told_apart_though_their_calls_have_one_i
             state = middleware.invoke(tx, graph.add_edge(["ada", "bob"], "done").compile(), {"messages": "Go."})
         return ["repeat" in message.text for message in state["messages"] if message.type == "tool"]
 
-    assert app.run(both).value == [False, True] * 2
-    assert sorted(order.settled()[1]) == sorted(f"charge({text})" for text in texts)
-
-
-def test_a_third_put_is_not_dropped_where_the_list_of_tools_may_be_from_0_2_0(adapter, play, app, order, monkeypatch):
-    def listed(frame, tool, original=sluice._tx.frame.Frame.listed):
-        return sluice.sluice_pb2.Tool(name=tool, tier="bufferable") if tool == "put" else original(frame, tool)
-
-    monkeypatch.setattr(sluice._tx.frame.Frame, "listed", listed)
-    monkeypatch.setattr(sluice._wire.level3, "lists_repeat", lambda level: False, raising=False)
-    with pytest.raises(sluice.AbortedError, match="upgrade finish"):
-        play(adapter.workflow(), [("put", order.key(value=value)) for value in (5, 6, 5)], "Done.")
+    with in_doubt(calls == 2):  # the later charge lies between the earlier one and its repeat
+        assert app.run(both).value == [False] * 2
+    effects = [f"{effect}({text})" for effect in ("charge", "refund")[:calls] for text in texts]
+    assert sorted(order.settled()[1]) == sorted(effects)
 
 
 TABLE = json.loads((Path(__file__).parents[2] / "scenarios/testdata/repeats.json").read_text())
@@ -469,7 +425,8 @@ def in_doubt(aborts):
 
 @pytest.mark.parametrize("row", TABLE, ids=lambda row: row["name"])
 def test_the_table_of_repeats(adapter, play, app, order, monkeypatch, row):
-    monkeypatch.setattr("test_agent_contract.CATALOG", ["put", "reserve", "set_items", "add_items", "set_gifts"])
+    catalog = ["get", "put", "reserve", "count_items", "set_items", "add_items", "set_gifts"]
+    monkeypatch.setattr("test_agent_contract.CATALOG", catalog)
     carts = app.records("trolleys", int)
 
     def checkout(tx, key: str, qty: int, value: int) -> None:
@@ -514,41 +471,23 @@ def test_the_table_of_repeats(adapter, play, app, order, monkeypatch, row):
     assert app.run(lambda tx: carts.get(tx, order.id)).value == row.get("cart", 1)
 
 
-@pytest.mark.parametrize("charges", [False, True])
-def test_a_patch_that_spells_out_another_default_is_no_repeat(adapter, play, app, order, charges):
+@pytest.mark.parametrize("repeat", [False, True])
+def test_a_patch_that_spells_out_another_default_is_no_repeat(adapter, play, app, order, repeat):
     customers = app.records("subscribers", dict)
 
     class Settings(pydantic.BaseModel):
         mail: bool = True
         texts: bool = True
 
+    @app.transactional(repeat=repeat)
     def change(tx, customer: str, patch: Settings) -> None:
         customers.update(tx, customer, **patch.model_dump(exclude_unset=True))
-        if charges:
-            pay(tx, order.id, "fee")
 
     app.run(lambda tx: customers.set(tx, order.id, {"mail": False, "texts": False}))
     turns = [[("change", {"customer": order.id, "patch": {name: True}})] for name in ("mail", "texts")]
-    with in_doubt(charges):
+    with in_doubt(not repeat):
         play(adapter.workflow(change), *turns, "Done.")
-    assert app.run(lambda tx: customers.get(tx, order.id)).value == {"mail": not charges, "texts": not charges}
-
-
-@pytest.mark.parametrize("member", ["paid", "note"])
-def test_an_update_stands_while_its_own_members_do(adapter, play, app, order, member):
-    bills = app.records("subscribers", dict)
-
-    def settle(tx) -> None:
-        bills.update(tx, order.id, paid=True)
-        pay(tx, order.id, "fee")
-
-    def edit(tx) -> None:
-        bills.update(tx, order.id, **{member: False})
-
-    app.run(lambda tx: bills.set(tx, order.id, {}))
-    with in_doubt(member == "paid"):
-        play(adapter.workflow(settle, edit), [("settle", {}), ("edit", {}), ("settle", {})], "Done.")
-    assert order.settled() == (10, ["charge(fee)", "refund(fee)"][: 1 + (member == "paid")])
+    assert app.run(lambda tx: customers.get(tx, order.id)).value == {"mail": repeat, "texts": repeat}
 
 
 def test_the_workflows_own_write_between_two_runs_of_a_conversation_is_a_change(app, order):

@@ -164,7 +164,7 @@ def test_a_tool_that_declares_repeat_erases_each_member(adapter, play, app, orde
     assert len(sent) == 2
 
 
-def test_a_function_that_is_run_again_makes_no_second_record(adapter, play, app, order):
+def test_a_repeated_function_makes_no_second_record(adapter, play, app, order):
     lists = app.records("invoice_lists", list)
 
     def invoice(tx) -> None:
@@ -173,7 +173,7 @@ def test_a_function_that_is_run_again_makes_no_second_record(adapter, play, app,
     def note(tx) -> None:
         lists.set(tx, order.id, ["invoiced"])
 
-    with pytest.raises(sluice.AbortedError, match="the set of records that it writes"):
+    with pytest.raises(sluice.AbortedError, match="a repeat or a new call"):
         play(adapter.workflow(invoice, note), [("invoice", {})], [("note", {})], [("invoice", {})], "Done.")
 
 

@@ -82,50 +82,28 @@ test("a configured tool may declare repeat", async () => {
   await order.settlesAs("charge()", "charge()", "charge()");
 });
 
-test("open, close, open ends open, while charge, mail, charge charges once", async () => {
-  const order = new Order();
-  const set = (n: number): Turn => [["set", { order: order.id, n }]];
-  await play(scripted(set(1), order.charge(), set(0), [["mail", { order: order.id, n: 0 }]], set(1), order.charge(), order.charge("other"), "Done."));
-  assert.equal(await stored(order.id), 1);
-  await order.settlesAs("charge()", "charge(other)");
+test("open, close, open aborts, unless its tool declares repeat", async () => {
+  const order = unique();
+  const model = () => scripted(...[1, 0, 1].map((n): Turn => [["set", { order, n }]]), "Done.");
+  await assert.rejects(play(model()), /a repeat or a new call/);
+  assert.equal(await stored(order), undefined);
+  await play(model(), { repeat: ["set"] });
+  assert.equal(await stored(order), 1);
 });
 
-const sums: Record<string, (tx: Tx, order: string) => Promise<(number | undefined)[]>> = {
-  get: (tx, order) => Promise.all(["a", "b"].map((line) => counts.get(tx, `${order}/${line}`))),
-  has: (tx, order) => Promise.all(["a", "b"].map(async (line) => ((await counts.has(tx, `${order}/${line}`)) ? 5 : 0))),
-  find: async (tx, order) => [...(await counts.find(tx, {}, { prefix: `${order}/` })).values()],
+const changes: Record<string, (tx: Tx, order: string) => Promise<unknown>> = {
+  "a call with no resources": (tx, order) => tx.call("book", { order }),
+  "a write of a record": (tx, order) => counts.set(tx, order, 1),
+  afterCommit: async (tx) => tx.afterCommit(() => {}),
 };
-for (const [how, linesOf] of Object.entries(sums)) {
-  test(`a function that only writes records is run again if what it read with ${how} has changed`, async () => {
-    const [order, totals] = [unique(), [] as number[]];
-    const total = withTx(async (tx) => {
-      totals.push((await linesOf(tx, order)).reduce<number>((sum, cents = 0) => sum + cents, 0));
-      await counts.set(tx, order, totals.at(-1)!);
-    });
-    const turns = [`${order}/a`, `${order}/b`, unique()].map((line): Turn => [["set", { order: line, n: 5 }], ["total", {}]]);
-    await play(scripted(...turns, "Done."), {}, { total });
-    assert.deepEqual([await stored(order), totals], [10, [5, 10]]);
+for (const [name, change] of Object.entries(changes)) {
+  test(`${name} puts a repeat in doubt`, async () => {
+    const order = new Order();
+    const between = withTx((tx) => change(tx, order.id));
+    await assert.rejects(play(scripted(order.charge(), [["between", {}]], order.charge(), "Done."), {}, { between }), /a repeat or a new call/);
+    await order.settlesAs("charge()", "refund()");
   });
 }
-
-test("a function that adds to its own write is never run again for what it read", async () => {
-  const order = unique();
-  const append = withTx(async (tx) => counts.set(tx, `${order}/${(await sums.find(tx, order)).length}`, (await counts.get(tx, order)) ?? 1));
-  await assert.rejects(play(scripted([["append", {}], ["set", { order, n: 2 }], ["append", {}]], "Done."), {}, { append }), /a repeat or a new call/);
-  await play(scripted([["append", {}], ["append", {}]], "Done."), {}, { append });
-  assert.deepEqual((await app.run((tx) => sums.find(tx, order))).value, [1]);
-});
-
-test("a second checkout is not taken for a repeat once its cart has changed", async () => {
-  const shop = (order: Order, cart: string) => {
-    const checkout = withTx(async (tx) => (await counts.get(tx, order.id), tx.call("charge", { order: order.id })));
-    return play(scripted([["checkout", {}], ["set", { order: cart, n: 2 }], ["checkout", {}]], "Done."), {}, { checkout });
-  };
-  const [changed, same] = [new Order(), new Order()];
-  await assert.rejects(shop(changed, changed.id), /a repeat or a new call/);
-  await shop(same, unique());
-  await Promise.all([changed.settlesAs("charge()", "refund()"), same.settlesAs("charge()")]);
-});
 
 test("a deposit is not made again because its account has changed", async () => {
   const order = unique();
@@ -166,13 +144,6 @@ test("a charge that spells other nulls is not made twice", async () => {
   }
 });
 
-test("a write that spells other nulls is made again", async () => {
-  const order = unique();
-  const label = app.transactional("label", z.object({ a: z.null().optional(), b: z.null().optional() }), (tx, given) => counts.set(tx, order, "a" in given ? 1 : 2));
-  await play(scripted([["label", { a: null }]], [["label", { b: null }]], "Done."), {}, tools(label));
-  assert.equal(await stored(order), 2);
-});
-
 test("a read and a refused call are run again", async () => {
   const order = new Order();
   const take: Turn = [["take", { order: order.id, n: 1 }]];
@@ -187,13 +158,6 @@ test("a model's repeat of what code has done aborts", () => {
     await tx.call("charge", { order: order.id, text: "" });
     await generate(recorded(tx, settings(scripted(order.charge(), "Done."))));
   });
-});
-
-test("a function that is run again makes no second record", async () => {
-  const order = unique();
-  const invoice = withTx(async (tx) => counts.set(tx, unique(), (await counts.get(tx, order)) ?? 0));
-  const model = scripted([["invoice", {}]], [["set", { order, n: 1 }]], [["invoice", {}]], "Done.");
-  await assert.rejects(play(model, undefined, { invoice }), /the set of records that it writes/);
 });
 
 const carts = app.records("trolleys", z.number());

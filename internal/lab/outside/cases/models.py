@@ -18,8 +18,9 @@ import sluice
 from sluice import langchain, pydantic_ai
 
 app = sluice.App(sys.argv[1].split(","))
-SCRIPTS = {"works": ["charge", "mail"], "repeats": ["charge", "mail", "charge", "mail"], "omits": ["charge"]}
+SCRIPTS = {"works": ["charge", "mail"], "repeats": ["charge", "charge", "mail", "mail"], "omits": ["charge"]}
 SCRIPTS["waits"] = SCRIPTS["works"]
+SCRIPTS["returns"] = ["charge", "mail", "charge"]
 attempts: Counter[str] = Counter()
 
 

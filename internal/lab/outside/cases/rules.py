@@ -107,10 +107,12 @@ RULES = {
     ),
     "repeating_models": Rule(
         "D32b",
-        "a change that a model asks for twice is made once",
+        "a change that a model asks for twice is made once, or not at all after another change",
         {
             "pydantic-repeats": (DONE, TWICE),
             "langchain-repeats": (DONE, TWICE),
+            "pydantic-returns": (PARKED, DONE),
+            "langchain-returns": (PARKED, DONE),
             "mcp": (["committed", ["charge"]], ["committed", ["charge", "charge"]]),
         },
     ),

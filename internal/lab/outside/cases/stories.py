@@ -276,7 +276,8 @@ def repeating_models(s: Scene) -> Json:
             use("charge", workflow=workflow, key="mcp")
         told = use("commit", workflow=workflow, calls=["charge"])["status"]
     with worker(s, "repeater", "models.py"):
-        return endings(s, "agent", "pydantic-repeats", "langchain-repeats") | {"mcp": [told, s.service.made("mcp")]}
+        keys = [f"{framework}-{script}" for framework in ("pydantic", "langchain") for script in ("repeats", "returns")]
+        return endings(s, "agent", *keys) | {"mcp": [told, s.service.made("mcp")]}
 
 
 def idle_models(s: Scene) -> Json:

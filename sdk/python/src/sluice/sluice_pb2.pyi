@@ -607,20 +607,18 @@ class AbortRequest(_message.Message):
     def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., reason: _Optional[str] = ..., grant: _Optional[int] = ..., stepless: bool = ...) -> None: ...
 
 class SkippedRepeat(_message.Message):
-    __slots__ = ("calls", "after_calls", "written", "read", "first_ended", "own_writes")
-    CALLS_FIELD_NUMBER: _ClassVar[int]
+    __slots__ = ("tool", "from_call", "after_calls", "excused_calls", "unseen_changes")
+    TOOL_FIELD_NUMBER: _ClassVar[int]
+    FROM_CALL_FIELD_NUMBER: _ClassVar[int]
     AFTER_CALLS_FIELD_NUMBER: _ClassVar[int]
-    WRITTEN_FIELD_NUMBER: _ClassVar[int]
-    READ_FIELD_NUMBER: _ClassVar[int]
-    FIRST_ENDED_FIELD_NUMBER: _ClassVar[int]
-    OWN_WRITES_FIELD_NUMBER: _ClassVar[int]
-    calls: _containers.RepeatedScalarFieldContainer[int]
+    EXCUSED_CALLS_FIELD_NUMBER: _ClassVar[int]
+    UNSEEN_CHANGES_FIELD_NUMBER: _ClassVar[int]
+    tool: str
+    from_call: int
     after_calls: int
-    written: _containers.RepeatedScalarFieldContainer[str]
-    read: _containers.RepeatedScalarFieldContainer[str]
-    first_ended: int
-    own_writes: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, calls: _Optional[_Iterable[int]] = ..., after_calls: _Optional[int] = ..., written: _Optional[_Iterable[str]] = ..., read: _Optional[_Iterable[str]] = ..., first_ended: _Optional[int] = ..., own_writes: _Optional[_Iterable[str]] = ...) -> None: ...
+    excused_calls: _containers.RepeatedScalarFieldContainer[int]
+    unseen_changes: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, tool: _Optional[str] = ..., from_call: _Optional[int] = ..., after_calls: _Optional[int] = ..., excused_calls: _Optional[_Iterable[int]] = ..., unseen_changes: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class GetOutcomeRequest(_message.Message):
     __slots__ = ("workflow",)

@@ -2,7 +2,6 @@
 import type { Layer } from "../handle/layer.js";
 import type { Run } from "../run/run.js";
 import { sameButForNulls, sameValue } from "../values/json.js";
-import { isIdempotent, leftToProve, whatHasChanged } from "./repeats.js";
 
 /** A model's request for one call of a tool. */
 export interface ToolUse {
@@ -17,8 +16,6 @@ export interface ToolUse {
   thrown?: { error: unknown };
   /** Is set once the tool has returned. It has no layer if the call was not made again. */
   done?: { value: unknown; layer?: Layer };
-  /** The layer of the same call's earlier run, if it is run again. */
-  firstRun?: Layer;
   /** It did nothing, and output says why. */
   refused?: boolean;
   /** What the model is to be shown. */
@@ -101,31 +98,11 @@ export class Conversations {
     return hasChanged(use) && use.done!.layer!.chain.some((layer) => layer.dropped);
   }
 
-  /** Finds the same call earlier in its conversation, if that has made a change which stands. */
-  async standingTwin(use: ToolUse, now: Layer): Promise<ToolUse | undefined> {
+  /** Finds the same call earlier in its conversation, if that has made a change which stands. The gateway judges the repeat at the commit. */
+  standingTwin(use: ToolUse): ToolUse | undefined {
     const twin = [...this.#entered.values()].findLast((made) => hasChanged(made) && !this.isDropped(made) && use.turn.knows(made.turn) && mayBeSameCall(made, use));
-    const layer = twin?.done?.layer;
-    if (!layer) return undefined;
-    const changed = isSameCall(twin, use) ? await whatHasChanged(layer, now) : "which members are null";
-    if (changed) {
-      if (!isIdempotent(layer)) refuseDoubt(now.run, twin, changed);
-      use.firstRun = layer;
-      return undefined;
-    }
-    const skipped = leftToProve(layer);
-    if (!skipped) return twin;
-    now.run.skipped.push(skipped);
-    // A gateway of 0.2.0 does not list a put as repeat, so "put 5, put 6, put 5" would end at 6.
-    if (now.run.owner.job.link.level < 4 && now.run.listed(use.tool)?.tier === "bufferable") {
-      now.run.refuse(`a second call of ${use.tool} cannot be told from a repeat until \`sluice upgrade finish\``);
-    }
+    twin?.done!.layer!.reportRepeat(use.tool, isSameCall(twin, use) ? undefined : "which of its members are null");
     return twin;
-  }
-
-  /** Refuses a second run that has written a record which the first did not, such as one with a new id. */
-  refuseAddition(use: ToolUse, { run, written }: Layer): void {
-    const { firstRun } = use;
-    if (firstRun && [...written.keys()].some((resource) => !firstRun.written.has(resource))) refuseDoubt(run, use, "the set of records that it writes");
   }
 
   /**
@@ -148,11 +125,6 @@ export class Conversations {
 
 export function hasChanged({ done }: ToolUse): boolean {
   return !!done?.layer && done.layer.written.size + done.layer.effects().length > 0;
-}
-
-function refuseDoubt(run: Run, { tool }: ToolUse, changed: string): never {
-  const advice = "Give the tool an argument that says what it acts on, or declare repeat: true";
-  return run.refuse(`the model called ${tool} again with the same arguments, but ${changed} has changed, so that may be a repeat or a new call. ${advice}`);
 }
 
 /** The given arguments are the same although a default is a new id each time. The validated ones are although one call spells a default. */

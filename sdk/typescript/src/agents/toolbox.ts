@@ -12,7 +12,6 @@ import { decode, encode, snapshot } from "../values/json.js";
 import { Agent } from "./agent.js";
 import { Conversations, hasChanged, type ToolUse } from "./conversation.js";
 import { type Goal, notFinal, nothingChanged } from "./model.js";
-import { noteWorkOfTools } from "./repeats.js";
 
 const notMadeAgain = "Not made again. You made this very call earlier, and this is what it returned then.";
 
@@ -111,7 +110,7 @@ export class Toolbox {
       use.validatedJson = json;
       const listed = tool[marks]?.listedAs ? state.listed(tool[marks].listedAs) : undefined;
       const repeat = this.repeatable.has(name) || tool[marks]?.repeat || listed?.repeat;
-      const twin = repeat ? undefined : await conversations.standingTwin(use, tx.layer);
+      const twin = repeat ? undefined : conversations.standingTwin(use);
       if (twin) {
         use.done = { value: twin.done!.value };
         return new Repeat(use.done.value);
@@ -127,12 +126,10 @@ export class Toolbox {
       };
       const done = await tx.enter(`the tool ${name}`, body, repeat || conversations.isSeparate(tx.layer));
       if (!(done.value instanceof Refusal)) use.done = done;
-      conversations.refuseAddition(use, done.layer);
       if (!repeat && conversations.isARerun(use)) {
         const advice = "To retry an agent, give it the messages of its first run. If both are meant, run the agents under separateTasks";
         state.refuse(`an agent called ${name} without knowing that this workflow had already, and both calls would take effect. ${advice}`);
       }
-      if (!repeat) await noteWorkOfTools(done.layer, tx.layer);
       return done.value;
     });
     const result = await running.finally(() => (agent.missing = missing));

@@ -80,7 +80,6 @@ export class Records<T> {
     return handle.read(`${this.name}.has`, async () => {
       const document = await handle.layer.read(this.name, this.#checked(key));
       const exists = document !== null;
-      handle.layer.addSeen({ collection: this.name, key, document });
       if (exists) handle.trail.hear(`has ${this.name}/${key}`, true);
       else await this.#give(handle, key, null); // which is all that there is to read
       return exists;
@@ -168,7 +167,6 @@ export class Records<T> {
     const resource = `${this.name}/${key}`;
     if (!handle.firstReadings.has(resource)) handle.firstReadings.set(resource, document);
     handle.readings.set(resource, document);
-    handle.layer.addSeen({ collection: this.name, key, document });
     handle.trail.hear(resource, document);
     const name = `the record ${resource}`;
     return document === null ? undefined : handle.state.copies.ofRecord<T>(await this.#load(name, document), name);

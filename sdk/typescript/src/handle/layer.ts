@@ -14,22 +14,16 @@ export interface Effect {
   call?: Call;
 }
 
-/** last is the key at which it has reached its limit. */
-type MadeSearch = Search & { last?: string };
-
 export class Layer {
   /** By resource, its last write of each record, whether or not that has been sent. */
   readonly written = new Map<string, Write>();
-  /** What its code has been given, even in a function that then threw: each record's last JSON by resource, and each search. */
-  readonly seen = { records: new Map<string, Write>(), searches: [] as { collection: string; search: MadeSearch }[] };
-  /** Each write of a record in the whole run, in order. All its layers share the list. */
-  readonly runsWrites: { by: Layer; write: Write }[];
-  /** How many calls and writes the run had made when its function returned. */
-  ended = { calls: 0, writes: 0 };
   /** The workflow's layer, those between, and this one. */
   readonly chain: readonly Layer[];
   /** Its function has thrown. */
   dropped = false;
+  /** Each change in the whole run of which the gateway hears late or never, in order. All its layers share the list. */
+  readonly #unseenChanges: { by: Layer; write?: Write }[];
+  readonly #began: { calls: number; changes: number }; // how many the run had made
   readonly #unsent = new Unsent();
   readonly #effects: Effect[] = [];
   readonly #documents: Documents;
@@ -44,7 +38,8 @@ export class Layer {
     repeat = false,
   ) {
     this.chain = parent ? [...parent.chain, this] : [this];
-    this.runsWrites = parent?.runsWrites ?? [];
+    this.#unseenChanges = parent ? parent.#unseenChanges : [];
+    this.#began = { calls: run.calls.length, changes: this.#unseenChanges.length };
     this.#documents = parent ? parent.#documents : new Documents(run);
     this.#mayRepeat = repeat ? run.calls.length : parent ? parent.#mayRepeat : 0;
   }
@@ -54,22 +49,14 @@ export class Layer {
     return this.#effects.filter(({ call }) => !call || this.run.mayHaveChanged(call));
   }
 
-  /** Lists the indexes of its calls of tools, whatever came of them. */
-  toolCalls(): number[] {
-    return this.#effects.flatMap(({ call }) => (call && !call.forRecords ? [call.index] : []));
-  }
-
-  /** Lists its calls of the tools that may read or change a collection. */
-  toolCallsOn(collection: string): Call[] {
-    const calls = this.toolCalls().map((index) => this.run.calls[index]);
-    return calls.filter((call) => this.#uses(call, collection));
-  }
-
-  #uses(call: Call, collection: string): boolean {
-    // Only its answer says which collection an unlisted tool uses.
-    const listed = this.run.collectionOf(call.tool);
-    const guess = listed === "*" && call.answer && !this.run.listed(call.tool) ? "" : listed;
-    return [collection, "*"].includes(call.answer?.collection || guess);
+  /** Tells the gateway that a model has asked again for this layer's function, and what the run has done since that began. */
+  reportRepeat(tool: string, difference?: string): void {
+    const [own, since] = [new Set(this.#effects.map(({ call }) => call)), this.run.calls.slice(this.#began.calls)];
+    const excusedCalls = since.filter((call) => call.forRecords || own.has(call)).map((call) => call.index);
+    const other = this.#unseenChanges.slice(this.#began.changes).find(({ by }) => !by.chain.some((layer) => layer === this || layer.dropped));
+    const unseen = difference ?? (other && (other.write ? `the record ${other.write.collection}/${other.write.key}` : "what is to follow the commit"));
+    if (!unseen && excusedCalls.length === since.length) return;
+    this.run.skipped.push({ tool, fromCall: this.#began.calls, afterCalls: this.run.calls.length, excusedCalls, unseenChanges: unseen ? [unseen] : [] });
   }
 
   /** Reports whether an error of its function ends the workflow. */
@@ -78,11 +65,8 @@ export class Layer {
   }
 
   addEffect(effect: Effect): void {
+    if (!effect.call) this.#unseenChanges.push({ by: this });
     for (const layer of this.chain.slice(1)) layer.#effects.push(effect);
-  }
-
-  addSeen(record: Write): void {
-    for (const { seen } of this.chain.slice(1)) seen.records.set(`${record.collection}/${record.key}`, record);
   }
 
   /** Gives body a layer above this one, and readings that go on from its caller's. With repeat, its calls may be the same as earlier ones. */
@@ -95,7 +79,6 @@ export class Layer {
         this.#unsent.add(layer.#unsent.take("*"));
         for (const [resource, write] of layer.written) this.written.set(resource, write);
         callers.learn(readings);
-        layer.ended = { calls: this.run.calls.length, writes: this.runsWrites.length };
         return value;
       } catch (error) {
         layer.dropped = true;
@@ -153,17 +136,7 @@ export class Layer {
   write(write: Write): void {
     this.#unsent.add([write]);
     this.written.set(`${write.collection}/${write.key}`, write);
-    this.runsWrites.push({ by: this, write });
-  }
-
-  /** Reports whether a tool may have changed any record, from the call with some index on. */
-  toolMayHaveChangedRecords(start: number): boolean {
-    return this.run.calls.slice(start).some((call) => !call.forRecords && this.run.mayHaveChanged(call));
-  }
-
-  /** Is the same for one collection, or with "*" for a statement. */
-  toolMayHaveChanged(collection: string, start: number): boolean {
-    return this.run.calls.slice(start).some((call) => !call.forRecords && this.run.mayHaveChanged(call) && this.#uses(call, collection));
+    this.#unseenChanges.push({ by: this, write });
   }
 
   /** Returns what a record was before a tool that may have changed it, or undefined if that is not how it stands. */
@@ -177,7 +150,7 @@ export class Layer {
     if (!call) return false;
     this.addEffect({ call });
     this.written.set(`${write.collection}/${write.key}`, write);
-    this.runsWrites.push({ by: this, write });
+    this.#unseenChanges.push({ by: this, write });
     return true;
   }
 
@@ -209,15 +182,8 @@ export class Layer {
     return this.chain.map((layer) => layer.#unsent.last.get(`${collection}/${key}`)).findLast((write) => write);
   }
 
-  async find(collection: string, search: Search): Promise<[key: string, document: unknown][]> {
-    const found = await this.wouldFind(collection, search);
-    const last = found.length === search.limit ? found.at(-1)?.[0] : undefined;
-    for (const { seen } of this.chain.slice(1)) seen.searches.push({ collection, search: { ...search, last } });
-    return found;
-  }
-
   /** Lays the writes that are kept back over what the gateway finds. */
-  async wouldFind(collection: string, { field, equals, prefix, after, limit }: Search): Promise<[key: string, document: unknown][]> {
+  async find(collection: string, { field, equals, prefix, after, limit }: Search): Promise<[key: string, document: unknown][]> {
     const search = { field, equals, prefix, after, limit };
     const own = this.chain.flatMap((layer) => [...layer.#unsent.last.values()]).filter((write) => write.collection === collection);
     const found = await this.#documents.find(collection, { ...search, limit: (search.limit ?? Infinity) + own.length }); // each write may hide a record
@@ -234,8 +200,7 @@ function compareKeys(a: string, b: string): number {
   return Buffer.compare(Buffer.from(a), Buffer.from(b));
 }
 
-export function matches({ field, equals, prefix, after, last }: MadeSearch, key: string, document: unknown): boolean {
-  if (last !== undefined && compareKeys(key, last) > 0) return false;
+function matches({ field, equals, prefix, after }: Search, key: string, document: unknown): boolean {
   if (document === null || !key.startsWith(prefix) || compareKeys(key, after) <= 0) return false;
   return field === undefined || (isObject(document) && sameJson(document[field], equals));
 }

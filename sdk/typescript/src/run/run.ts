@@ -51,7 +51,7 @@ export class Run {
   readonly streams = new Set<(event: any) => void>();
   readonly afterCommit: (() => unknown)[] = [];
   readonly unseen = new Set<string>(); // as in CommitRequest
-  readonly skipped: { calls: number[]; read: string[]; ownWrites: string[]; firstEnded: number; afterCalls: number; written: string[] }[] = []; // likewise
+  readonly skipped: { tool: string; fromCall: number; afterCalls: number; excusedCalls: number[]; unseenChanges: string[] }[] = []; // likewise
   readonly explained: Placeholder[] = []; // to its models
   readonly copies = new Copies();
   readonly unhandled = new Set<Promise<unknown>>();

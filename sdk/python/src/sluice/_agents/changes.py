@@ -1,7 +1,8 @@
 """Keeps the agents of one run of a workflow from making a change twice.
 
-A model that repeats its own call is given the first answer. Any other repeat aborts the workflow, since nothing says
-whether it was meant. Each run starts with no changes, or a repair would be told of a charge that its commit will undo.
+A model that repeats its own call is given the first answer, and the gateway refuses the commit if the run had changed
+anything between the two. Any other repeat aborts the workflow, since nothing says whether it was meant.
+Each run starts with no changes, or a repair would be told of a charge that its commit will undo.
 """
 
 from collections.abc import Iterator
@@ -70,6 +71,16 @@ class Arguments:
         """To a patch or a filter, a default that is spelled out is another request than one that is left out."""
         return self.same(other) and self.have_equal_values(other) and self.spelled == other.spelled
 
+    def difference(self, other: "Arguments") -> str | None:
+        """Names what two calls that may be the same do not share."""
+        if self.context != other.context:
+            return "the context or state that it is given"
+        if self.spelled != other.spelled:
+            return "which of the defaults it spells out"
+        if not self.have_equal_values(other):
+            return "which members are null, or a value that their JSON does not show,"
+        return None
+
 
 @dataclass(eq=False)
 class Change:
@@ -79,8 +90,6 @@ class Change:
     effects: Effects
     result: Any  # as its framework was given it
     result_json: str
-    calls_by_then: int  # how many calls the run had made when it ended
-    writes_by_then: int  # likewise, of `Run.writes`
 
     @property
     def call(self) -> Call:

@@ -14,13 +14,11 @@ from typing import Any, NoReturn
 
 import pydantic_core
 
-from .. import sluice_pb2 as pb
 from .._errors import BadKey, CallError, Code, Fail, MissingTx, Refused, RefusedError, SluiceError
 from .._tx.held import explain, held_in, with_explanations
 from .._types import Placeholder
 from .._values.codec import contents_of, plain
 from .._values.json import encode
-from .._wire import level3
 from .._wire.event import Event
 from .._wire.style import Style
 from .arguments import as_written, require_exact_amounts
@@ -30,7 +28,6 @@ from .effects import Effects
 from .functions import ABORT_TOOL, Work
 from .loan import Loan, kind_of
 from .outages import wait_asked_by
-from .repeats import left_to_prove, note_work_of_tools, what_has_changed, what_may_have_added
 from .responses import Responses
 
 RETRY_SECONDS = 60  # for which a model request is made again while its provider is failing
@@ -106,7 +103,6 @@ class AgentRun:
         self.loops: set[Where] = set()  # the subgraphs that are one conversation each
         self.raised: list[Raised] = []  # the changing calls that have raised, and have not succeeded since
         self._required = required
-        self._first_runs: dict[tuple[Call, int], Change] = {}  # of each call, and part, that is run again
         self._last_work: Event | None = None  # is set when that has ended
         self._failure: Exception | None = None
         self.outage: SluiceError | None = None  # of the latest model request
@@ -349,7 +345,7 @@ class AgentRun:
         listed = self.loan.frame.listed(work.name) if work.configured else None
         repeat = work.repeat or bool(listed and listed.repeat)
         async with self._alone(style):
-            if use.call.id != BY_CODE and (earlier := await self.earlier_answer(style, use, arguments, repeat)):
+            if use.call.id != BY_CODE and (earlier := self.earlier_answer(use, arguments, repeat)):
                 return earlier[0]
             with self._noting_errors(work, arguments):
                 value, effects = await self.function(style, work)
@@ -363,8 +359,6 @@ class AgentRun:
                 result = encode(value) if work.as_json else value
             use.call.tools_used.add(work.name)
             self.note_change(use, arguments, effects, value, result)
-            if not repeat:
-                await note_work_of_tools(effects, self.loan.frame, style)
             return result
 
     @contextmanager
@@ -407,56 +401,29 @@ class AgentRun:
 
         return await self.loan.function(work.name, do, kind_of(style)), effects
 
-    async def earlier_answer(self, style: Style, use: Use, arguments: Arguments, repeat: bool) -> tuple[Any] | None:
+    def earlier_answer(self, use: Use, arguments: Arguments, repeat: bool) -> tuple[Any] | None:
         """Returns what to answer in place of making a call, if anything."""
         call, changes = use.call, self.all.changes
         if own := changes.made_by(call, use.part):  # a hook runs the tool again, or a graph its node
             if own.arguments.surely_same(arguments):
                 return (own.result,)
             self._refuse_second_run(call)
-        first = None if repeat else changes.repeated_by(call, arguments)
-        if first and not await self._runs_again(style, first, arguments):
+        if not repeat and (first := changes.repeated_by(call, arguments)):
             call.tools_used |= first.call.tools_used
-            if skipped := left_to_prove(first, self.loan.run):
-                self._note_skipped(call, skipped)
+            with self.loan.frame.lock:
+                first.effects.report_repeat(call.tool, first.arguments.difference(arguments))
             return (first.as_repeat(),)
-        if first:
-            self._first_runs[call, use.part] = first
         self._refuse_unknown(use, arguments, repeat)
         return None
-
-    def _note_skipped(self, call: Call, skipped: pb.SkippedRepeat) -> None:
-        self.loan.run.skipped.append(skipped)
-        listed = self.loan.frame.listed(call.tool)
-        if listed and listed.tier == "bufferable" and not level3.lists_repeat(self.loan.state.link.level):
-            self.abort(f"a second call of {call.tool} cannot be told from a repeat until `sluice upgrade finish`")
-
-    async def _runs_again(self, style: Style, first: Change, arguments: Arguments) -> bool:
-        """Applies the rule of repeats.py."""
-        changed = await what_has_changed(first, arguments, self.loan.frame, style)
-        if changed and not first.effects.is_idempotent():
-            self._refuse_doubt(first.call, changed)
-        return changed is not None
-
-    def _refuse_doubt(self, call: Call, changed: str) -> NoReturn:
-        self.abort(
-            f"the model called {call.tool} again with the same arguments, but {changed} has changed, so that may be "
-            "a repeat or a new call. Give the tool an argument that says what it acts on, or declare repeat=True"
-        )
 
     def note_change(self, use: Use, arguments: Arguments, effects: Effects, value: Any, result: Any) -> None:
         """Takes a call's value, and the result that its framework is given."""
         if effects.stand():
             if self.all.changes.made_by(use.call, use.part):  # a hook has run it twice at once
                 self._refuse_second_run(use.call)
-            first = self._first_runs.get((use.call, use.part))
-            if first and (changed := what_may_have_added(first, arguments, effects)):
-                self._refuse_doubt(use.call, changed)
             value = getattr(value, "return_value", value)
-            text, run = _exact_json(value) or describe(value), self.loan.run
-            self.all.changes.add(
-                Change(use.path, use.part, arguments, effects, result, text, len(run.calls), len(run.writes))
-            )
+            text = _exact_json(value) or describe(value)
+            self.all.changes.add(Change(use.path, use.part, arguments, effects, result, text))
             use.call.changed = True
 
     def _refuse_second_run(self, call: Call) -> NoReturn:

@@ -116,7 +116,8 @@ class Run:
         self.skipped: list[pb.SkippedRepeat] = []  # likewise
         self.explained: list[Placeholder] = []  # to its models
         self.agents: Any = None  # what its agents have done, if it has any
-        self.writes: list[Any] = []  # each `Write` since its first agent began, whoever made it
+        # Since its first agent began, each write of a record and all else that it may keep back, by its frame.
+        self.unseen_changes: list[tuple[Any, str]] = []
         self.streams: dict[Any, Any] = {}  # see _tx/provisional.py for these four
         self.on_withdrawal: list[Callable[[], None]] = []
         self.after_commit: list[Callable[[Any], Awaitable[None]]] = []
@@ -147,11 +148,6 @@ class Run:
         """Reports whether a tool may have changed a collection's records since the call with some index."""
         later = ((entry, self.tools.get(entry.made.tool)) for entry in self.calls[after + 1 :] if not entry.by_records)
         return any(entry.touches(collection, listed) and entry.may_change(listed) for entry, listed in later)
-
-    def may_have_changed_records(self, start: int) -> bool:
-        """Reports whether a tool may have changed any record, from the call with some index on."""
-        later = (entry for entry in self.calls[start:] if not entry.by_records)
-        return any(entry.may_change(self.tools.get(entry.made.tool)) for entry in later)
 
     def has_made(self, tool: str, arguments_json: str, before: int | None = None) -> bool:
         """Reports whether the same call has taken effect in this run, or still may."""

@@ -18,7 +18,7 @@ from .._values.json import decode_stored, encode, same_value
 from .._wire import level3
 from .._wire.style import Style
 from .calls import answer_to, call_for_records, confirm_writes, in_order, send_writes, value_of
-from .frame import Frame, Reading, Write
+from .frame import Frame, Reading
 from .held import as_history
 
 PAGE = 1000  # the most records that one call finds
@@ -34,13 +34,9 @@ class Search:
     prefix: str
     after: str
     limit: int | None
-    # The key at which it has reached its limit. The keys of stored steps depend on the `repr`, so that lacks it.
-    last: str | None = dataclasses.field(default=None, repr=False)
 
     def matches(self, key: str, document: Any) -> bool:
         if document is None or not key.startswith(self.prefix) or key <= self.after:
-            return False
-        if self.last is not None and key > self.last:
             return False
         return not self.field or _same(_member(document, self.field), self.equals)
 
@@ -56,30 +52,22 @@ def known(frame: Frame, record: RecordId) -> Any:
 
 
 async def read(frame: Frame, style: Style, record: RecordId) -> Any:
-    document = await as_code_would_read(frame, style, record)
+    if _may_miss_a_trigger(frame, record):
+        await _load(frame, style, record)
+    document = await as_it_is(frame, style, record)
     _give(frame, record, document)
     return document
 
 
-async def as_code_would_read(frame: Frame, style: Style, record: RecordId) -> Any:
-    if _may_miss_a_trigger(frame, record):
-        await _load(frame, style, record)
-    return await as_it_is(frame, style, record)
-
-
 async def find(frame: Frame, style: Style, collection: str, search: Search) -> dict[str, Any]:
-    found = await as_code_would_find(frame, style, collection, search)
-    made = dataclasses.replace(search, last=max(found, default="")) if len(found) == search.limit else search
-    with frame.lock:
-        for layer in frame.layer.chain():
-            layer.searches.append((collection, made))
+    found = await _find(frame, style, collection, search)
     frame.hear(f"{collection} {search}", *found)
     for key, document in found.items():
         _give(frame, (collection, key), document)
     return found
 
 
-async def as_code_would_find(frame: Frame, style: Style, collection: str, search: Search) -> dict[str, Any]:
+async def _find(frame: Frame, style: Style, collection: str, search: Search) -> dict[str, Any]:
     """Lays the writes that are kept back over what the gateway finds, which has those that were sent."""
     with frame.lock:
         layers = reversed([layer.kept.documents for layer in frame.layer.chain()])
@@ -231,8 +219,6 @@ def _give(frame: Frame, record: RecordId, document: Any) -> None:
     with frame.lock:
         frame.first_read.setdefault(record, document)
         frame.last_read[record] = Reading(document, next(_moments))
-        for layer in frame.layer.chain():
-            layer.read[record] = document
 
 
 def _readings(frame: Frame, record: RecordId) -> list[Any]:
@@ -252,7 +238,7 @@ def _note_write(frame: Frame, record: RecordId, document: Any, applied_to: Calla
     with frame.lock:
         frame.layer.written[record] = document
         if frame.run.agents:
-            frame.run.writes.append(Write(frame, record, document, applied_to))
+            frame.note_change(f"the record {'/'.join(record)}")
         if record in frame.first_read:
             frame.first_read[record] = applied_to(frame.first_read[record])
         if last := _last_reading(frame, record):

@@ -1,7 +1,7 @@
 """What one call of a function has been told, and what it has done that its error would have to take back."""
 
-from collections.abc import Callable, Iterator
-from typing import TYPE_CHECKING, Any, Literal, NamedTuple, NoReturn
+from collections.abc import Iterator
+from typing import Any, Literal, NamedTuple, NoReturn
 
 from .. import sluice_pb2 as pb
 from .._errors import AbortedError, Code, SluiceError
@@ -11,9 +11,6 @@ from .._runs.run import Entry, RecordId, Run
 from .._wire.event import Event
 from .._wire.style import Style
 from .unsent import Unsent
-
-if TYPE_CHECKING:
-    from .documents import Search
 
 # A frame keeps this many answers before it digests them, since many functions never need that.
 MAX_UNCOUNTED = 64
@@ -26,15 +23,6 @@ class Reading(NamedTuple):
     moment: int  # later ones are higher
 
 
-class Write(NamedTuple):
-    """One write of a record through its collection's methods."""
-
-    frame: "Frame"
-    record: RecordId
-    document: Any
-    applied_to: Callable[[Any], Any]  # returns what it would make of some JSON, as an update changes only its members
-
-
 class Layer:
     """The effects of something that happens whole or not at all: a transactional function, `tx.all` or an agent.
 
@@ -45,8 +33,6 @@ class Layer:
         self.parent = parent
         self.kept = Unsent()
         self.written: dict[RecordId, Any] = {}  # the JSON of its last write of each, sent or not, or None to delete
-        self.read: dict[RecordId, Any] = {}  # the JSON that it, or anything within it, was last given
-        self.searches: list[tuple[str, Search]] = []  # likewise, each with its collection
         self.touched: set[str] = set()  # the collections that its tools may have changed, or "*"
         self.calls: list[tuple[Entry, pb.Tool | None]] = []  # of tools, each with its entry in the client's list
         self.has_sent = False  # a write of its own has gone to the gateway
@@ -80,6 +66,7 @@ class Frame:
     ):
         self.name, self.state, self.run, self.layer, self.caller = name, state, run, layer, caller
         self.lock, self.tools = state.link.lock, tools
+        self.calls_before, self.changes_before = len(run.calls), len(run.unseen_changes)  # as it began
         self.ended: Literal["", "returned", "raised"] = ""
         self.first_read: dict[RecordId, Any] = {}  # as `Reading.document`, for its own code
         self.last_read: dict[RecordId, Reading] = {}  # by its own code, or by a function that it has called
@@ -123,7 +110,13 @@ class Frame:
             if record not in self.last_read or self.last_read[record].moment < reading.moment:
                 self.last_read[record] = reading
 
+    def note_change(self, what: str) -> None:
+        """Keeps a change of which the gateway hears late or never, in case a model repeats a call."""
+        if self.run.agents:
+            self.run.unseen_changes.append((self, what))
+
     def defer(self) -> None:
+        self.note_change("what is to follow the commit")
         for layer in self.layer.chain():
             layer.has_deferred = True
 

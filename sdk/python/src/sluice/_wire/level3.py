@@ -75,11 +75,6 @@ def has_stages(level: int) -> bool:
     return level >= 4
 
 
-def lists_repeat(level: int) -> bool:
-    """A gateway of 0.2.0 does not list a put as `repeat`, so "put 5, put 6, put 5" would end at 6."""
-    return level >= 4
-
-
 def may_hold_text_bytes(lease: pb.Lease) -> bool:
     """Python's SDK of 0.2.0 stored bytes as text, and b"PAID" is base64 too. Nothing tells the two apart."""
     return lease.level < 4 or lease.has_been_at_level3

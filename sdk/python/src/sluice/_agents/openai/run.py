@@ -13,7 +13,6 @@ from ..calls import Call, Prompt, State, Turn
 from ..changes import Arguments
 from ..endings import CUT_CALLS, member_of
 from ..loan import Loan
-from ..repeats import note_work_of_tools
 from ..run import AgentRun, NothingChanged, Use, describe, place, placed, tell_refusal
 from .items import CALL_TYPES, calls_in, is_cut_or_empty, prompt_of
 from .native import Words, watch_native_tools
@@ -93,7 +92,7 @@ class RunnerRun(AgentRun):
         """Runs an agent that is a tool. It outlives the call if it is interrupted, so it shares this run's loan."""
         arguments = Arguments(describe(use.given), None)
         if use.call not in self._nested:
-            if earlier := await self.earlier_answer(AWAITING, use, arguments, repeat=False):
+            if earlier := self.earlier_answer(use, arguments, repeat=False):
                 return earlier[0]
             self._nested[use.call] = RunnerRun(self.loan)
         nested = self._nested[use.call]
@@ -106,9 +105,7 @@ class RunnerRun(AgentRun):
         if not nested.why_unfinished():
             del self._nested[use.call]
             use.call.tools_used |= nested.tools_used()
-            effects = self.all.changes.within(nested)
-            self.note_change(use, arguments, effects, value, value)
-            await note_work_of_tools(effects, self.loan.frame, AWAITING)
+            self.note_change(use, arguments, self.all.changes.within(nested), value, value)
         return value
 
     def _require_finished_tools(self) -> None:
