@@ -2609,9 +2609,9 @@ type ToolDeclaration struct {
 	Resources         []string               `protobuf:"bytes,8,rep,name=resources,proto3" json:"resources,omitempty"`
 	ApprovalMs        int64                  `protobuf:"varint,9,opt,name=approval_ms,json=approvalMs,proto3" json:"approval_ms,omitempty"`             // 0 if it needs none
 	TimeoutMs         int64                  `protobuf:"varint,10,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`               // 0 means a minute
-	KeyLifetimeMs     int64                  `protobuf:"varint,11,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"` // 0 means a day
+	KeyLifetimeMs     int64                  `protobuf:"varint,11,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"` // a keyed function must have it
 	Repeat            bool                   `protobuf:"varint,1080,opt,name=repeat,proto3" json:"repeat,omitempty"`                                    // as in Tool. It is no part of the contract
-	// A function that changes something must be keyed or unkeyed, and have resources or no_resources.
+	// A function that changes something must be keyed or unkeyed. Every function must have resources or no_resources.
 	// An irreversible one must have never_refuses or may_refuse. None of these four is part of the contract.
 	Unkeyed      bool `protobuf:"varint,12,opt,name=unkeyed,proto3" json:"unkeyed,omitempty"`
 	NoResources  bool `protobuf:"varint,13,opt,name=no_resources,json=noResources,proto3" json:"no_resources,omitempty"`

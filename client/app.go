@@ -34,8 +34,8 @@ type App struct {
 	host         *host
 }
 
-// Tool is a function's contract, apart from its types. A read needs only Name. A function that changes something also needs
-// Resources, and Keyed or Unkeyed. A reversible one needs UndoLeavesTrace too, and an irreversible one Decides, NeverRefuses or MayRefuse.
+// Tool is a function's contract, apart from its types. A read needs Name and Resources. A function that changes something also needs Keyed
+// with KeyLifetime, or Unkeyed. A reversible one needs UndoLeavesTrace too, and an irreversible one Decides, NeverRefuses or MayRefuse.
 type Tool struct {
 	Name        string
 	Description string
@@ -81,7 +81,7 @@ type Tool struct {
 	Isolation string
 	// Repeat is [Repeat] for every call of the function, also by a model.
 	Repeat bool
-	// KeyLifetime is how long a key is remembered. The default is a day.
+	// KeyLifetime is how long a key is remembered. Keyed needs it, since a call that is repeated later takes effect twice.
 	KeyLifetime time.Duration
 	// Approval is how long a workflow that calls the function may wait for a person to approve it. With 0 it needs no approval.
 	Approval time.Duration

@@ -114,8 +114,8 @@ func TestOnlyReadsMayOverlapOfToolsThatAreNewerThanTheWorker(t *testing.T) {
 		return 0, nil
 	}
 	var later client.App
-	client.Read(&later, client.Tool{Name: "quote"}, meet)
-	client.Reversible(&later, client.Tool{Name: "charge", Keyed: true, Resources: []string{}, UndoLeavesTrace: new(false)},
+	client.Read(&later, client.Tool{Name: "quote", Resources: []string{}}, meet)
+	client.Reversible(&later, client.Tool{Name: "charge", Keyed: true, KeyLifetime: 24 * time.Hour, Resources: []string{}, UndoLeavesTrace: new(false)},
 		meet, func(context.Context, int, input) error { return nil })
 	host, err := later.Start(t.Context(), client.Config{Gateways: []string{r.gateway}})
 	wantError(t, err, "")
@@ -163,7 +163,7 @@ func TestAnUndoIsGivenTheNumbersAndStringsThatJSONLacks(t *testing.T) {
 	undone := make(chan booking, 1)
 	var book client.Function[struct{}, booking]
 	r := startReuseRig(t, func(app *client.App) {
-		book = client.Reversible(app, client.Tool{Name: "book", Keyed: true, Resources: []string{}, UndoLeavesTrace: new(false)},
+		book = client.Reversible(app, client.Tool{Name: "book", Keyed: true, KeyLifetime: 24 * time.Hour, Resources: []string{}, UndoLeavesTrace: new(false)},
 			func(context.Context, struct{}) (booking, error) { return booked, nil },
 			func(_ context.Context, b booking, _ struct{}) error { undone <- b; return nil })
 	})

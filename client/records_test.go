@@ -44,8 +44,8 @@ func TestAValueComesBackAsItWasOrIsRefused(t *testing.T) {
 	var app client.App
 	entries := client.NewRecords[entry](&app, client.Collection{Name: "entries"})
 	details := []any{place{"Oslo"}, []place{{"Oslo"}}, map[string]any{"at": time.Now()}, map[int]string{17: "crate"}, []byte("crate")}
-	take := client.Read(&app, client.Tool{Name: "take"}, func(context.Context, entry) (bool, error) { return true, nil })
-	give := client.Read(&app, client.Tool{Name: "give"}, func(_ context.Context, in struct{ Index int }) (entry, error) {
+	take := client.Read(&app, client.Tool{Name: "take", Resources: []string{}}, func(context.Context, entry) (bool, error) { return true, nil })
+	give := client.Read(&app, client.Tool{Name: "give", Resources: []string{}}, func(_ context.Context, in struct{ Index int }) (entry, error) {
 		return entry{details[in.Index]}, nil
 	})
 	run := startApp(t, &app)
@@ -75,7 +75,7 @@ func TestAValueComesBackAsItWasOrIsRefused(t *testing.T) {
 
 func startReturning[Out any](t *testing.T) error {
 	var app client.App
-	client.Read(&app, client.Tool{Name: "f"}, func(context.Context, place) (out Out, _ error) { return out, nil })
+	client.Read(&app, client.Tool{Name: "f", Resources: []string{}}, func(context.Context, place) (out Out, _ error) { return out, nil })
 	_, err := app.Start(t.Context(), client.Config{})
 	return err
 }
@@ -109,7 +109,7 @@ func TestAReversibleFunctionSaysWhetherItsUndoLeavesATrace(t *testing.T) {
 func TestBytesAreAnArgumentToo(t *testing.T) {
 	type scan struct{ Image []byte }
 	var app client.App
-	read := client.Read(&app, client.Tool{Name: "read"}, func(_ context.Context, s scan) ([]byte, error) { return s.Image, nil })
+	read := client.Read(&app, client.Tool{Name: "read", Resources: []string{}}, func(_ context.Context, s scan) ([]byte, error) { return s.Image, nil })
 	wantError(t, startApp(t, &app)(func(ctx context.Context, tx *client.Tx) error {
 		got, err := read.Call(ctx, tx, scan{[]byte{0xfb, 0xff}})
 		if string(got) != "\xfb\xff" {

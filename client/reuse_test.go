@@ -166,7 +166,7 @@ func TestTheReasonOfARefusalIsValidated(t *testing.T) {
 			defer mu.Unlock()
 			return false, client.Refuse(fmt.Sprintf("only %d left", shelf), nil)
 		})
-		take = client.Reversible(app, client.Tool{Name: "take", UndoLeavesTrace: new(false), Resources: resources, Keyed: true}, func(context.Context, item) (bool, error) {
+		take = client.Reversible(app, client.Tool{Name: "take", UndoLeavesTrace: new(false), Resources: resources, Keyed: true, KeyLifetime: 24 * time.Hour}, func(context.Context, item) (bool, error) {
 			mu.Lock()
 			defer mu.Unlock()
 			shelf = 1

@@ -22,7 +22,7 @@ type scan []byte
 
 // declareEcho returns a call of a new function, which must be given the JSON that want has.
 func declareEcho[In any](app *client.App, name string, input In, want string) func(*testing.T, context.Context, *client.Tx) {
-	echo := client.Read(app, client.Tool{Name: name}, func(_ context.Context, given In) (json.RawMessage, error) { return json.Marshal(given) })
+	echo := client.Read(app, client.Tool{Name: name, Resources: []string{}}, func(_ context.Context, given In) (json.RawMessage, error) { return json.Marshal(given) })
 	return func(t *testing.T, ctx context.Context, tx *client.Tx) {
 		if got, err := echo.Call(ctx, tx, input); err != nil || string(got) != want {
 			t.Errorf("%s was given %s, with the error %v", name, got, err)

@@ -38,7 +38,7 @@ func playARefusedWorker(t *testing.T, answer func(s *script, refuse, assign func
 	play(t, func(s *script) {
 		s.client.Close()
 		var app client.App
-		price := client.Read(&app, client.Tool{Name: "price"}, func(context.Context, struct{}) (int, error) { return 5, nil })
+		price := client.Read(&app, client.Tool{Name: "price", Resources: []string{}}, func(context.Context, struct{}) (int, error) { return 5, nil })
 		quote := client.Handle(func(ctx context.Context, tx *client.Tx, _ any) (int, error) { return price.Call(ctx, tx, struct{}{}) })
 		go func() {
 			if c, err := app.Start(s.Context(), s.config); err == nil {

@@ -134,6 +134,7 @@ dedupe = "none"
 service = "desk"
 resources = []
 may_refuse = true
+schema.additionalProperties = true
 request = { path = "/send/{id}" }
 `
 

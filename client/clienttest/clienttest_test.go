@@ -29,6 +29,7 @@ const mailConfig = `
 url = "%s"
 done = "2xx"
 dedupe = "key"
+key_lifetime = "24h"
 
 [tools.send]
 service = "post"
@@ -36,7 +37,7 @@ tier = "irreversible"
 resources = []
 never_refuses = true
 request = { path = "/mails" }
-schema = { type = "object" }
+schema = { type = "object", additionalProperties = true }
 `
 
 // This is how a user tests a workflow against a fake of their own service.

@@ -134,7 +134,7 @@ func TestOnlyWhatIsNamedAsRealIsCalled(t *testing.T) {
 [services]
 carrier = { driver = "mcp", command = ["touch", %q], dedupe = "none" }
 [tools]
-book = { service = "carrier", resources = [], never_refuses = true, schema.type = "object" }`, trace), name)
+book = { service = "carrier", resources = [], never_refuses = true, schema.type = "object", schema.additionalProperties = true }`, trace), name)
 			send(t, sluice, "w", "book")
 			wasStarted := func() bool { _, err := os.Stat(trace); return err == nil }
 			for !wasStarted() && len(test.errors) == 0 {

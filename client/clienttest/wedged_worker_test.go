@@ -73,7 +73,7 @@ func testWedgedWorker(t *testing.T, tier catalog.Tier) {
 			sent <- struct{}{}
 			return true, nil
 		}
-		if tool := (client.Tool{Name: "send", Keyed: true, Timeout: time.Second, Resources: []string{}, NeverRefuses: !reversible}); reversible {
+		if tool := (client.Tool{Name: "send", Keyed: true, KeyLifetime: 24 * time.Hour, Timeout: time.Second, Resources: []string{}, NeverRefuses: !reversible}); reversible {
 			tool.UndoLeavesTrace = new(false)
 			client.Reversible(app, tool, send, func(context.Context, bool, letter) error { return nil })
 		} else if tier == catalog.Read {

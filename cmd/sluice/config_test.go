@@ -75,7 +75,7 @@ func TestChangesThatRaceWithCrashesUnderLoadTakeEffectOnceAndRepeatNoEffect(t *t
 	for i := range changes {
 		service.awaitLoad(d)
 		text := d.run("config", "--gateway", d.gateways[0])
-		file := d.edit("next.toml", text, "[tools.hold]", fmt.Sprintf("[tools.new%d]\nservice = 'desk'\nresources = []\nmay_refuse = true\nrequest = { path = '/' }\n[tools.hold]", i))
+		file := d.edit("next.toml", text, "[tools.hold]", fmt.Sprintf("[tools.new%d]\nservice = 'desk'\nresources = []\nmay_refuse = true\nschema.additionalProperties = true\nrequest = { path = '/' }\n[tools.hold]", i))
 		dead, killed := d.leader(), make(chan struct{})
 		go func() {
 			defer close(killed)

@@ -29,7 +29,7 @@ func TestHostileAdoptingAnAttemptThatHasAnIntentDoesNotStopEveryReplica(t *testi
 	r := newHostileRig(t)
 	token := r.run("token", r.tokens, "shipper", "worker", "--tools", "job,ship", "--offers", "job")
 	r.found()
-	r.apply("[services.carrier]\nurl = '" + service.URL + "'\ndone = '2xx'\ndedupe = 'key'\nremembers_refusals = true\n" +
+	r.apply("[services.carrier]\nurl = '" + service.URL + "'\ndone = '2xx'\ndedupe = 'key'\nkey_lifetime = '24h'\nremembers_refusals = true\n" +
 		"[tools.ship]\nservice = 'carrier'\ndecides = true\nresources = []\nrequest = { path = '/ship' }\n")
 
 	l := r.line(0, token)

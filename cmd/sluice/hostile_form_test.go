@@ -23,8 +23,8 @@ func TestHostileArgumentsOfAFormDoNotExhaustEveryGateway(t *testing.T) {
 	defer service.Close()
 	r := newHostileRig(t)
 	r.found()
-	r.apply("[services.pay]\nurl = '" + service.URL + "'\ndone = '2xx'\ndedupe = 'key'\n" +
-		"[tools.invoice]\nservice = 'pay'\nresources = []\nmay_refuse = true\nrequest = { path = '/invoices', encoding = 'form' }\n")
+	r.apply("[services.pay]\nurl = '" + service.URL + "'\ndone = '2xx'\ndedupe = 'key'\nkey_lifetime = '24h'\n" +
+		"[tools.invoice]\nservice = 'pay'\nresources = []\nmay_refuse = true\nschema.additionalProperties = true\nrequest = { path = '/invoices', encoding = 'form' }\n")
 	arguments := `{"metadata":{"` + strings.Repeat("%", 32_000) + `":[` + strings.Repeat("1,", 16_000) + `1]}}`
 	c := api.NewSluiceClient(r.rpc(0, r.all))
 	_, err := c.Begin(t.Context(), &api.BeginRequest{Workflow: "w", Attempt: 1})

@@ -22,7 +22,7 @@ func TestHostileAFunctionThatKeepsRaisingAfterItsCallerLeftDoesNotCrashTheNode(t
 	called, left := make(chan struct{}), make(chan struct{})
 	markCalled := sync.OnceFunc(func() { close(called) })
 	var app client.App
-	client.Reversible(&app, client.Tool{Name: "job", UndoLeavesTrace: new(false), Keyed: true, Resources: []string{}}, func(context.Context, order) (int, error) {
+	client.Reversible(&app, client.Tool{Name: "job", UndoLeavesTrace: new(false), Keyed: true, KeyLifetime: 24 * time.Hour, Resources: []string{}}, func(context.Context, order) (int, error) {
 		markCalled()
 		<-left
 		return 0, errors.New("the payment service is down")

@@ -35,7 +35,7 @@ func onDatabases(t *testing.T, a, b *pgtest.Database, more string, args ...strin
 func TestToolsCheckSaysWhichToolsCannotShareAWorkflow(t *testing.T) {
 	t.Parallel()
 	able, unable := pgtest.Start(t), pgtest.StartWithoutPrepare(t)
-	const deciding = "[services.shop]\nurl = 'http://127.0.0.1:1'\ndone = '2xx'\ndedupe = 'key'\nremembers_refusals = true\n" +
+	const deciding = "[services.shop]\nurl = 'http://127.0.0.1:1'\ndone = '2xx'\ndedupe = 'key'\nkey_lifetime = '24h'\nremembers_refusals = true\n" +
 		"[tools.buy]\nservice = 'shop'\ndecides = true\nresources = []\nrequest.path = '/'\n"
 	const setting, conflict = "service b has max_prepared_transactions = 0", "tools.write_a cannot share a workflow with tools.write_b"
 

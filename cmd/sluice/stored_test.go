@@ -86,7 +86,7 @@ type store struct {
 
 // stated adds what a new file must say since 0.2.0.
 func stated(text string) string {
-	return strings.ReplaceAll(text, `tier = "irreversible"`, "tier = 'irreversible'\nnever_refuses = true\nresources = []")
+	return strings.ReplaceAll(text, `tier = "irreversible"`, "tier = 'irreversible'\nnever_refuses = true\nresources = []\nschema.additionalProperties = true")
 }
 
 func newStore(t *testing.T, isStated bool) *store {

@@ -7,7 +7,7 @@ const payments = new Map();
 const Customer = z.object({ customer: z.string() });
 const resources = ["customer/{customer}"];
 
-const price = app.read("price", z.object({ item: z.string() }), ({ item }) => (item === "crate" ? 500 : 9000));
+const price = app.read("price", z.object({ item: z.string() }), ({ item }) => (item === "crate" ? 500 : 9000), { resources: [] });
 const charge = app.reversible(
   "charge",
   Customer.extend({ cents: z.int() }),
@@ -16,7 +16,7 @@ const charge = app.reversible(
     if (!payments.has(idempotencyKey)) payments.set(idempotencyKey, cents);
     return idempotencyKey;
   },
-  { undo: (receipt) => void payments.set(receipt, 0), undoLeavesTrace: false, dedupe: "key", resources },
+  { undo: (receipt) => void payments.set(receipt, 0), undoLeavesTrace: false, dedupe: "key", keyLifetimeMs: 86_400_000, resources },
 );
 const paid = app.read("paid", Customer, () => [...payments.values()].reduce((sum, cents) => sum + cents), { resources });
 const Letter = Customer.extend({ text: z.string() });

@@ -116,12 +116,14 @@ type Service struct {
 	// Credentials are those of them, or the parts of them, that no result may hold either.
 	Secrets, Credentials []string
 	// Keys are the values whose place or variable is named like a credential's. They are secret even if they are short.
-	Keys           []string
-	public         []string // the variables that are plain settings
-	function       string   // of a hosted service: its name without its version
-	refusal        refusal  // of its buffered writes
-	declaresDedupe bool
-	keepsDocuments bool // runtime.records names it
+	Keys              []string
+	public            []string // the variables that are plain settings
+	function          string   // of a hosted service: its name without its version
+	refusal           refusal  // of its buffered writes
+	declaresDedupe    bool
+	statesKeyLifetime bool
+	trustsNetwork     bool // the user's word that its credentials may travel without verified TLS
+	keepsDocuments    bool // runtime.records names it
 
 	optional optionalArguments // of a hosted function
 }

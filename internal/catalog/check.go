@@ -6,8 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-
-	"github.com/tidwall/gjson"
 )
 
 // Use is a request, and the tool that makes it.
@@ -31,24 +29,13 @@ func (c *Catalog) Requests(service *Service) iter.Seq2[string, Use] {
 	}
 }
 
-// Warnings lists what is allowed, but weakens a promise in a way that its author may not expect.
+// Warnings lists what follows from the file's own statements, and its author may not expect.
+// Whatever could give a wrong result while all those statements are true is a mistake instead: see CheckStated.
 func (c *Catalog) Warnings() (warnings []string) {
 	tools := slices.DeleteFunc(inOrder(c.Tools), func(tool *Tool) bool { return tool.Unlisted })
 	for _, tool := range tools {
 		warn := func(format string, args ...any) {
 			warnings = append(warnings, "tools."+tool.Name+": "+fmt.Sprintf(format, args...))
-		}
-		writes := func(other *Tool) bool { return other.Service == tool.Service && other.Tier != Read }
-		reads := func(other *Tool) bool {
-			return other.Service == tool.Service && other.Tier == Read && other.Records == nil
-		}
-		switch {
-		case tool.Records != nil || len(tool.resources) > 0:
-		case slices.ContainsFunc(tools, func(other *Tool) bool { return other.Hold == tool }): // it gets that tool's
-		case tool.Tier == Read && slices.ContainsFunc(tools, writes):
-			warn("it has no resources, so a workflow can commit on an answer that a write has made stale")
-		case tool.Tier != Read && slices.ContainsFunc(tools, reads):
-			warn("it has no resources, so no read waits for it or is made stale by it")
 		}
 		if len(tool.serializedWith) > 0 {
 			warn("commutes_with has no effect for %s, so the calls take turns: a reversible tool also needs undo_commutes and answer_commutes",
@@ -69,22 +56,15 @@ func (c *Catalog) Warnings() (warnings []string) {
 		if tool.Tier == Reversible && tool.Dedupe == DedupeNone {
 			warn(`it is reversible with dedupe = "none", so each unanswered call or undo needs an operator`)
 		}
-		for _, warning := range tool.holdWarnings() {
-			warn("%s", warning)
+		if tool.Hold != nil && tool.Hold.parksUndoOnceGone() {
+			warn(`its hold expires, but undo.done has no sign for "already gone", so such an answer would be parked`)
 		}
 		if tool.trustsAnySuccess() {
 			warn(noSignOfDone)
 		}
-		if tool.Tier != Read && !gjson.Get(tool.schema.source, "properties").Exists() {
-			warn("its schema has no properties, so bad arguments may be found only after the commit")
-		}
 	}
 	warnings = append(warnings, stallWarnings(tools)...)
 	for _, records := range inOrder(c.Records) {
-		if records.Load != nil && !records.Account && !records.Load.Absent[0].ReadsBody() {
-			warnings = append(warnings, "records."+records.Name+
-				`: load.absent has no condition on the body, so a proxy's 404 reads as "no such record"`)
-		}
 		if records.Store != nil && records.Store.Done == nil {
 			warnings = append(warnings, "records."+records.Name+": "+noSignOfDone)
 		}

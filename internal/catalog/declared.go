@@ -216,10 +216,10 @@ func parseHosted(d Declared, t *table) *Service {
 // Merge is the result of adding a worker's declarations to a cluster's.
 type Merge struct {
 	Declarations []*api.Declaration
-	Changed      bool                   // they are not those that the cluster has
-	Differences  []string               // for each contract that is replaced, how it differs
-	Replaced     []string               // the hosted services of those contracts
-	Functions    []*api.ToolDeclaration // those that are new, or have a new contract
+	Changed      bool               // they are not those that the cluster has
+	Differences  []string           // for each contract that is replaced, how it differs
+	Replaced     []string           // the hosted services of those contracts
+	Functions    []*api.Declaration // those that are new, or have a new contract
 }
 
 // MergeDeclarations adds or replaces each of a worker's declarations. With describe, it also takes their
@@ -272,7 +272,7 @@ func reworded(stored, own *api.ToolDeclaration, describe bool) *api.Declaration 
 }
 
 func (m *Merge) noteFunction(declaration *api.Declaration) {
-	if function := declaration.GetTool(); function != nil {
-		m.Functions = append(m.Functions, function)
+	if declaration.GetTool() != nil {
+		m.Functions = append(m.Functions, declaration)
 	}
 }

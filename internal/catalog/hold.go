@@ -66,16 +66,7 @@ func (c *Call) BindHold() (*Call, *api.Error) {
 	return hold, err
 }
 
-// holdWarnings lists how a held tool's hold could weaken a promise.
-func (t *Tool) holdWarnings() (warnings []string) {
-	if t.Hold == nil {
-		return nil
-	}
-	if !t.Hold.declaresResources && len(t.resources) == 0 {
-		warnings = append(warnings, "neither it nor its hold has resources, so a workflow can commit on a refusal that another's hold caused")
-	}
-	if t.Hold.Lifetime > 0 && t.Hold.Service.Driver == DriverHTTP && !slices.ContainsFunc(t.Hold.Undo.Done, Sign.allowsFailure) {
-		warnings = append(warnings, `its hold expires, but undo.done has no sign for "already gone", so such an answer would be parked`)
-	}
-	return warnings
+// parksUndoOnceGone reports whether a hold expires, and its undo knows no answer that says so.
+func (t *Tool) parksUndoOnceGone() bool {
+	return t.Lifetime > 0 && t.Service.Driver == DriverHTTP && !slices.ContainsFunc(t.Undo.Done, Sign.allowsFailure)
 }

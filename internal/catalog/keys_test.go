@@ -17,7 +17,7 @@ func TestABufferableStatementHasNoKey(t *testing.T) {
 	if _, err := c.Tools["t"].Bind("{}"); err == nil {
 		t.Error("the call is accepted")
 	}
-	c = parseStated(t, sqlService, tool+"tier = 'irreversible'\nnever_refuses = true")
+	c = parseStated(t, sqlService, tool+"tier = 'irreversible'\nnever_refuses = true\n"+anyArguments)
 	if _, err := c.Tools["t"].Bind("{}"); err != nil || c.CheckStated("f") != nil {
 		t.Errorf("an irreversible statement got %v and %v", err, c.CheckStated("f"))
 	}

@@ -14,6 +14,7 @@ type newKey struct {
 func (c *Catalog) findNewKeys(file *table) {
 	c.findKeysOfLevel4(file)
 	c.findKeysOfLevel5(file)
+	c.findKeysOfLevel6(file)
 }
 
 func (c *Catalog) noteKeyOf(level uint32, name string) {

@@ -151,7 +151,13 @@ func parseService(name string, t *table) *Service {
 	if driver == DriverHTTP || driver == DriverMCP {
 		service.refusal, service.KeyFormat = parseRefusal(t, "never_refuses"), parseKeyFormat(t, driver)
 	}
+	if driver != DriverSMTP { // which has plaintext
+		// With it, credentials may cross a network without verified TLS. It gains no speed. It is off because whoever is on the way can
+		// then take them. Turn it on only if something else protects the connection, such as a mesh's sidecar. See journal/safe-defaults.md.
+		service.trustsNetwork = t.flag("trust_network")
+	}
 	service.NeverRefuses, service.declaresDedupe = service.refusal == neverRefuses, t.has("dedupe")
+	service.statesKeyLifetime = t.has("key_lifetime")
 	return service
 }
 

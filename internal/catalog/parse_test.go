@@ -164,13 +164,9 @@ func TestHeldToolsAreOrderedUnlessTheyCommute(t *testing.T) {
 }
 
 func TestWarnings(t *testing.T) {
-	const described = "schema.properties = {}\n"
-	const trusting = "[services.u]\nurl = 'http://u'\ndone = '2xx'\n[tools.trusting]\nservice = 'u'\nrequest.path = '/'\n" + described
-	const blind = "[tools.blind]\nservice = 's'\ntier = 'read'\nrequest = { path = '/', done.has = ['id'] }\n"
-	c := parse(t, trusting+blind+opaque("careful", described+"resources = ['a']")+
-		opaque("loose", "resources = ['a']")+opaque("risky", reversible+described+"resources = ['a']")+opaque("unseen", described))
-	want := []string{"tools.blind: it has no resources", "tools.loose: its schema", "tools.risky: it is reversible",
-		"tools.trusting: it declares no sign", "tools.unseen: it has no resources", "records.rows: load.absent"}
+	const trusting = "[services.u]\nurl = 'http://u'\ndone = '2xx'\n[tools.trusting]\nservice = 'u'\nrequest.path = '/'\n"
+	c := parse(t, trusting+opaque("careful", "resources = ['a']")+opaque("risky", reversible+"resources = ['a']"))
+	want := []string{"tools.risky: it is reversible", "tools.trusting: it declares no sign"}
 	if got := c.Warnings(); !slices.EqualFunc(got, want, strings.HasPrefix) {
 		t.Errorf("got %q", got)
 	}

@@ -93,6 +93,12 @@ func (s *schema) declares(name string) bool {
 	return !properties.Exists() || properties.Get(name).Exists()
 }
 
+// describesArguments reports whether the schema says anything of an object's members, even that any will do.
+func (s *schema) describesArguments() bool {
+	keywords := gjson.GetMany(s.source, "properties", "patternProperties", "additionalProperties", "$ref", "allOf", "anyOf", "oneOf")
+	return slices.ContainsFunc(keywords, gjson.Result.Exists)
+}
+
 // validate checks arguments, which have been through compactObject.
 func (s *schema) validate(arguments string) error {
 	if s.flat != nil && s.flat.Accepts(arguments) {

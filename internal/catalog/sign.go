@@ -120,6 +120,9 @@ func (s Sign) allowsFailure() bool {
 	return slices.ContainsFunc(s.statuses, func(status int) bool { return status/100 != 2 })
 }
 
+// couldBeAProxys reports whether an ingress that has lost its service could show the sign.
+func (s Sign) couldBeAProxys() bool { return s.allowsFailure() && !s.ReadsBody() }
+
 // parseEvidence reads the signs done and refused of a service or a request. Those of inherited are the defaults.
 func parseEvidence(t *table, inherited Evidence) Evidence {
 	if word, isWord := t.values["done"].(string); isWord {
@@ -152,7 +155,7 @@ func (r *Request) requireDone(parent *table, key string) {
 // its status alone. Otherwise an ingress that answers 404 during a deployment would skip a refund.
 func parseDone(t *table, key string) Signs {
 	signs := parseSigns(t, key)
-	if slices.ContainsFunc(signs, func(s Sign) bool { return s.allowsFailure() && !s.ReadsBody() }) {
+	if slices.ContainsFunc(signs, Sign.couldBeAProxys) {
 		t.failf(key, "a status outside 2xx %s", needsBody)
 	}
 	return signs
@@ -252,7 +255,7 @@ func parseLoad(records *table, account bool) *Request {
 	request.Absent = parseSigns(t, "absent")
 	if request.Absent == nil && !account {
 		t.failf("absent", `is required: say how an answer shows that there is no such record, as in `+
-			`absent = { status = [404], body.error = "not_found" }. A status alone will do only if no proxy can send it`)
+			`absent = { status = [404], body.error = "not_found" }`)
 	}
 	return request
 }

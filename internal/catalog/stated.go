@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/record"
 )
@@ -52,7 +53,9 @@ func (r *Records) HasNoHiddenBounds() bool { return r.exactBounds || r.undoRefus
 
 // CheckStated returns one error that names all that the file leaves unstated, each line starting with name.
 // It passes over the tools that nobody can call any more, and over the functions that workers have declared.
-func (c *Catalog) CheckStated(name string) error { return reportUnstated(name, c.unstated()) }
+func (c *Catalog) CheckStated(name string) error {
+	return reportUnstated(name, append(c.unstated(), c.exposedCredentials()...))
+}
 
 func (c *Catalog) unstated() (missing []string) {
 	holds := map[*Tool]bool{} // a retired hold is still called for its tool
@@ -70,7 +73,13 @@ func (c *Catalog) unstated() (missing []string) {
 			}
 		}
 	}
-	return missing
+	for _, records := range inOrder(c.Records) {
+		if records.Load != nil && !records.Account && slices.ContainsFunc(records.Load.Absent, Sign.couldBeAProxys) {
+			missing = append(missing, "records."+records.Name+".load.absent: a status outside 2xx "+needsBody+
+				`. A record would then read as missing, and be overwritten`)
+		}
+	}
+	return append(missing, c.sharedDatabases()...)
 }
 
 func reportUnstated(name string, missing []string) error {
@@ -85,6 +94,9 @@ const (
 	statesKeys  = `must say how it deduplicates: dedupe = "key" if it acts once for each idempotency key`
 	statesTrace = "must say whether its undo leaves a trace: undo_leaves_trace = false if no read or call can tell afterwards that it was made, " +
 		"or true if its service still lists a cancelled call, or refuses its number as a duplicate"
+	statesReads       = "must say what it reads, or a workflow could commit on an answer that another has made stale: %s if no workflow changes its answer"
+	statesKeyLifetime = "must say how long a key is remembered, since a request that is resent after that takes effect twice: " +
+		"%s, say, if the service's documentation promises a day"
 	atMostOnce = `dedupe = "none", with which a call whose answer is lost is parked in doubt`
 )
 
@@ -120,7 +132,13 @@ func (t *Tool) unstated() (missing []string) {
 		if whole := t.wholeResource(); whole != "" && t.Isolation == "" {
 			add(tool, "reads all of %q, %s", whole, statesIsolation)
 		}
+		if t.Records == nil && t.Searches == nil && !t.Rechecked && !t.declaresResources {
+			add(tool, statesReads, `resources = ["order/{id}"], say, or resources = []`)
+		}
 		return missing
+	}
+	if t.reliesOnKeys() && !t.Service.statesKeyLifetime {
+		add(service, statesKeyLifetime, `key_lifetime = "24h"`)
 	}
 	if err := t.CheckKeys(); err != nil {
 		add(tool, "%v", err)
@@ -167,12 +185,26 @@ func (t *Tool) unstated() (missing []string) {
 	if !t.declaresResources && !t.inheritsResources {
 		add(tool, `must say what it touches: resources = ["order/{id}"], say, or resources = [] if no other call depends on it`)
 	}
+	if t.Hold != nil && !t.Hold.declaresResources && len(t.resources) == 0 {
+		add("tools."+t.Hold.Name, `must say what it reserves, since tools.%s names nothing, and a workflow could commit on a refusal that `+
+			`another's hold has caused: resources = ["seat/{id}"], say, or resources = [] if no hold can make the service refuse another`, t.Name)
+	}
+	if t.Held() && !t.Decides && !t.schema.describesArguments() {
+		add(tool, `must say what arguments its service takes, since it runs after the commit: give it a schema with properties, `+
+			`or schema.additionalProperties = true if any will do`)
+	}
 	if t.Lifetime > 0 && t.LateUndo == "" {
 		add(tool, `must say what becomes of its undo once its lifetime may be over: late_undo = "send" if the undo names that one hold, `+
 			`as by an id that is never used again. If it could release another's, as by naming a seat, late_undo = "skip" `+
 			`if the service ends each hold at its lifetime, or else late_undo = "park"`)
 	}
 	return missing
+}
+
+// reliesOnKeys reports whether a change is resent because another program remembers its key. In PostgreSQL, Sluice keeps the keys itself.
+func (t *Tool) reliesOnKeys() bool {
+	isOutside := t.Service.Driver == DriverHTTP || t.Service.Driver == DriverMCP
+	return isOutside && (t.Dedupe == DedupeKey || t.Dedupe == DedupeLookup || t.Records != nil && t.Service.Decides)
 }
 
 // safeChoices lists the ways in which a held tool can bring its service's no before the commit.
@@ -188,18 +220,28 @@ func (t *Tool) safeChoices() string {
 	return `hold = "TOOL" to reserve it before the commit, decides = true to commit only if it is accepted`
 }
 
-// CheckStatedFunctions is CheckStated for the functions that a worker declares for the first time, or with a new contract.
-// Parse reads none of these statements. Release 0.1.0 stored them unchecked, and what is stored must load.
-func (m Merge) CheckStatedFunctions() error {
+// CheckStatedFunctions is CheckStated for the functions that a worker declares.
+// Parse reads none of these statements. Earlier releases stored functions without them, and what is stored must load.
+func CheckStatedFunctions(declarations []*api.Declaration) error {
 	var missing []string
-	for _, f := range m.Functions {
-		name := describeTool(f).Path()
+	for _, declaration := range declarations {
+		f := declaration.GetTool()
+		if f == nil {
+			continue
+		}
+		name := identifyTool(f).Path()
 		held := f.Tier == Irreversible.String() || f.Tier == Bufferable.String()
 		if f.NeverRefuses && f.MayRefuse || (f.NeverRefuses || f.MayRefuse) && !held {
 			missing = append(missing, name+": an irreversible function has one of decides, never_refuses and may_refuse, and any other has none")
 		}
 		if f.Tier == Read.String() {
+			if len(f.Resources) == 0 && !f.NoResources {
+				missing = append(missing, name+": "+fmt.Sprintf(statesReads, `resources, such as ["order/{id}"], or an empty list`))
+			}
 			continue
+		}
+		if f.Keyed && f.KeyLifetimeMs == 0 {
+			missing = append(missing, name+": "+fmt.Sprintf(statesKeyLifetime, "a key_lifetime of 24 hours"))
 		}
 		if held && !f.NeverRefuses && !f.MayRefuse {
 			missing = append(missing, name+": must say how it can be refused: decides, so that its workflow commits only if it "+
@@ -216,6 +258,6 @@ func (m Merge) CheckStatedFunctions() error {
 	if len(missing) == 0 {
 		return nil
 	}
-	return errors.New(strings.Join(missing, "\n") + "\nTypeScript spells these neverRefuses and mayRefuse. " +
-		"Go has Decides, NeverRefuses, MayRefuse, Keyed or Unkeyed, and Resources.")
+	return errors.New(strings.Join(missing, "\n") + "\nTypeScript spells these neverRefuses, mayRefuse and keyLifetimeMs. " +
+		"Go has Decides, NeverRefuses, MayRefuse, Keyed or Unkeyed, KeyLifetime, and Resources.")
 }

@@ -19,15 +19,16 @@ func parseStated(t *testing.T, service, rest string) *Catalog {
 }
 
 const (
-	plainService = "url = 'http://s'\ndone = '2xx'\n"
+	plainService = "url = 'http://s'\ndone = '2xx'\nkey_lifetime = '24h'\n"
 	keyedService = plainService + "dedupe = 'key'\nremembers_refusals = true\n"
-	heldTool     = "[tools.t]\nservice = 's'\nrequest.path = '/'\n"
+	anyArguments = "schema.additionalProperties = true\n"
+	heldTool     = "[tools.t]\nservice = 's'\nrequest.path = '/'\n" + anyArguments
 	holdTool     = "[tools.h]\nservice = 's'\ntier = 'reversible'\nundo_leaves_trace = false\nlifetime = 'forever'\nrequest.path = '/'\nundo.path = '/'\n"
-	storeTool    = "[tools.t]\nrecords = 'r'\nkey = '{k}'\nop = 'put'\nvalue = 'v'\n[records.r]\nservice = 's'\nload = { path = '/', absent.status = [404] }\n"
+	storeTool    = "[tools.t]\nrecords = 'r'\nkey = '{k}'\nop = 'put'\nvalue = 'v'\n[records.r]\nservice = 's'\nload = { path = '/', absent = { status = [404], has = ['error'] } }\n"
 	creditTool   = "[tools.t]\nrecords = 'r'\nkey = '{k}'\nop = 'add'\namount = 'n'\nfee = 0\nmax = inf\nrequest.path = '/'\nundo_leaves_trace = false\nundo.path = '/'\n" +
 		"[records.r]\nservice = 's'\naccount = true\nload.path = '/'\n"
 	smtpService = "driver = 'smtp'\nurl = 'smtp://s'\n"
-	smtpTool    = "[tools.t]\nservice = 's'\nresources = []\nrequest = { from = 'a@b.c', to = 'a@b.c', subject = 's', text = 't' }\n"
+	smtpTool    = "[tools.t]\nservice = 's'\nresources = []\nrequest = { from = 'a@b.c', to = 'a@b.c', subject = 's', text = 't' }\n" + anyArguments
 	sqlService  = "driver = 'postgres'\nurl = 'postgres://s/db'\n"
 	sqlTool     = "[tools.t]\nservice = 's'\nrequest.sql = 'DELETE FROM t'\n"
 )
@@ -35,13 +36,39 @@ const (
 func TestEachStatementIsAskedFor(t *testing.T) {
 	const refused, dedupes, touches = "tools.t: must say how it can be refused", "services.s: must say how it deduplicates", "tools.t: must say what it touches"
 	const none = "resources = []\n"
+	const remembers, takes = "services.s: must say how long a key is remembered", "tools.t: must say what arguments"
+	const lookup = "dedupe = 'lookup'\nlookup = { path = '/', found.has = ['id'], not_seen.has = ['no'] }"
+	silent := strings.NewReplacer("key_lifetime = '24h'\n", "").Replace
+	withSchema := func(schema string) string { return strings.Replace(heldTool, anyArguments, schema, 1) }
+	withAbsent := func(signs string) string {
+		return strings.Replace(storeTool, "{ status = [404], has = ['error'] }", "[{ "+signs+" }]", 1)
+	}
 	for _, test := range []struct {
 		service, rest string
 		missing       []string
 	}{
 		{plainService, heldTool, []string{refused, dedupes, touches}},
 		{plainService, heldTool + "retired = true", nil},
-		{plainService, heldTool + "tier = 'read'", nil},
+		{plainService, heldTool + "tier = 'read'", []string{"tools.t: must say what it reads"}},
+		{plainService, heldTool + none + "tier = 'read'", nil},
+		{sqlService, sqlTool + "tier = 'read'", nil},
+		{silent(keyedService), heldTool + none + "tier = 'read'", nil},
+		{silent(keyedService), heldTool + none + "never_refuses = true", []string{remembers}},
+		{silent(keyedService), heldTool + none + "never_refuses = true\ndedupe = 'none'", nil},
+		{silent(plainService), heldTool + none + "never_refuses = true\ndedupe = 'key'", []string{remembers}},
+		{silent(plainService) + lookup, heldTool + none + "never_refuses = true", []string{remembers}},
+		{silent(plainService) + "decide.path = '/'", storeTool, []string{remembers}},
+		{silent(plainService) + "never_refuses = true", storeTool + "store.path = '/'", nil},
+		{silent(keyedService), creditTool + "sole_writer = true", []string{remembers}},
+		{keyedService, withSchema("") + none + "never_refuses = true", []string{takes}},
+		{keyedService, withSchema("schema.type = 'object'\n") + none + "may_refuse = true", []string{takes}},
+		{keyedService, withSchema("schema.properties.to.type = 'string'\n") + none + "never_refuses = true", nil},
+		{keyedService, withSchema("") + none + "decides = true", nil},
+		{plainService + "decide.path = '/'", withAbsent("status = [404]"), []string{"records.r.load.absent: a status outside 2xx"}},
+		{plainService + "decide.path = '/'", withAbsent("status = [204]"), nil},
+		{plainService + "decide.path = '/'", withAbsent("has = ['gone'] }, { status = [410]"), []string{"records.r.load.absent"}},
+		{keyedService, heldTool + none + "hold = 'h'\n" + holdTool, []string{"tools.h: must say what it reserves"}},
+		{keyedService, heldTool + "resources = ['seat/{n}']\nhold = 'h'\n" + holdTool, nil},
 		{plainService, heldTool + "tier = 'read'\nresources = ['orders/{id}']", nil},
 		{plainService, heldTool + "tier = 'read'\nresources = ['orders/{id}', 'stock']", []string{`tools.t: reads all of "stock"`}},
 		{plainService, heldTool + "tier = 'read'\nresources = ['stock']\nisolation = 'snapshot'", nil},
@@ -50,8 +77,8 @@ func TestEachStatementIsAskedFor(t *testing.T) {
 		{keyedService, heldTool + none + "never_refuses = false\ndecides = false", []string{refused}},
 		{keyedService, heldTool + none + "never_refuses = true", nil},
 		{keyedService, heldTool + none + "decides = true", nil},
-		{keyedService, heldTool + none + "hold = 'h'\n" + holdTool, nil},
-		{plainService, heldTool + none + "dedupe = 'none'\nhold = 'h'\n" + holdTool + "retired = true", []string{dedupes}}, // it is still called
+		{keyedService, heldTool + none + "hold = 'h'\n" + holdTool + none, nil},
+		{plainService, heldTool + none + "dedupe = 'none'\nhold = 'h'\n" + holdTool + none + "retired = true", []string{dedupes}}, // it is still called
 		{plainService, heldTool + "retired = true\nhold = 'h'\n" + holdTool + "retired = true", nil},
 		{keyedService, heldTool + none + "tier = 'bufferable'", []string{refused}},
 		{keyedService + "never_refuses = true", heldTool + none + "tier = 'bufferable'", nil},
@@ -67,7 +94,7 @@ func TestEachStatementIsAskedFor(t *testing.T) {
 		{smtpService, smtpTool, []string{refused, dedupes}},
 		{smtpService + "dedupe = 'none'", smtpTool + "may_refuse = true", nil},
 		{sqlService, sqlTool, nil},
-		{sqlService, sqlTool + "tier = 'irreversible'", []string{refused + `: tier = "bufferable"`, touches}},
+		{sqlService, sqlTool + anyArguments + "tier = 'irreversible'", []string{refused + `: tier = "bufferable"`, touches}},
 	} {
 		var lines []string
 		if err := parseStated(t, test.service, test.rest).CheckStated("f"); err != nil {
@@ -138,7 +165,7 @@ func TestAStoredFunctionMayBeDeclaredAgainAsSilentAsItWas(t *testing.T) {
 
 // No SDK declares this tier, but the API has it.
 func TestABufferableFunctionMustSayHowItCanBeRefused(t *testing.T) {
-	function := &api.ToolDeclaration{Name: "f", Tier: "bufferable", Keyed: true, NoResources: true}
+	function := &api.ToolDeclaration{Name: "f", Tier: "bufferable", Keyed: true, KeyLifetimeMs: 86_400_000, NoResources: true}
 	check := MergeDeclarations(nil, []*api.Declaration{{Kind: &api.Declaration_Tool{Tool: function}}}, true).CheckStatedFunctions
 	if err := check(); !strings.Contains(fmt.Sprint(err), "must say how it can be refused") {
 		t.Errorf("got %v", err)
@@ -146,6 +173,39 @@ func TestABufferableFunctionMustSayHowItCanBeRefused(t *testing.T) {
 	function.NeverRefuses = true
 	if err := check(); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAFunctionSaysWhatItReadsAndHowLongItKeepsKeys(t *testing.T) {
+	for want, function := range map[string]*api.ToolDeclaration{
+		"must say what it reads": {Name: "f", Tier: "read"},
+		"must say how long":      {Name: "f", Tier: "reversible", Keyed: true, NoResources: true},
+	} {
+		declarations := []*api.Declaration{{Kind: &api.Declaration_Tool{Tool: function}}}
+		if err := CheckStatedFunctions(declarations); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%v got %v", function, err)
+		}
+		function.NoResources, function.KeyLifetimeMs = true, 86_400_000
+		if difference := Describe(declarations[0]).Difference(Describe(&api.Declaration{Kind: &api.Declaration_Tool{
+			Tool: &api.ToolDeclaration{Name: "f", Tier: function.Tier, Keyed: function.Keyed},
+		}})); difference != "" || CheckStatedFunctions(declarations) != nil {
+			t.Errorf("stating it changes the contract by %q, and gets %v", difference, CheckStatedFunctions(declarations))
+		}
+	}
+}
+
+// Otherwise a busy cluster could never take the file that its upgrade waits for.
+func TestTheNewStatementsCanBeMadeWhileEffectsAreOwed(t *testing.T) {
+	tools := strings.ReplaceAll(storeTool, "tools.t", "tools.put") + "store.path = '/'\n" + heldTool + "resources = []\nhold = 'h'\n" + holdTool
+	silent := strings.NewReplacer("key_lifetime = '24h'\n", "", anyArguments, "", ", has = ['error']", "").Replace
+	before, after := parseStated(t, silent(keyedService), silent(tools)), parseStated(t, keyedService, tools+"resources = []")
+	routes := after.routes()
+	after.MarkRestated(routes, before)
+	after.MarkInheritance(routes, before)
+	for _, route := range routes {
+		if !route.Restated || route.InheritsOtherResources {
+			t.Errorf("the terms change: %v", route)
+		}
 	}
 }
 

@@ -52,6 +52,11 @@ func (c *Catalog) digestTermsOf(file *table, withStatements bool) {
 		delete(terms, "never_refuses_undo") // and these whether an entry does
 		delete(terms, "may_refuse")
 		delete(terms, "exact_bounds")
+		if load, isTable := terms["load"].(map[string]any); isTable && !withStatements {
+			load = maps.Clone(load)
+			delete(load, "absent")
+			terms["load"] = load
+		}
 		records := c.Records[name]
 		if records.Documents {
 			terms = nil
@@ -64,9 +69,9 @@ func (c *Catalog) digestTermsOf(file *table, withStatements bool) {
 		}
 		records.Terms = digest(terms, records.Service.terms)
 	})
-	own, holds := map[*Tool]uint64{}, map[*Tool]bool{}
+	own, mayInherit := map[*Tool]uint64{}, map[*Tool]bool{}
 	for _, tool := range c.Tools {
-		holds[tool.Hold] = true
+		mayInherit[tool.Hold] = mayInherit[tool.Hold] || len(tool.resources) > 0
 	}
 	file.each("tools", func(name string, t *table) {
 		tool, terms := c.Tools[name], maps.Clone(t.values)
@@ -75,8 +80,8 @@ func (c *Catalog) digestTermsOf(file *table, withStatements bool) {
 			delete(terms, "undo_leaves_trace")
 		}
 		if !withStatements {
-			delete(terms, "dedupe")                       // tool.Dedupe says the same
-			if len(tool.resources) == 0 && !holds[tool] { // a hold that says nothing has its tool's
+			delete(terms, "dedupe")                            // tool.Dedupe says the same
+			if len(tool.resources) == 0 && !mayInherit[tool] { // a hold that says nothing has its tool's
 				delete(terms, "resources")
 			}
 		}

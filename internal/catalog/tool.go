@@ -116,6 +116,7 @@ func (c *Catalog) parseOpaqueTool(tool *Tool, t *table) {
 		}
 		tool.resources = append(tool.resources, resource)
 	}
+	tool.declaresResources = t.has("resources")
 	if tool.Tier == Read {
 		tool.Request = tool.parseRequest(t, "request", "@arguments")
 		tool.Rechecked, tool.Isolation = tool.Service.HasLane, parseIsolation(t)
@@ -127,7 +128,7 @@ func (c *Catalog) parseOpaqueTool(tool *Tool, t *table) {
 		return
 	}
 	tool.Dedupe = parseDedupe(t, tool.Service)
-	tool.declaresDedupe, tool.declaresResources = t.has("dedupe"), t.has("resources")
+	tool.declaresDedupe = t.has("dedupe")
 	if tool.Tier == Reversible {
 		tool.Lifetime = parseLifetime(t)
 		tool.declaresLifetime = t.has("lifetime")

@@ -59,6 +59,15 @@ func (g *Gateway) LogOffers(ctx context.Context) (*catalog.Catalog, error) {
 // Declare returns once this gateway uses a catalog that has a worker's declarations. check may refuse that catalog.
 // owner is as in Grant.
 func (g *Gateway) Declare(ctx context.Context, r *api.Register, owner, by string, check func(*catalog.Catalog) error) error {
+	if unstated := catalog.CheckStatedFunctions(r.Declarations); unstated != nil {
+		level, err := g.Level(ctx)
+		if err != nil {
+			return err
+		}
+		if storedFunctionsMustBeStated(level) {
+			return api.Errorf(api.Error_INVALID, "%s", strings.ToValidUTF8(unstated.Error(), "?"))
+		}
+	}
 	tools, refusals := g.Catalog(), 0
 	for {
 		merge := catalog.MergeDeclarations(tools.Declarations, r.Declarations, r.First)

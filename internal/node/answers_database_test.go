@@ -40,7 +40,10 @@ owed = { service = "db", tier = "read", resources = ["line/{id}"], request = { s
 func startWithWallets(t *testing.T, moreTools string) (*pgtest.Database, *cluster) {
 	db, c := pgtest.Start(t), prepare(t)
 	db.Run(t, walletSchema)
-	c.text += "\n[services.db]\ndriver = 'postgres'\ntimeout = '2m'\nurl = '" + db.URL + "'\n" + walletTools + strings.ReplaceAll(moreTools, "$URL", db.URL)
+	if strings.Contains(moreTools, "$POOLER") { // another address of the same database
+		moreTools = strings.ReplaceAll(moreTools, "$POOLER", db.PgBouncer(t, "pool_mode = session"))
+	}
+	c.text += "\n[services.db]\ndriver = 'postgres'\ntimeout = '2m'\nurl = '" + db.URL + "'\n" + walletTools + moreTools
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	return db, c
@@ -160,7 +163,7 @@ total = { service = "db", tier = "read", resources = ["wallet"], isolation = "cl
 glance = { service = "db", tier = "read", resources = ["wallet"], isolation = "snapshot", request.sql = "SELECT sum(cents) FROM wallets" }
 set_purse = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE purses SET cents = 110 WHERE id = $1", params = ["{id}"] } }
 set_lines = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE lines SET cents = 110 WHERE wallet = $1", params = ["{id}"] } }
-set_later = { service = "db", tier = "irreversible", may_refuse = true, resources = ["later/{id}"], request = { sql = "UPDATE wallets SET currency = 'EUR' WHERE id = $1", params = ["{id}"] } }
+set_later = { service = "db", tier = "irreversible", may_refuse = true, schema.additionalProperties = true, resources = ["later/{id}"], request = { sql = "UPDATE wallets SET currency = 'EUR' WHERE id = $1", params = ["{id}"] } }
 set_both = { service = "db", resources = ["wallet/{id}", "wallet/{other}"], request = { sql = "UPDATE wallets SET cents = 110 WHERE id IN ($1, $2)", params = ["{id}", "{other}"] } }
 set_joined = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE wallets SET cents = v.cents + 10 FROM (VALUES (100)) v (cents) WHERE id = $1", params = ["{id}"] } }
 store = { service = "db", resources = ["wallet/{id}"], request = { sql = "SELECT store($1)", params = ["{id}"] } }
@@ -570,7 +573,7 @@ count = { service = "twin", tier = "read", resources = ["count/{id}"], request.s
 [services.twin]
 driver = "postgres"
 timeout = "2m"
-url = "$URL"`)
+url = "$POOLER"`)
 	w := c.begin("w")
 	w.call("get_wallet", "{'id':'bob'}").has("answer.kind", "OK")
 	w.call("count", "{'id':'all'}").has("answer.kind", "OK")

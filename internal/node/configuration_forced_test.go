@@ -26,6 +26,7 @@ undo = { path = "/stand", body = { key = "{@result.seat}" } }
 [tools.buy]
 service = "shop"
 hold = "keep"
+schema.additionalProperties = true
 resources = ["berth/{key}"]
 request = { path = "/berths" }
 `
@@ -85,9 +86,10 @@ resources = ["counter/{key}"]
 order = "tally/{key}"
 commutes_with = ["tally"]
 may_refuse = true
+schema.additionalProperties = true
 request = { path = "/tally" }
 `
-	const rival = "[tools.reset]\nservice = 'shop'\nresources = ['counter/{key}']\nmay_refuse = true\nrequest = { path = '/reset' }\n[tools.tally]"
+	const rival = "[tools.reset]\nservice = 'shop'\nresources = ['counter/{key}']\nmay_refuse = true\nschema.additionalProperties = true\nrequest = { path = '/reset' }\n[tools.tally]"
 	for name, change := range map[string][]string{"a rival": {"[tools.tally]", rival}, "another order": {"tally/{key}", "sum/{key}"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -150,6 +152,7 @@ undo = { path = "/stand-by-id", body = { hold = "{@result.hold}" } }
 [tools.buy]
 service = "shop"
 hold = "keep"
+schema.additionalProperties = true
 resources = ["berth/{key}"]
 request = { path = "/berths" }
 `
@@ -166,8 +169,8 @@ request = { path = "/berths" }
 }
 
 const (
-	tallyTool = "[tools.tally]\nservice = 'shop'\nresources = ['counter/{key}']\ncommutes_with = ['tally']\nmay_refuse = true\nrequest = { path = '/tally' }\n"
-	resetTool = "[tools.reset]\nservice = 'shop'\nresources = ['counter/{key}']\nmay_refuse = true\nrequest = { path = '/reset' }\n"
+	tallyTool = "[tools.tally]\nservice = 'shop'\nresources = ['counter/{key}']\ncommutes_with = ['tally']\nmay_refuse = true\nschema.additionalProperties = true\nrequest = { path = '/tally' }\n"
+	resetTool = "[tools.reset]\nservice = 'shop'\nresources = ['counter/{key}']\nmay_refuse = true\nschema.additionalProperties = true\nrequest = { path = '/reset' }\n"
 )
 
 // oweTally returns a cluster that owes an effect of a tool which commutes with itself, and so has no ordering key.
@@ -280,7 +283,7 @@ func TestADroppedToolIsRememberedAfterARestore(t *testing.T) {
 func TestADroppedToolIsRememberedThoughItsEffectIsOwedToAnotherService(t *testing.T) {
 	t.Parallel()
 	c := oweTally(t)
-	elsewhere := "[services.elsewhere]\nurl = 'http://127.0.0.1:1'\ndedupe = 'key'\ndone = '2xx'\n" + strings.Replace(tallyTool, "'shop'", "'elsewhere'", 1)
+	elsewhere := "[services.elsewhere]\nurl = 'http://127.0.0.1:1'\ndedupe = 'key'\nkey_lifetime = '24h'\ndone = '2xx'\n" + strings.Replace(tallyTool, "'shop'", "'elsewhere'", 1)
 	must(t, c.apply(true, tallyTool, elsewhere))
 	c.dropTally()
 	wantError(t, c.apply(true, tallyTool, resetTool), overtakesTally)
@@ -289,7 +292,7 @@ func TestADroppedToolIsRememberedThoughItsEffectIsOwedToAnotherService(t *testin
 func TestAToolThatWasMovedByForceKeepsItsResourcesWhileItsEffectIsOwed(t *testing.T) {
 	t.Parallel()
 	c := prepare(t)
-	c.text += "\n[services.annex]\nurl = 'http://127.0.0.1:1'\ndone = '2xx'\ndedupe = 'key'\n" + resetTool
+	c.text += "\n[services.annex]\nurl = 'http://127.0.0.1:1'\ndone = '2xx'\ndedupe = 'key'\nkey_lifetime = '24h'\n" + resetTool
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	c.shop.fail("/reset", http.StatusTooManyRequests)
@@ -303,7 +306,7 @@ func TestAToolThatWasMovedByForceKeepsItsResourcesWhileItsEffectIsOwed(t *testin
 func TestAForcedChangeIsNoRefusal(t *testing.T) {
 	t.Parallel()
 	c := prepare(t)
-	const service = "\n[services.venue]\nurl = 'http://127.0.0.1:1'\ndone = '2xx'\ndedupe = 'key'\ntimeout = '1s'\nretry_timeout = '1s'\n"
+	const service = "\n[services.venue]\nurl = 'http://127.0.0.1:1'\ndone = '2xx'\ndedupe = 'key'\nkey_lifetime = '24h'\ntimeout = '1s'\nretry_timeout = '1s'\n"
 	c.text += service + "[tools.keep]\nservice = 'venue'\ntier = 'reversible'\nundo_leaves_trace = false\nlifetime = 'forever'\nresources = []\nrequest = { path = '/keep' }\nundo = { path = '/free' }\n"
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())

@@ -32,7 +32,7 @@ func (c *cluster) apply(parkUnroutable bool, changes ...string) error {
 	before, err := admin.GetConfiguration(c.t.Context(), &api.GetConfigurationRequest{})
 	must(c.t, err)
 	mark := "version" + strings.Repeat("I", int(before.Version+1))
-	text := strings.NewReplacer(changes...).Replace(c.text) + "\n[tools." + mark + "]\nservice = 'shop'\nresources = []\nmay_refuse = true\nrequest = { path = '/' }\n"
+	text := strings.NewReplacer(changes...).Replace(c.text) + "\n[tools." + mark + "]\nservice = 'shop'\nresources = []\nmay_refuse = true\nschema.additionalProperties = true\nrequest = { path = '/' }\n"
 	if _, err := admin.Configure(c.t.Context(), &api.ConfigureRequest{Text: text, Replaces: before.Version, ParkUnroutable: parkUnroutable}); err != nil {
 		return err
 	}
@@ -208,8 +208,8 @@ func TestAnOwedEffectIsFilledUnderTheSchemaOfItsCommit(t *testing.T) {
 	t.Parallel()
 	c := prepare(t)
 	const tell = "[tools.tell]\n"
-	c.text += "\n" + tell + "service = 'shop'\nnever_refuses = true\nresources = []\nrequest = { path = '/mail' }\n"
-	c.text += "[tools.seat]\nservice = 'shop'\nnever_refuses = true\nresources = []\nrequest = { path = '/sit' }\n"
+	c.text += "\n" + tell + "service = 'shop'\nnever_refuses = true\nschema.additionalProperties = true\nresources = []\nrequest = { path = '/mail' }\n"
+	c.text += "[tools.seat]\nservice = 'shop'\nnever_refuses = true\nresources = []\nrequest = { path = '/sit' }\nschema.additionalProperties = true\n"
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	arrived, release := c.shop.stall("/sit")
@@ -220,7 +220,7 @@ func TestAnOwedEffectIsFilledUnderTheSchemaOfItsCommit(t *testing.T) {
 	w.commit().has("outcome.state", "COMMITTED")
 	<-arrived
 	for _, required := range []string{"language", "greeting"} {
-		must(t, c.apply(false, tell, tell+"schema = { type = 'object', required = ['"+required+"'] }\n"))
+		must(t, c.apply(false, tell, tell+"schema.required = ['"+required+"']\n"))
 	}
 	release()
 	c.await("the mail is sent or parked", func() bool {
@@ -265,8 +265,8 @@ func TestARetriedEffectIsFilledUnderTheSchemaOfItsCommit(t *testing.T) {
 	t.Parallel()
 	c := prepare(t)
 	const tell = "[tools.tell]\n"
-	c.text += "\n" + tell + "service = 'shop'\nmay_refuse = true\nresources = []\nrequest = { path = '/mail' }\n"
-	c.text += "[tools.seat]\nservice = 'shop'\nnever_refuses = true\nresources = []\nrequest = { path = '/sit' }\n"
+	c.text += "\n" + tell + "service = 'shop'\nmay_refuse = true\nschema.additionalProperties = true\nresources = []\nrequest = { path = '/mail' }\n"
+	c.text += "[tools.seat]\nservice = 'shop'\nnever_refuses = true\nresources = []\nrequest = { path = '/sit' }\nschema.additionalProperties = true\n"
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	c.shop.fail("/mail", http.StatusBadRequest)
@@ -275,7 +275,7 @@ func TestARetriedEffectIsFilledUnderTheSchemaOfItsCommit(t *testing.T) {
 	w.call("tell", "{'key':'{{sluice:0.reference}}'}")
 	w.commit().has("outcome.state", "COMMITTED")
 	c.await("the mail is parked", func() bool { return c.status().Get("parked").Int() == 1 })
-	must(t, c.apply(false, tell, tell+"schema = { type = 'object', required = ['language'] }\n"))
+	must(t, c.apply(false, tell, tell+"schema.required = ['language']\n"))
 	c.shop.fail("/mail", 0)
 	c.curl("Resolve", "{'round':1,'action':'RETRY','effect':"+c.curl("ListParked", "{}").Get("parked.0.effect").Raw+"}")
 	c.delivered("sit 7", "mail ref-7")

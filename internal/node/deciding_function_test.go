@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"sluice/client"
 )
@@ -19,7 +20,7 @@ func TestAFunctionDecidesHoweverItsWorkflowRuns(t *testing.T) {
 				t.Parallel()
 				c := start(t)
 				var runs, raised atomic.Int32
-				tool := client.Tool{Name: "truck", Keyed: true, RemembersRefusals: true, Decides: true, Resources: []string{"truck/{key}"}}
+				tool := client.Tool{Name: "truck", Keyed: true, KeyLifetime: 24 * time.Hour, RemembersRefusals: true, Decides: true, Resources: []string{"truck/{key}"}}
 				if way.approval {
 					tool.Approval = 10 * maxWait
 				}

@@ -21,7 +21,7 @@ func offerBans(c *cluster, banned chan<- netip.Addr) *client.App {
 	tool := client.Tool{Name: "banned", Schema: `{"type":"object"}`, Resources: []string{"host/{host}"}}
 	app := new(client.App)
 	client.Read(app, tool, func(context.Context, ban) (bool, error) { return false, nil })
-	tool.Name, tool.Keyed, tool.NeverRefuses = "ban", true, true
+	tool.Name, tool.Keyed, tool.KeyLifetime, tool.NeverRefuses = "ban", true, 24*time.Hour, true
 	client.Irreversible(app, tool, func(_ context.Context, b ban) (any, error) { banned <- b.Host; return nil, nil })
 	worker, err := app.Start(c.t.Context(), client.Config{Gateways: c.gateways})
 	must(c.t, err)

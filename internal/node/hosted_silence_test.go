@@ -14,7 +14,7 @@ func TestAWorkerThatCallsItsOwnFunctionIsNotTakenForSilent(t *testing.T) {
 		c := start(t)
 		l := c.line()
 		lease := l.ask(heartbeat(0)).GetLease().GetId()
-		price := &api.Declaration{Kind: &api.Declaration_Tool{Tool: &api.ToolDeclaration{Name: "price", Tier: "read"}}}
+		price := &api.Declaration{Kind: &api.Declaration_Tool{Tool: &api.ToolDeclaration{Name: "price", Tier: "read", NoResources: true}}}
 		register := &api.Register{Declarations: []*api.Declaration{price}, Slots: 1}
 		if refusal := l.ask(&api.Request{Body: &api.Request_Register{Register: register}}).GetError(); refusal != nil {
 			t.Fatal(refusal)

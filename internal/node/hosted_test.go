@@ -28,6 +28,7 @@ type parcel struct {
 func (c *cluster) hosting(tool client.Tool, fn func(), gateways ...string) (*client.App, *client.Client, error) {
 	app := new(client.App)
 	tool.Unkeyed, tool.NeverRefuses, tool.Resources = !tool.Keyed, true, append([]string{}, tool.Resources...)
+	tool.KeyLifetime = 24 * time.Hour
 	client.Irreversible(app, tool, func(context.Context, parcel) (any, error) {
 		fn()
 		return nil, nil
@@ -198,7 +199,7 @@ func TestACallIsNotRunAgainOnceALateAnswerHasSettledIt(t *testing.T) {
 	c := start(t)
 	var runs atomic.Int32
 	late, undone, app := make(chan struct{}), make(chan struct{}), new(client.App)
-	client.Reversible(app, client.Tool{Name: "bill", UndoLeavesTrace: new(false), Keyed: true, Timeout: 200 * time.Millisecond, Resources: []string{}}, func(context.Context, parcel) (int, error) {
+	client.Reversible(app, client.Tool{Name: "bill", UndoLeavesTrace: new(false), Keyed: true, KeyLifetime: 24 * time.Hour, Timeout: 200 * time.Millisecond, Resources: []string{}}, func(context.Context, parcel) (int, error) {
 		if runs.Add(1) == 1 {
 			<-late
 			return 1, nil

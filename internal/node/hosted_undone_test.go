@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"sluice/client"
 )
@@ -17,7 +18,7 @@ func TestARetryDoesNotCommitOnTheCancelledOrderThatAFunctionReturns(t *testing.T
 	onFakeClock(t, func(t *testing.T) {
 		c, app := start(t), new(client.App)
 		var cancellations atomic.Int32
-		client.Reversible(app, client.Tool{Name: "place", UndoLeavesTrace: new(true), Keyed: true, Resources: []string{"parcel/{key}"}},
+		client.Reversible(app, client.Tool{Name: "place", UndoLeavesTrace: new(true), Keyed: true, KeyLifetime: 24 * time.Hour, Resources: []string{"parcel/{key}"}},
 			func(_ context.Context, p parcel) (order, error) { return order{p.Key, 1 + cancellations.Load()}, nil },
 			func(context.Context, order, parcel) error {
 				cancellations.Add(1)

@@ -130,8 +130,8 @@ func TestKnownLimitAFunctionThatRefusesLeavesTheChargeStanding(t *testing.T) {
 		}
 		return err
 	}
-	wantError(t, host(client.Tool{Name: "truck", Keyed: true}), "must say how it can be refused: decides")
-	must(t, host(client.Tool{Name: "truck", Keyed: true, RemembersRefusals: true, Decides: true, Resources: []string{}}))
+	wantError(t, host(client.Tool{Name: "truck", Keyed: true, KeyLifetime: 24 * time.Hour}), "must say how it can be refused: decides")
+	must(t, host(client.Tool{Name: "truck", Keyed: true, KeyLifetime: 24 * time.Hour, RemembersRefusals: true, Decides: true, Resources: []string{}}))
 	c.refusedWhole("order", "truck", "{'key':'7'}")
 	c.chargeAnd("next", "truck", "{'key':'8'}").has("outcome.state", "COMMITTED")
 	c.delivered("ann-5", "ann+5", "ann-5")
@@ -264,7 +264,7 @@ func TestKnownLimitAWorkflowCommitsOnUnknownToolAfterTheToolWasApplied(t *testin
 	wrong := 0
 	for i := range rounds {
 		name := fmt.Sprint("post", i)
-		text += "\n[tools." + name + "]\nservice = 'shop'\nresources = []\nmay_refuse = true\nrequest = { path = '/post' }\n"
+		text += "\n[tools." + name + "]\nservice = 'shop'\nresources = []\nmay_refuse = true\nschema.additionalProperties = true\nrequest = { path = '/post' }\n"
 		_, err := admin.Configure(t.Context(), &api.ConfigureRequest{Text: text, Replaces: uint64(i)})
 		must(t, err)
 		out, err := client.Run(t.Context(), caller, client.Workflow{ID: name}, func(ctx context.Context, tx *client.Tx) (bool, error) {

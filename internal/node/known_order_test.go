@@ -60,12 +60,13 @@ func TestKnownLimitReadersOfAStoreThatDecidesCommitInTheWrongOrder(t *testing.T)
 [services.prices]
 url = %q
 dedupe = "key"
+key_lifetime = "24h"
 remembers_refusals = true
 decide = { path = "/decisions" }
 
 [records.price]
 service = "prices"
-load = { path = "/prices/{@record}", absent.status = [404] }
+load = { path = "/prices/{@record}", absent = { status = [404], has = ["error"] } }
 
 [tools.price]
 records = "price"
@@ -76,6 +77,7 @@ key = "{key}"
 service = "shop"
 resources = ["label"]
 may_refuse = true
+schema.additionalProperties = true
 request = { path = "/label" }
 `, server.URL)
 	c.configure()

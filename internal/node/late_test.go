@@ -107,12 +107,12 @@ func TestOnlyAnOperatorsChangeStandsInTheWayOfAFileFromGit(t *testing.T) {
 		return admin.New(c.connect(c.gateways[0]), io.Discard, false).Configure(t.Context(), &api.ConfigureRequest{Text: c.text + comment, By: "ada"}, nil)
 	}
 	track := func(context.Context, parcel) (int, error) { return 1, nil }
-	client.Read(app, client.Tool{Name: "track"}, track)
+	client.Read(app, client.Tool{Name: "track", Resources: []string{}}, track)
 	c.startApp(app)
 	must(t, apply("# first"))
 
 	app = new(client.App)
-	client.Read(app, client.Tool{Name: "trace"}, track)
+	client.Read(app, client.Tool{Name: "trace", Resources: []string{}}, track)
 	c.startApp(app)
 	wantError(t, apply("# second"), `version 2, by ":ada"`)
 }

@@ -56,6 +56,7 @@ request = { sql = 'INSERT INTO orders (workflow) VALUES ($1)', params = ['{key}'
 service = 'DB'
 tier = 'irreversible'
 may_refuse = true
+schema.additionalProperties = true
 resources = []
 request = { sql = 'INSERT INTO notes VALUES ($1)', params = ['{key}'] }
 [tools.DB_hold]

@@ -85,7 +85,7 @@ func TestARenameThatAHistoryCannotFollowIsRefused(t *testing.T) {
 	db.detach()
 	c.commitAll("lost", "db_add", "{'key':'a','n':10}")
 	wantRefused(c.apply(false, append(renaming("db", "ledger"), db.url, db.primary.URL)...), "in two steps")
-	another := "[services.db]\ndriver = 'postgres'\nurl = '" + db.primary.URL + "'\n[services.ledger]"
+	another := "[services.db]\ndriver = 'postgres'\nurl = '" + db.primary.URL + "&dbname=template1'\n[services.ledger]"
 	wantRefused(c.apply(true, append([]string{"[services.db]", another}, renaming("db", "ledger")...)...), "another name")
 	db.promote()
 	c.awaitLost("['lost']")

@@ -149,6 +149,7 @@ func (o *oddCaller) declareAndCall() {
 	r := o.r
 	tool := &api.ToolDeclaration{Name: fmt.Sprint("odd", r.IntN(20)), Tier: anyOf(r, "read", "reversible", "irreversible", "deciding", "bufferable")}
 	tool.SchemaJson, tool.Resources = `{"type":"object","properties":{"key":`+oddSchema(r, 3)+`},"$defs":{"a":`+oddSchema(r, 2)+`}}`, []string{"h/{key...}"}
+	tool.KeyLifetimeMs = 86_400_000
 	tool.Keyed, tool.MayRefuse = tool.Tier != "read", strings.HasSuffix(tool.Tier, "able") || tool.Tier == "irreversible"
 	if oneIn(r, 3) {
 		mutate(r, tool.ProtoReflect())

@@ -55,7 +55,7 @@ func TestASubmissionOutlivesAnOutageBehindAReadFunction(t *testing.T) {
 	t.Parallel()
 	c, app := start(t), new(client.App)
 	var back atomic.Bool
-	track := client.Read(app, client.Tool{Name: "track"}, func(context.Context, parcel) (int, error) {
+	track := client.Read(app, client.Tool{Name: "track", Resources: []string{}}, func(context.Context, parcel) (int, error) {
 		if !back.Load() {
 			return 0, errReset
 		}
@@ -73,7 +73,7 @@ func TestASubmissionOutlivesAnOutageBehindAReadFunction(t *testing.T) {
 func TestASubmissionThatCatchesAReadFunctionsErrorMayStillFail(t *testing.T) {
 	t.Parallel()
 	c, app := start(t), new(client.App)
-	track := client.Read(app, client.Tool{Name: "track"}, func(context.Context, parcel) (int, error) { return 0, errReset })
+	track := client.Read(app, client.Tool{Name: "track", Resources: []string{}}, func(context.Context, parcel) (int, error) { return 0, errReset })
 	worker := c.startApp(app)
 	c.submitTo(worker, 0, func(ctx context.Context, tx *client.Tx) (any, error) {
 		_, _ = track.Call(ctx, tx, parcel{"1"})
@@ -99,7 +99,7 @@ func TestASubmissionOutlivesAnOutageThatKeepsAnothersCallOnItsResource(t *testin
 	t.Parallel()
 	c, app := start(t), new(client.App)
 	var back atomic.Bool
-	bill := client.Reversible(app, client.Tool{Name: "bill", UndoLeavesTrace: new(false), Keyed: true, Resources: []string{"parcel/{key}"}},
+	bill := client.Reversible(app, client.Tool{Name: "bill", UndoLeavesTrace: new(false), Keyed: true, KeyLifetime: 24 * time.Hour, Resources: []string{"parcel/{key}"}},
 		func(context.Context, parcel) (int, error) {
 			if !back.Load() {
 				return 0, errReset

@@ -55,16 +55,16 @@ func TestASubmissionDoesNotChargeOnEachPassOfAnOutage(t *testing.T) {
 			t.Parallel()
 			c, app := start(t), new(client.App)
 			var charges, refunds atomic.Int32
-			charge := client.Reversible(app, client.Tool{Name: "bill", UndoLeavesTrace: new(false), Keyed: true, Resources: []string{"card/{key}"}},
+			charge := client.Reversible(app, client.Tool{Name: "bill", UndoLeavesTrace: new(false), Keyed: true, KeyLifetime: 24 * time.Hour, Resources: []string{"card/{key}"}},
 				func(context.Context, parcel) (int32, error) { return charges.Add(1), nil },
 				func(context.Context, int32, parcel) error { refunds.Add(1); return nil })
 			owed := client.Read(app, client.Tool{Name: "owed", Resources: []string{"card/{key}"}},
 				func(context.Context, parcel) (int32, error) { return charges.Load() - refunds.Load(), nil })
-			redeem := client.Reversible(app, client.Tool{Name: "redeem", UndoLeavesTrace: new(false), Keyed: true, Resources: []string{"card/{key}"}},
+			redeem := client.Reversible(app, client.Tool{Name: "redeem", UndoLeavesTrace: new(false), Keyed: true, KeyLifetime: 24 * time.Hour, Resources: []string{"card/{key}"}},
 				func(context.Context, parcel) (int, error) { return 0, client.Refuse("the card has no points", nil) },
 				func(context.Context, int, parcel) error { return nil })
 			var back atomic.Bool
-			track := client.Read(app, client.Tool{Name: "track"}, func(context.Context, parcel) (int, error) {
+			track := client.Read(app, client.Tool{Name: "track", Resources: []string{}}, func(context.Context, parcel) (int, error) {
 				if !back.Load() {
 					return 0, errReset
 				}
@@ -98,12 +98,12 @@ func TestNoReadIsKeptOverAnOutage(t *testing.T) {
 	t.Parallel()
 	c, app := start(t), new(client.App)
 	var runs, paid atomic.Int32
-	fee := client.Reversible(app, client.Tool{Name: "fee", UndoLeavesTrace: new(false), Keyed: true, Resources: []string{"bill/{key}"}},
+	fee := client.Reversible(app, client.Tool{Name: "fee", UndoLeavesTrace: new(false), Keyed: true, KeyLifetime: 24 * time.Hour, Resources: []string{"bill/{key}"}},
 		func(context.Context, parcel) (int, error) { return 1, nil },
 		func(context.Context, int, parcel) error { return nil })
 	read := client.Read(app, client.Tool{Name: "paid", Resources: []string{"bill/{key}"}},
 		func(context.Context, parcel) (int32, error) { return paid.Load(), nil })
-	track := client.Read(app, client.Tool{Name: "track"}, func(context.Context, parcel) (int, error) {
+	track := client.Read(app, client.Tool{Name: "track", Resources: []string{}}, func(context.Context, parcel) (int, error) {
 		run := runs.Add(1)
 		if run == 3 {
 			paid.Store(100)
@@ -136,15 +136,15 @@ func TestNoRunEndsOnAReadFromBeforeAnOutage(t *testing.T) {
 	for _, then := range []string{"declines", "pauses", "books", "returns too much"} {
 		c, app := start(t), new(client.App)
 		var runs, paid, bookings atomic.Int32
-		book := client.Reversible(app, client.Tool{Name: "hire", UndoLeavesTrace: new(false), Keyed: true, Resources: []string{"van/{key}"}},
+		book := client.Reversible(app, client.Tool{Name: "hire", UndoLeavesTrace: new(false), Keyed: true, KeyLifetime: 24 * time.Hour, Resources: []string{"van/{key}"}},
 			func(context.Context, parcel) (int32, error) { return bookings.Add(1), nil },
 			func(context.Context, int32, parcel) error { return nil })
-		fee := client.Reversible(app, client.Tool{Name: "fee", UndoLeavesTrace: new(false), Keyed: true, Resources: []string{"bill/{key}"}},
+		fee := client.Reversible(app, client.Tool{Name: "fee", UndoLeavesTrace: new(false), Keyed: true, KeyLifetime: 24 * time.Hour, Resources: []string{"bill/{key}"}},
 			func(context.Context, parcel) (int, error) { return 1, nil },
 			func(context.Context, int, parcel) error { return nil })
 		read := client.Read(app, client.Tool{Name: "paid", Resources: []string{"bill/{key}"}},
 			func(context.Context, parcel) (int32, error) { return paid.Load(), nil })
-		track := client.Read(app, client.Tool{Name: "track"}, func(context.Context, parcel) (int, error) {
+		track := client.Read(app, client.Tool{Name: "track", Resources: []string{}}, func(context.Context, parcel) (int, error) {
 			run := runs.Add(1)
 			if run == 3 {
 				paid.Store(100)

@@ -21,12 +21,13 @@ const orderBookConfig = `
 url = "BOOK"
 done = "2xx"
 dedupe = "key"
+key_lifetime = "24h"
 remembers_refusals = true
 
 [tools]
 profile = { service = "book", tier = "read", resources = ["customer/{key}"], request = { path = "/profile" } }
 open_order = { service = "book", tier = "reversible", undo_leaves_trace = false, resources = ["customer/{key}/orders"], request = { path = "/open" }, undo = { path = "/cancel" } }
-ship = { service = "book", approval = "1h", resources = [], may_refuse = true, request = { path = "/ship" } }
+ship = { service = "book", approval = "1h", resources = [], may_refuse = true, schema.additionalProperties = true, request = { path = "/ship" } }
 `
 
 // startOrderBook starts a cluster around a service that numbers the orders which it opens. Nobody else uses either.

@@ -231,7 +231,7 @@ func TestAnOperatorEndsAPromiseWhoseCallIsInDoubt(t *testing.T) {
 	for action, want := range map[string]string{"DONE": "7 0 1 0", "GIVE_UP": "10 0 0 0"} {
 		t.Run(action, func(t *testing.T) {
 			c := preparePromising(t, ownURL)
-			c.text = strings.Replace(c.text, "[services.shop]", "[services.shop]\ntimeout = '1s'\nclock_error = '10ms'\nkey_lifetime = '3s'", 1)
+			c.text = strings.Replace(c.text, shopsKeyLifetime, "timeout = '1s'\nclock_error = '10ms'\nkey_lifetime = '3s'\n", 1)
 			c.configure()
 			c.launch(replica.Config{Found: true}, vfs.NewMem())
 			c.shop.fail("/sit", http.StatusInternalServerError)

@@ -53,6 +53,7 @@ func TestAnInheritedEffectIsLookedUpOnlyAfterAnyDeadlineOfTheLostHistory(t *test
 url = %q
 done = "2xx"
 dedupe = "lookup"
+key_lifetime = "24h"
 timeout = "40s"
 lookup = { path = "/bookings/{@key}", found.body.seen = true, not_seen.body.seen = false }
 
@@ -60,6 +61,7 @@ lookup = { path = "/bookings/{@key}", found.body.seen = true, not_seen.body.seen
 service = "carrier"
 resources = []
 may_refuse = true
+schema.additionalProperties = true
 request = { path = "/bookings" }
 `, server.URL)
 	c.configure()

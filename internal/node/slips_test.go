@@ -102,7 +102,7 @@ func TestALongerKeyLifetimeDoesNotReviveAKeyThatWasSentBefore(t *testing.T) {
 	t.Parallel()
 	c := start(t)
 	lifetime := func(value string) []string {
-		return []string{"[services.shop]", "[services.shop]\ntimeout = '2s'\nclock_error = '10ms'\nkey_lifetime = '" + value + "'"}
+		return []string{shopsKeyLifetime, "timeout = '2s'\nclock_error = '10ms'\nkey_lifetime = '" + value + "'\n"}
 	}
 	must(t, c.apply(false, lifetime("8s")...))
 	c.shop.fail("/mail", http.StatusInternalServerError)

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -19,9 +20,10 @@ import (
 
 // These are parts of testdata/sluice.toml.
 const (
-	mailRequest   = "request = { path = \"/mail\" }\nresources = []\n"
-	mailMayRefuse = mailRequest + "may_refuse = true\n"
-	shopMayRefuse = "may_refuse = true # a test can have the shop refuse anything\n"
+	mailRequest      = "request = { path = \"/mail\" }\nresources = []\n"
+	mailMayRefuse    = mailRequest + "may_refuse = true\n"
+	shopsKeyLifetime = "key_lifetime = \"24h\"\n"
+	shopMayRefuse    = "may_refuse = true # a test can have the shop refuse anything\n"
 )
 
 // cannotFound checks that a new cluster refuses the configuration with some changes, and that its error has a part.
@@ -111,7 +113,7 @@ func startWithDecidingStore(t *testing.T) (*cluster, *decidingStore) {
 	store := &decidingStore{shop: c.shop, verdicts: map[string]string{}}
 	server := httptest.NewServer(store)
 	t.Cleanup(server.Close)
-	c.text += fmt.Sprintf("\n[services.store]\nurl = %q\ndecide = { path = '/decisions' }\n", server.URL)
+	c.text += fmt.Sprintf("\n[services.store]\nurl = %q\ndecide = { path = '/decisions' }\nkey_lifetime = '24h'\n", server.URL)
 	c.configure("[records.stock]\nservice = \"shop\"", "[records.stock]\nservice = 'store'", "store = { path = \"/writes\" }\n", "")
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	return c, store
@@ -138,7 +140,7 @@ func TestWhatIsAppliedOrDeclaredMustBeStated(t *testing.T) {
 	}
 
 	app = new(client.App)
-	client.Irreversible(app, client.Tool{Name: "post", Decides: true, Keyed: true, Resources: []string{}}, nothing)
+	client.Irreversible(app, client.Tool{Name: "post", Decides: true, Keyed: true, KeyLifetime: 24 * time.Hour, Resources: []string{}}, nothing)
 	_, err = app.Start(t.Context(), client.Config{Gateways: c.gateways})
 	wantError(t, err, "remembers_refusals")
 }

@@ -17,7 +17,7 @@ func TestAnIrreversibleStatementsParametersAreCheckedAtTheCall(t *testing.T) {
 	db.Run(t, "CREATE TABLE audit (n int)")
 	c := prepare(t)
 	c.text += "\n[services.db]\ndriver = 'postgres'\ntimeout = '2m'\nurl = '" + db.URL + "'\n" +
-		"[tools.audit]\nservice = 'db'\ntier = 'irreversible'\nnever_refuses = true\nresources = []\n" +
+		"[tools.audit]\nservice = 'db'\ntier = 'irreversible'\nnever_refuses = true\nschema.additionalProperties = true\nresources = []\n" +
 		"request = { sql = 'INSERT INTO audit VALUES ($1)', params = ['{n}'] }\n"
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())

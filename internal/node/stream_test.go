@@ -66,7 +66,7 @@ func TestAMessageOverTheLimitEndsTheStream(t *testing.T) {
 	}
 }
 
-const keyed = "schema = { type = 'object', properties.key = { type = 'string' } }\n"
+const keyed = "schema.type = 'object'\nschema.properties.key.type = 'string'\n"
 
 func TestANotedCallIsShownAndDeliveredAndABadOneFailsAtOnce(t *testing.T) {
 	t.Parallel()

@@ -30,7 +30,7 @@ func TestASubmissionWaitsForACallInDoubtThatIsNotItsFirst(t *testing.T) {
 			charged := make(chan struct{})
 			startWorker := func() *client.Client {
 				app := new(client.App)
-				reserve := client.Reversible(app, client.Tool{Name: "reserve", UndoLeavesTrace: new(false), Keyed: true, Resources: []string{}},
+				reserve := client.Reversible(app, client.Tool{Name: "reserve", UndoLeavesTrace: new(false), Keyed: true, KeyLifetime: 24 * time.Hour, Resources: []string{}},
 					func(context.Context, parcel) (bool, error) { return true, nil },
 					func(context.Context, bool, parcel) error { return nil })
 				charge := client.Reversible(app, client.Tool{Name: "charge_card", UndoLeavesTrace: new(false), Unkeyed: true, Resources: []string{}},
@@ -81,7 +81,7 @@ func TestASubmissionDoesNotChargeAgainWhileItsRefundIsFailing(t *testing.T) {
 			c := prepare(t)
 			url := regexp.MustCompile(`http://[0-9.:]+`).FindString(c.text)
 			c.configure("[tools.sit]\nservice = \"shop\"", "[tools.sit]\nservice = \"hall\"", "[tools.book]\nservice = \"shop\"", "[tools.book]\nservice = \"hall\"",
-				"[services.shop]\n", "[services.hall]\nurl = '"+url+"'\ndone = '2xx'\ndedupe = 'key'\n\n[services.shop]\nretry_timeout = '1s'\n")
+				"[services.shop]\n", "[services.hall]\nurl = '"+url+"'\ndone = '2xx'\ndedupe = 'key'\nkey_lifetime = '24h'\n\n[services.shop]\nretry_timeout = '1s'\n")
 			c.launch(replica.Config{Found: true}, vfs.NewMem())
 			c.shop.fail("/reversals", http.StatusServiceUnavailable)
 			worker := c.dial(c.gateways[0])
@@ -116,7 +116,7 @@ func TestASubmissionWaitsForAHungCallThatIsNotItsFirst(t *testing.T) {
 	c := start(t, "timeout = '2s'")
 	var charges atomic.Int32
 	app := new(client.App)
-	reserve := client.Reversible(app, client.Tool{Name: "reserve", UndoLeavesTrace: new(false), Keyed: true, Resources: []string{}},
+	reserve := client.Reversible(app, client.Tool{Name: "reserve", UndoLeavesTrace: new(false), Keyed: true, KeyLifetime: 24 * time.Hour, Resources: []string{}},
 		func(context.Context, parcel) (bool, error) { return true, nil },
 		func(context.Context, bool, parcel) error { return nil })
 	charge := client.Reversible(app, client.Tool{Name: "charge_card", UndoLeavesTrace: new(false), Timeout: 2 * time.Second, Unkeyed: true, Resources: []string{}},

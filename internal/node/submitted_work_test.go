@@ -96,7 +96,7 @@ const unsetList, filledList = `[[[["p"]],["a"]]]`, `[[[["p"]],["a","b"]]]`
 
 // playAnUndoneCall has a worker call its own function, fill in its defaults and abort. It returns what the three invocations were given.
 func (k *bareWorker) playAnUndoneCall(call *api.CallRequest, filled *api.Return) (given []string) {
-	tool := &api.ToolDeclaration{Name: "patch", Tier: "reversible", Keyed: true, NoResources: true, SchemaJson: `{"type":"object","properties":{"p":{},"q":{}}}`}
+	tool := &api.ToolDeclaration{Name: "patch", Tier: "reversible", Keyed: true, KeyLifetimeMs: 86_400_000, NoResources: true, SchemaJson: `{"type":"object","properties":{"p":{},"q":{}}}`}
 	if err := k.register(tool, true); err != nil {
 		k.t.Fatal(err)
 	}

@@ -45,6 +45,7 @@ undo = { path = "/stand", body = { key = "{@result.seat}" } }
 [tools.buy]
 service = "shop"
 hold = "keep"
+schema.additionalProperties = true
 resources = ["berth/{key}"]
 request = { path = "/berths" }
 `

@@ -19,6 +19,7 @@ func TestAViewerSeesNoSecretAndNoRedactedValue(t *testing.T) {
 			resources = []
 			approval = "1h"
 			may_refuse = true
+			schema.additionalProperties = true
 			request.path = "/mail"`)
 		operator.curl("Configure", `{"text":`+string(text)+"}").has("version", "1")
 		operator.await("the gateway has it", func() bool { return strings.Contains(operator.curl("ListTools", "{}").Raw, `"pay"`) })

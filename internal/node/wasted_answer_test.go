@@ -22,6 +22,7 @@ url = "HOTEL"
 done = "2xx"
 refused = { status = [409] }
 dedupe = "key"
+key_lifetime = "24h"
 remembers_refusals = true
 
 [tools]

@@ -161,7 +161,7 @@ func (k *wildWorker) register() {
 	function := func(name, tier string, keyed bool, approvalMs int64, resources ...string) *api.Declaration {
 		return &api.Declaration{Kind: &api.Declaration_Tool{Tool: &api.ToolDeclaration{
 			Name: name, Tier: tier, Keyed: keyed, Unkeyed: !keyed && tier != "read", MayRefuse: tier == "irreversible",
-			ApprovalMs: approvalMs, Resources: resources, TimeoutMs: 200,
+			ApprovalMs: approvalMs, Resources: resources, TimeoutMs: 200, KeyLifetimeMs: 86_400_000,
 		}}}
 	}
 	declarations := []*api.Declaration{

@@ -6,7 +6,7 @@ A workflow put a line through one service and summed through another, and commit
 
 **Cause.** Each service has its own transaction, and nothing noticed that both were in one database.
 
-**Fix.** A call fails if its run would write through one of two such services and use the other. They are compared by the server's start and the database's name, since a copy of a server shares its system identifier. The file is not refused, because separate workflows may soundly use two roles.
+**Fix.** A call fails if its run would write through one of two such services and use the other. They are compared by the server's start and the database's name, since a copy of a server shares its system identifier. A file whose URLs show one database [is refused](../safe-defaults.md#two-services-with-one-database), so this is for two addresses of one server.
 
 **Test.** `TestNoRunWritesToADatabaseThroughOneServiceAndUsesItThroughAnother`.
 

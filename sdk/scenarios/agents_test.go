@@ -34,6 +34,7 @@ refused.status = [402]
 description = "Ask for credit."
 service = "bank"
 tier = "read"
+resources = []
 request = { method = "POST", path = "/credit" }
 `
 

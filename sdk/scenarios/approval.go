@@ -13,6 +13,7 @@ service = "shop"
 approval = "1h"
 resources = []
 may_refuse = true
+schema.additionalProperties = true
 request = { path = "/wire/{order}" }
 `
 

@@ -14,6 +14,7 @@ const bankTools = `
 url = "$BANK"
 done = "2xx"
 dedupe = "key"
+key_lifetime = "24h"
 remembers_refusals = true
 
 [records.funds]
@@ -36,12 +37,14 @@ undo = { path = "/reversals", body = { account = "{@record}", amount = "{@amount
 [tools.invoice]
 service = "bank"
 tier = "read"
+resources = []
 request = { path = "/invoice" }
 
 [tools.archive]
 service = "bank"
 resources = []
 may_refuse = true
+schema.additionalProperties = true
 request = { path = "/archive" }
 
 [tools.lend]

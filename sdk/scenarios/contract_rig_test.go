@@ -45,6 +45,7 @@ repeat = true
 [tools.hang]
 service = "shop"
 tier = "read"
+resources = []
 request = { method = "POST", path = "/hang/{order}-apart" }
 `
 

@@ -63,8 +63,8 @@ func TestAGoClientSeesTheRepeatOfAToolThatWasDeclaredLater(t *testing.T) {
 	must(t, err)
 	defer early.Close()
 	app, five := &client.App{}, func(context.Context, struct{}) (int, error) { return 5, nil }
-	client.Read(app, client.Tool{Name: "price"}, five)
-	client.Irreversible(app, client.Tool{Name: "send", Keyed: true, Resources: []string{}, NeverRefuses: true}, five)
+	client.Read(app, client.Tool{Name: "price", Resources: []string{}}, five)
+	client.Irreversible(app, client.Tool{Name: "send", Keyed: true, KeyLifetime: 24 * time.Hour, Resources: []string{}, NeverRefuses: true}, five)
 	_, err = app.Start(t.Context(), config)
 	must(t, err)
 	defer app.Stop(t.Context())

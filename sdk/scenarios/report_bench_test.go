@@ -32,14 +32,14 @@ var (
 const reportTools = `
 [services]
 db = { driver = "postgres", url = %q }
-mail = { url = %q, done = "2xx", dedupe = "key" }
+mail = { url = %q, done = "2xx", dedupe = "key", key_lifetime = "24h" }
 [records]
 stock = { service = "db", table = "stock", key_columns = ["sku"], columns = ["qty"] }
 shipments = { service = "db", table = "shipments", key_columns = ["id"], columns = ["state"] }
 [tools]
 take = { records = "stock", op = "add", key = "{sku}", field = "qty", amount = "n", negate = true, min = 0 }
 ship = { records = "shipments", op = "put", key = "{id}", value = "row" }
-mail = { service = "mail", resources = [], never_refuses = true, request.path = "/" }
+mail = { service = "mail", resources = [], never_refuses = true, schema.additionalProperties = true, request.path = "/" }
 taken = { service = "db", tier = "read", resources = ["stock"], isolation = %[3]q, request.sql = "SELECT sum(1000000 - qty) AS n FROM stock" }
 booked = { service = "db", tier = "read", resources = ["shipments"], isolation = %[3]q, request.sql = "SELECT count(*) AS n FROM shipments WHERE state = 'booked'" }
 `

@@ -44,7 +44,7 @@ never_refuses = true
 
 [records.bins]
 service = "depot"
-load = { path = "/records/{@record}", absent.status = [404] }
+load = { path = "/records/{@record}", absent = { status = [404], has = ["error"] } }
 store = { path = "/writes", done = { status = [200] } }
 
 [tools.fill]

@@ -11,6 +11,8 @@ import (
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 	"github.com/pelletier/go-toml/v2"
+	"github.com/tidwall/gjson"
+	"github.com/tidwall/sjson"
 )
 
 const preamble = `# Drafted by "sluice tools import". It is safe and slow: every write is irreversible, conflicts
@@ -82,6 +84,9 @@ func (f *file) add(name, description string, readOnly bool, r *request, schema a
 		removed = prune(schema, "")
 	}
 	encoded, _ := json.Marshal(schema) // it came from JSON
+	if !readOnly && !gjson.GetBytes(encoded, "properties").Exists() && !gjson.GetBytes(encoded, "additionalProperties").Exists() {
+		encoded, _ = sjson.SetBytes(encoded, "additionalProperties", true) // which is what the service's own description means
+	}
 	t := tool{Description: description, Service: f.service, Tier: "read", Resources: []string{f.service}, Isolation: "claim", Request: r, Schema: string(encoded)}
 	if !readOnly {
 		t.Tier, t.Isolation, t.Dedupe, t.Order = "irreversible", "", "none", f.service

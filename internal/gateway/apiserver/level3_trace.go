@@ -13,7 +13,7 @@ import (
 // so an entry may have it only once every node has been replaced. That is before silence comes to mean true.
 func (a admin) checkStatedAt(ctx context.Context, tools *catalog.Catalog, level uint32) error {
 	if level >= 4 {
-		return tools.CheckStated("the configuration")
+		return tools.CheckStatedAt("the configuration", level)
 	}
 	if tools.EntriesStateTraces() {
 		if unready := a.statusWithMembers(ctx, &api.GetStatusRequest{Members: true}).UnreadyFor(4); len(unready) > 0 {

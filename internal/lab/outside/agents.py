@@ -37,7 +37,11 @@ def post(path, body):
 
 
 @app.reversible(
-    undo=lambda receipt, memo: post("undo", {"id": receipt}), undo_leaves_trace=False, dedupe="key", resources=[]
+    undo=lambda receipt, memo: post("undo", {"id": receipt}),
+    undo_leaves_trace=False,
+    dedupe="key",
+    key_lifetime=86400,
+    resources=[],
 )
 def charge(memo: str) -> int:
     """Charges for a sale."""

@@ -125,6 +125,7 @@ def request(id):
                                 "tier": tier,
                                 "schema_json": "{}",
                                 "keyed": True,
+                                "key_lifetime_ms": 86_400_000,
                                 "remembers_refusals": True,
                                 "resources": ["junk/all"],
                                 "timeout_ms": 300,

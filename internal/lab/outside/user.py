@@ -38,7 +38,7 @@ def late_answer(ending):
 
 
 def new_tool(number, pid):
-    @app.read(name="fresh" + number)
+    @app.read(name="fresh" + number, resources=[])
     def fresh() -> int:
         return 1
 
@@ -141,6 +141,7 @@ def offer(version, contract, seconds):
         name="lend",
         version=int(version),
         dedupe="key",
+        key_lifetime=86400,
         resources=[contract],
         undo_leaves_trace=False,
         undo=lambda receipt, n: print("undo", version, receipt, flush=True),

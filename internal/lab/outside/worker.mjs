@@ -36,11 +36,11 @@ const cell = { resources: ["cell/{key}"], timeoutMs: 3000 };
 const bare = { resources: [], dedupe: "none", timeoutMs: 3000 };
 const hosted = {
   h_get: app.read("h_get", z.object({ key: z.string() }), ({ key }) => send(`/host/count/${key}`).catch(() => Promise.reject(new sluice.Retry("no answer", 50))), cell),
-  h_swap: app.reversible("h_swap", Change, post("/host/h_swap"), { ...cell, ...undo("/host/undo"), dedupe: "key", remembersRefusals: true }),
-  h_set: app.irreversible("h_set", Change, post("/host/h_set"), { ...cell, dedupe: "key", neverRefuses: true }),
+  h_swap: app.reversible("h_swap", Change, post("/host/h_swap"), { ...cell, ...undo("/host/undo"), dedupe: "key", keyLifetimeMs: 86_400_000, remembersRefusals: true }),
+  h_set: app.irreversible("h_set", Change, post("/host/h_set"), { ...cell, dedupe: "key", keyLifetimeMs: 86_400_000, neverRefuses: true }),
   h_poke: app.reversible("h_poke", Change, post("/bare/h_poke"), { ...bare, ...undo("/bare/undo") }),
   h_once: app.irreversible("h_once", Change, post("/bare/h_once"), { ...bare, neverRefuses: true }),
-  h_pay: app.irreversible("h_pay", Change, post("/host/h_pay"), { ...cell, dedupe: "key", remembersRefusals: true, decides: true }),
+  h_pay: app.irreversible("h_pay", Change, post("/host/h_pay"), { ...cell, dedupe: "key", keyLifetimeMs: 86_400_000, remembersRefusals: true, decides: true }),
 };
 const docs = app.records("docs", z.looseObject({ owner: z.string().optional() }), { index: ["owner"] });
 const useDocs = app.transactional("use_docs", z.any(), async (tx, { tool, args }) => {

@@ -58,12 +58,12 @@ def unpoke(receipt: dict, key: str, n: int, memo: str) -> None:
     post("/bare/undo", **receipt)
 
 
-@app.reversible(undo=unswap, undo_leaves_trace=False, dedupe="key", remembers_refusals=True, **CELL)
+@app.reversible(undo=unswap, undo_leaves_trace=False, dedupe="key", key_lifetime=86400, remembers_refusals=True, **CELL)
 def h_swap(key: str, n: int, memo: str) -> dict:
     return post("/host/h_swap", key=key, n=n, memo=memo)
 
 
-@app.irreversible(dedupe="key", never_refuses=True, **CELL)
+@app.irreversible(dedupe="key", key_lifetime=86400, never_refuses=True, **CELL)
 def h_set(key: str, n: int, memo: str) -> dict:
     return post("/host/h_set", key=key, n=n, memo=memo)
 
@@ -78,7 +78,7 @@ def h_once(key: str, n: int, memo: str) -> dict:
     return post("/bare/h_once", key=key, n=n, memo=memo)
 
 
-@app.irreversible(dedupe="key", remembers_refusals=True, decides=True, **CELL)
+@app.irreversible(dedupe="key", key_lifetime=86400, remembers_refusals=True, decides=True, **CELL)
 def h_pay(key: str, n: int, memo: str) -> dict:
     return post("/host/h_pay", key=key, n=n, memo=memo)
 

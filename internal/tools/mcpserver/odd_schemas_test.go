@@ -19,7 +19,7 @@ const longLeases = "runtime = { lease = '1m', relay_lease = '1m' }\n"
 func declareBesideASoundFunction[In any](t *testing.T, tool client.Tool) (client.Config, bool) {
 	config := client.Config{Gateways: []string{clienttest.Start(t, longLeases, "*").Gateway}}
 	var app client.App
-	client.Read(&app, client.Tool{Name: "sound"}, func(context.Context, struct{}) (int, error) { return 1, nil })
+	client.Read(&app, client.Tool{Name: "sound", Resources: []string{}}, func(context.Context, struct{}) (int, error) { return 1, nil })
 	client.Read(&app, tool, func(context.Context, In) (int, error) { return 1, nil })
 	worker, err := app.Start(t.Context(), config)
 	if err != nil {
@@ -92,7 +92,7 @@ func TestFunctionsWithOddSchemasAreListedAndCalled(t *testing.T) {
 	config := client.Config{Gateways: []string{clienttest.Start(t, longLeases, "*").Gateway}}
 	var app client.App
 	for i, schema := range schemas {
-		client.Read(&app, client.Tool{Name: fmt.Sprint("odd", i), Schema: schema}, func(context.Context, struct{}) (int, error) { return i, nil })
+		client.Read(&app, client.Tool{Name: fmt.Sprint("odd", i), Schema: schema, Resources: []string{}}, func(context.Context, struct{}) (int, error) { return i, nil })
 	}
 	worker, err := app.Start(t.Context(), config)
 	must(t, err)

@@ -366,10 +366,10 @@ func failsOver(s *stage) {
 
 const awkwardConfig = `
 runtime = { claims = "lazy", lease = "1m" }
-services.s = { url = "%s", dedupe = "key", done = "2xx", max_answer = 1024 }
+services.s = { url = "%s", dedupe = "key", key_lifetime = "24h", done = "2xx", max_answer = 1024 }
 tools.look = { service = "s", tier = "read", resources = ["it"], isolation = "claim", request = { path = "/look" } }
-tools.large = { service = "s", tier = "read", request = { path = "/large" } }
-tools.touch = { service = "s", resources = ["it"], never_refuses = true, request = { path = "/touch" } }
+tools.large = { service = "s", tier = "read", resources = [], request = { path = "/large" } }
+tools.touch = { service = "s", resources = ["it"], never_refuses = true, schema.additionalProperties = true, request = { path = "/touch" } }
 tools.commit = { service = "s", resources = [], never_refuses = true, request = { path = "/commit" }, schema = { type = "object", properties.workflow = { type = "integer" } } }
 `
 

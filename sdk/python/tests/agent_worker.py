@@ -44,7 +44,7 @@ def take(tx, order: str, qty: int) -> int:
     return left - qty
 
 
-@app.irreversible(dedupe="key", resources=[], may_refuse=True)
+@app.irreversible(dedupe="key", key_lifetime=86400, resources=[], may_refuse=True)
 def notify(order: str) -> None:
     """Tells the customer."""
     report(order, "notify")

@@ -84,7 +84,7 @@ def void(label: bytes, order: str) -> None:
     write(event="undone", value=label.hex())
 
 
-@app.reversible(undo=void, undo_leaves_trace=False, dedupe="key", resources=[])
+@app.reversible(undo=void, undo_leaves_trace=False, dedupe="key", key_lifetime=86400, resources=[])
 def label(order: str) -> bytes:
     return b"\xfb\xff\x00"
 

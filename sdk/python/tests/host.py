@@ -69,14 +69,16 @@ def refund(result, order, cents, card, rate):
     ask("refund", result, order=order, cents=cents)
 
 
-@app.reversible(undo=refund, undo_leaves_trace=False, dedupe="key", resources=["order/{order}"])
+@app.reversible(undo=refund, undo_leaves_trace=False, dedupe="key", key_lifetime=86400, resources=["order/{order}"])
 @styled
 def charge(order: str, cents: int, card: Card | None = None, rate: float = 0):
     """Takes a payment."""
     return ask("charge", order=order, cents=cents)
 
 
-@app.irreversible(dedupe="key", version=int(os.environ.get("HOST_VERSION", 1)), resources=[], may_refuse=True)
+@app.irreversible(
+    dedupe="key", key_lifetime=86400, version=int(os.environ.get("HOST_VERSION", 1)), resources=[], may_refuse=True
+)
 @styled
 def book(order: str, text: int if os.environ.get("HOST_NUMBERED") else str):
     return ask("book", order=order, text=text)
@@ -88,7 +90,7 @@ def email(order: str, text: str):
     return ask("email", order=order, text=text)
 
 
-@app.irreversible(decides=True, dedupe="key", remembers_refusals=True, resources=[])
+@app.irreversible(decides=True, dedupe="key", key_lifetime=86400, remembers_refusals=True, resources=[])
 @styled
 def confirm(order: str):
     return ask("confirm", order=order)

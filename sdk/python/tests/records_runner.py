@@ -36,7 +36,7 @@ def emit(**event):
         print(json.dumps(event), flush=True)
 
 
-@app.irreversible(dedupe="key", resources=[], may_refuse=True)
+@app.irreversible(dedupe="key", key_lifetime=86400, resources=[], may_refuse=True)
 def mail(text: str) -> None:
     emit(event="mailed", value=text)
 

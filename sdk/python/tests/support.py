@@ -11,8 +11,8 @@ from conftest import MAX_WAIT_SECONDS
 import sluice
 
 GATEWAYS = os.environ.get("FUNCTIONS_GATEWAYS", "")
-REVERSIBLE = {"dedupe": "key", "resources": [], "undo_leaves_trace": False}
-HELD = {"dedupe": "key", "resources": [], "never_refuses": True}
+REVERSIBLE = {"dedupe": "key", "key_lifetime": 86400, "resources": [], "undo_leaves_trace": False}
+HELD = {"dedupe": "key", "key_lifetime": 86400, "resources": [], "never_refuses": True}
 
 
 def new_app(**options):

@@ -593,7 +593,10 @@ def test_a_repeated_call_is_answered_and_not_made(adapter, provider, play, app, 
 @pytest.mark.parametrize("repeat", [False, True])
 def test_a_function_is_called_again_only_if_it_declares_that(adapter, play, order, repeat):
     app, made = hosting(), []
-    counts, options = app.records("tallies", int), {"dedupe": "key", "resources": [], "repeat": repeat}
+    counts, options = (
+        app.records("tallies", int),
+        {"dedupe": "key", "key_lifetime": 86400, "resources": [], "repeat": repeat},
+    )
 
     @app.reversible(name="hold" + order.id, undo=lambda *_: None, undo_leaves_trace=False, **options)
     def hold(seats: int) -> None:

@@ -265,7 +265,7 @@ def test_a_submitted_agent_is_shown_a_read_functions_error_and_code_outlives_it(
     app = sluice.App(os.environ["FUNCTIONS_GATEWAYS"], connect_timeout=MAX_WAIT_SECONDS)
     shown, runs = [], itertools.count(1)
 
-    @app.read
+    @app.read(resources=[])
     def track_parcel(parcel: str) -> int:
         """Finds a parcel."""
         if parcel != "3":

@@ -153,7 +153,12 @@ def test_workflows_that_fill_every_slot_do_not_starve_a_compensation(name):
     app, refunded, running = new_app(slots=1, workflow_slots=1), threading.Event(), threading.Event()
 
     @app.reversible(
-        name=name + "charge", undo_leaves_trace=False, undo=lambda _: refunded.set(), dedupe="key", resources=[]
+        name=name + "charge",
+        undo_leaves_trace=False,
+        undo=lambda _: refunded.set(),
+        dedupe="key",
+        key_lifetime=86400,
+        resources=[],
     )
     def charge() -> None:
         pass
@@ -220,8 +225,10 @@ def test_a_step_runs_again_if_there_was_no_room_for_its_events(name):
 
 def test_a_client_sees_the_repeat_of_a_tool_that_was_declared_after_it_connected(name):
     app = new_app()
-    app.read(name=name + "_price")(lambda: 5)
-    app.irreversible(name=name + "_send", never_refuses=True, dedupe="key", resources=[])(lambda: None)
+    app.read(name=name + "_price", resources=[])(lambda: 5)
+    app.irreversible(name=name + "_send", never_refuses=True, dedupe="key", key_lifetime=86400, resources=[])(
+        lambda: None
+    )
 
     def twice(tool, repeat=False):
         return early.run(lambda tx: len([tx.call(name + tool), tx.call(name + tool, repeat=repeat)])).value
@@ -370,7 +377,14 @@ def test_an_answer_that_comes_after_the_end_is_refused(name):
 def test_a_workflow_whose_question_is_new_each_time_is_parked():
     name, worker = "w" + uuid.uuid4().hex, new_app()
 
-    @worker.reversible(name=name + "charge", undo_leaves_trace=False, undo=lambda _: None, dedupe="key", resources=[])
+    @worker.reversible(
+        name=name + "charge",
+        undo_leaves_trace=False,
+        undo=lambda _: None,
+        dedupe="key",
+        key_lifetime=86400,
+        resources=[],
+    )
     def charge() -> None:
         raise sluice.Refused("the card is frozen")
 
@@ -392,7 +406,12 @@ def test_a_workflow_does_not_charge_on_each_pass_of_an_outage():
     name, worker, charges, refunds, tries = "w" + uuid.uuid4().hex, new_app(), [], [], []
 
     @worker.reversible(
-        name=name + "charge", undo_leaves_trace=False, undo=lambda _: refunds.append(1), dedupe="key", resources=[]
+        name=name + "charge",
+        undo_leaves_trace=False,
+        undo=lambda _: refunds.append(1),
+        dedupe="key",
+        key_lifetime=86400,
+        resources=[],
     )
     def charge() -> None:
         charges.append(1)
@@ -451,7 +470,7 @@ def test_a_service_that_is_given_as_a_default_is_not_copied():
 
     app, mailer = new_app(), Mailer([])
 
-    @app.read(name="f" + uuid.uuid4().hex)
+    @app.read(name="f" + uuid.uuid4().hex, resources=[])
     def tool(service=mailer, outbox=mailer.sent) -> bool:
         return service is mailer and outbox is mailer.sent
 

@@ -40,7 +40,7 @@ class Parcel:
 def test_typed_values_come_back_as_they_were():
     app = new_app()
 
-    @app.read
+    @app.read(resources=[])
     def echo(parcel: Parcel, /, times: int = 2, *, note: str | None = None) -> list[Parcel]:
         """Repeats a parcel."""
         return [parcel] * times
@@ -65,13 +65,15 @@ def test_mistakes_are_found_at_the_decorator():
 
     for function in [takes_a_lock, returns_a_lock, takes_anything]:
         with pytest.raises(TypeError, match=function.__name__):
-            app.read(function)
+            app.read(resources=[])(function)
     with pytest.raises(TypeError, match=r"must take \(result, customer, cents\)"):
-        app.reversible(undo_leaves_trace=False, undo=lambda receipt: None, dedupe="key", resources=[])(charge)
+        app.reversible(
+            undo_leaves_trace=False, undo=lambda receipt: None, dedupe="key", key_lifetime=86400, resources=[]
+        )(charge)
     with pytest.raises(TypeError, match="generator, whose code would never run"):
         app.reversible(undo=lambda _: (yield), undo_leaves_trace=False)(lambda: None)
     with pytest.raises(TypeError, match="gets no tx"):
-        app.read(lambda tx, item: 5)
+        app.read(resources=[])(lambda tx, item: 5)
     with pytest.raises(TypeError, match="dedup: the options here are .*dedupe"):
         app.irreversible(dedup="key")
     app.irreversible(charge)
@@ -82,18 +84,18 @@ def test_mistakes_are_found_at_the_decorator():
 def test_a_function_declared_after_the_start_is_offered_or_refused_at_once():
     with new_app() as app:
         with pytest.raises(sluice.SluiceError, match="a name must be"):
-            app.read(name="no spaces")(lambda: 0)
-        assert app.run(app.read(name="late")(lambda: 7)).value == 7
+            app.read(name="no spaces", resources=[])(lambda: 0)
+        assert app.run(app.read(name="late", resources=[])(lambda: 7)).value == 7
 
 
 def test_a_function_may_call_a_read_but_no_change():
     app = new_app()
-    two = app.read(name="two")(lambda: 2)
+    two = app.read(name="two", resources=[])(lambda: 2)
     send = app.irreversible(name="send", dedupe="none", resources=[], may_refuse=True)(lambda: None)
     with app:
-        assert app.run(app.read(name="four")(lambda: two() + two())).value == 4
+        assert app.run(app.read(name="four", resources=[])(lambda: two() + two())).value == 4
         with pytest.raises(sluice.CallError, match="sneaks calls send"):
-            app.run(app.read(name="sneaks")(lambda: send()))
+            app.run(app.read(name="sneaks", resources=[])(lambda: send()))
 
 
 def test_an_async_undo_of_a_plain_function_runs_on_the_apps_loop():
@@ -104,7 +106,9 @@ def test_an_async_undo_of_a_plain_function_runs_on_the_apps_loop():
         undone.set()
 
     take, loops = (
-        app.reversible(name="take", undo_leaves_trace=False, undo=release, dedupe="key", resources=[])(lambda: 1),
+        app.reversible(
+            name="take", undo_leaves_trace=False, undo=release, dedupe="key", key_lifetime=86400, resources=[]
+        )(lambda: 1),
         [],
     )
 
@@ -131,7 +135,7 @@ def test_a_deciding_function_needs_no_thread_that_workflows_hold(is_async):
     async def confirm_async(order: int) -> None:
         confirm(order)
 
-    options = dict(name=unique(), decides=True, dedupe="key", remembers_refusals=True, resources=[])
+    options = dict(name=unique(), decides=True, dedupe="key", key_lifetime=86400, remembers_refusals=True, resources=[])
     decide = app.irreversible(**options)(confirm_async if is_async else confirm)
 
     def order(n):
@@ -149,7 +153,9 @@ def test_a_deciding_function_needs_no_thread_that_workflows_hold(is_async):
 def test_a_second_run_that_gives_up_before_the_firsts_verdict_has_an_unknown_outcome():
     app, asked, answers, id = new_app(), threading.Event(), threading.Event(), unique()
 
-    @app.irreversible(name=unique(), decides=True, dedupe="key", remembers_refusals=True, resources=[])
+    @app.irreversible(
+        name=unique(), decides=True, dedupe="key", key_lifetime=86400, remembers_refusals=True, resources=[]
+    )
     def book() -> None:
         asked.set()
         answers.wait()

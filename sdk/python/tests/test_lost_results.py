@@ -164,7 +164,7 @@ def test_an_undo_with_no_hints_takes_a_time_that_has_passed(kind, given, loaded)
 def test_a_refusal_of_the_arguments_is_marked_as_the_sdks():
     app = sluice.App()
 
-    @app.irreversible(decides=True, dedupe="key", remembers_refusals=True, resources=[])
+    @app.irreversible(decides=True, dedupe="key", key_lifetime=86400, remembers_refusals=True, resources=[])
     def book(pickup: pydantic.FutureDate) -> None:
         raise sluice.Refused("full")
 

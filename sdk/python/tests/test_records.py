@@ -230,7 +230,7 @@ def test_a_write_that_the_gateway_refuses_takes_its_functions_other_writes_with_
 def test_a_hosted_function_cannot_use_records(app):
     peek = app.transactional(lambda tx: 1)
     with pytest.raises(sluice.CallError, match="call both from the workflow"):
-        app.run(app.read(name=unique())(lambda: peek()))
+        app.run(app.read(name=unique(), resources=[])(lambda: peek()))
 
 
 @pytest.mark.parametrize("rows", [iter([5]), [5]], ids=["used iterator", "changed argument"])

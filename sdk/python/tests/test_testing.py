@@ -16,7 +16,7 @@ def never(*_, **__):
     raise AssertionError("the real function has run")
 
 
-@app.reversible(undo=never, undo_leaves_trace=False, dedupe="key", resources=[], version=2)
+@app.reversible(undo=never, undo_leaves_trace=False, dedupe="key", key_lifetime=86400, resources=[], version=2)
 def charge(cents: int, currency: str = "EUR") -> str:
     return never()
 
@@ -104,10 +104,10 @@ def test_an_unfaked_call_that_is_still_owed_fails_the_test(tmp_path):
     (config := tmp_path / "sluice.toml").write_text("runtime.lease = '1m'")
     shop, over = sluice.App(), threading.Event()
 
-    @shop.irreversible(never_refuses=True, dedupe="key", resources=[])
+    @shop.irreversible(never_refuses=True, dedupe="key", key_lifetime=86400, resources=[])
     def book() -> None: ...
 
-    @shop.irreversible(never_refuses=True, dedupe="key", resources=[])
+    @shop.irreversible(never_refuses=True, dedupe="key", key_lifetime=86400, resources=[])
     def mail() -> None: ...
 
     with pytest.raises(ClusterError, match="neither faked mail nor"), Cluster(shop, config=config) as cluster:

@@ -57,7 +57,7 @@ def test_only_an_exception_costs_a_try(app, end, state, runs):
 def test_a_time_limit_on_a_call_costs_only_a_try(app):
     recovered = threading.Event()
 
-    @app.read(name=unique())
+    @app.read(name=unique(), resources=[])
     def price() -> int:
         recovered.wait(MAX_WAIT_SECONDS)
         return 5

@@ -21,7 +21,7 @@ money = app.records(unique(), int)
 effects = {}
 child = app.workflow(name=unique())(lambda tx: mail(tx, "from the child"))
 think = app.recorded(name="think")(lambda: 7)
-quote = app.read(name=unique())(lambda item="": 5)
+quote = app.read(name=unique(), resources=[])(lambda item="": 5)
 
 
 @app.reversible(name=unique(), undo=lambda key, card: effects.pop(key, None), **REVERSIBLE)

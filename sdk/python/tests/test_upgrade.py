@@ -56,7 +56,7 @@ def test_an_old_line_is_told_the_new_one(program, old, new):
 
 @pytest.fixture(scope="module")
 def program(app):
-    @app.read(name=unique())
+    @app.read(name=unique(), resources=[])
     def price(item): ...
 
     @app.transactional

@@ -24,7 +24,7 @@ from sluice._values.unset import list_unset
 
 # ruff: noqa: F811
 
-HELD = {"dedupe": "key", "resources": [], "never_refuses": True}
+HELD = {"dedupe": "key", "key_lifetime": 86400, "resources": [], "never_refuses": True}
 
 
 def call(app, tool, **arguments):
@@ -75,7 +75,12 @@ def test_an_argument_has_only_the_fields_that_were_set(members):
 
     held = app.irreversible(name=unique(), **HELD)(apply)
     now = app.reversible(
-        name=name, undo_leaves_trace=False, undo=lambda _, patches: apply(patches), dedupe="key", resources=[]
+        name=name,
+        undo_leaves_trace=False,
+        undo=lambda _, patches: apply(patches),
+        dedupe="key",
+        key_lifetime=86400,
+        resources=[],
     )(apply)
 
     @app.workflow(name=unique())
@@ -107,10 +112,15 @@ def test_an_unset_field_arrives_unset_and_with_the_senders_value(members):
     def apply(changes: dict[int, Change]) -> None:
         seen.append((changes[7], given(changes[7])))
 
-    read = app.read(name=unique())(apply)
+    read = app.read(name=unique(), resources=[])(apply)
     held = app.irreversible(name=unique(), **HELD)(apply)
     now = app.reversible(
-        name=unique(), undo_leaves_trace=False, undo=lambda _, changes: apply(changes), dedupe="key", resources=[]
+        name=unique(),
+        undo_leaves_trace=False,
+        undo=lambda _, changes: apply(changes),
+        dedupe="key",
+        key_lifetime=86400,
+        resources=[],
     )(apply)
     step = app.recorded(apply)
 
@@ -256,7 +266,7 @@ def test_a_field_that_only_the_worker_derives_sets_no_other():
 def test_a_model_that_is_given_to_the_clients_own_methods_keeps_its_unset_fields():
     app, tool, workflow = new_app(), unique(), unique()
 
-    @app.read(name=tool)
+    @app.read(name=tool, resources=[])
     def fields(account: Account) -> list[str]:
         return sorted(given(account))
 
@@ -364,7 +374,7 @@ def locate() -> Address:
 
 
 def test_made_default_arrives_set_in_a_record_and_in_a_tools_result(app):
-    @app.read(name=unique())
+    @app.read(name=unique(), resources=[])
     def propose() -> Account:
         return Account(id=1)
 
@@ -374,7 +384,7 @@ def test_made_default_arrives_set_in_a_record_and_in_a_tools_result(app):
 
 def test_a_result_has_only_the_fields_that_were_set():
     app = new_app()
-    read, step = app.read(name=unique())(locate), app.recorded(propose)
+    read, step = app.read(name=unique(), resources=[])(locate), app.recorded(propose)
 
     @app.workflow(name=unique())
     def workflow(tx) -> list[Any]:

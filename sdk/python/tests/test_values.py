@@ -137,7 +137,7 @@ def test_an_argument_or_a_result_that_would_change_is_refused(kind, value):
     def gives(tx) -> kind:
         return value
 
-    taking, giving = app.read(name=unique())(take), app.read(name=unique())(give)
+    taking, giving = app.read(name=unique(), resources=[])(take), app.read(name=unique(), resources=[])(give)
     takes, gives = app.workflow(name=unique())(takes), app.workflow(name=unique(), tries=1)(gives)
     taking_step, giving_step = app.recorded(take), app.recorded(give)
     with app:
@@ -163,7 +163,7 @@ def test_an_irreversible_call_that_its_function_could_not_load_fails_before_the_
         pass
 
     app = new_app()
-    call = app.irreversible(name=unique(), dedupe="key", resources=[], never_refuses=True)(send)
+    call = app.irreversible(name=unique(), dedupe="key", key_lifetime=86400, resources=[], never_refuses=True)(send)
     with app, pytest.raises(sluice.CallError, match="does not fit its type hint"):
         app.run(lambda tx: call(tx, 1))
 
@@ -180,6 +180,7 @@ def test_an_undo_gets_the_defaults_of_its_call():
         undo_leaves_trace=False,
         undo=lambda _, seat: released.append(seat.reference),
         dedupe="key",
+        key_lifetime=86400,
         resources=[],
     )
     def hold(seat: Seat) -> None:
@@ -220,7 +221,7 @@ def test_each_run_of_a_call_and_its_undo_get_the_same_defaults_from_a_caller_wit
     def release(_, stays, nights):
         seen.append((stays, nights))
 
-    app.reversible(name=name, undo_leaves_trace=False, undo=release, dedupe="key", resources=[])(
+    app.reversible(name=name, undo_leaves_trace=False, undo=release, dedupe="key", key_lifetime=86400, resources=[])(
         hold_async if is_async else hold
     )
     with app:
@@ -238,7 +239,12 @@ def test_an_undo_gets_the_value_that_took_the_place_of_its_calls_null():
     app, name, seen, today[0] = new_app(), unique(), [], DAY
 
     @app.reversible(
-        name=name, undo_leaves_trace=False, undo=lambda _, visit: seen.append(visit.day), dedupe="key", resources=[]
+        name=name,
+        undo_leaves_trace=False,
+        undo=lambda _, visit: seen.append(visit.day),
+        dedupe="key",
+        key_lifetime=86400,
+        resources=[],
     )
     def hold(visit: Visit) -> None:
         seen.append(visit.day)
@@ -255,7 +261,9 @@ def test_a_null_is_refused_if_no_argument_can_stand_for_what_takes_its_place():
     app, name = new_app(), unique()
     Weekday = Annotated[datetime.date | None, pydantic.AfterValidator(lambda day: (day or today[0]).strftime("%A"))]
 
-    @app.reversible(name=name, undo_leaves_trace=False, undo=lambda _, day: None, dedupe="key", resources=[])
+    @app.reversible(
+        name=name, undo_leaves_trace=False, undo=lambda _, day: None, dedupe="key", key_lifetime=86400, resources=[]
+    )
     def hold(day: Weekday) -> None:
         pass
 

@@ -14,6 +14,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"sluice/client"
 )
@@ -65,7 +66,7 @@ var (
 		go func() { done <- cmp.Or(emit(first), emit(second)) }()
 		return first + second, <-done
 	})
-	label = client.Reversible(&app, client.Tool{Name: "label", Keyed: true, Resources: []string{}, UndoLeavesTrace: new(false)},
+	label = client.Reversible(&app, client.Tool{Name: "label", Keyed: true, KeyLifetime: 24 * time.Hour, Resources: []string{}, UndoLeavesTrace: new(false)},
 		func(context.Context, parcel) ([]byte, error) { return []byte{0xfb, 0xff, 0}, nil },
 		func(_ context.Context, printed []byte, _ parcel) error {
 			write(event{"event": "undone", "value": hex.EncodeToString(printed)})

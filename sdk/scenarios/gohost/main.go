@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"sluice/client"
 )
@@ -103,13 +104,13 @@ func declare(app *client.App) map[string]caller {
 	}
 	functions := map[string]caller{
 		"price":  untyped(client.Read(app, client.Tool{Name: "price", Resources: resources}, function[order]("price"))),
-		"charge": untyped(client.Reversible(app, client.Tool{Name: "charge", UndoLeavesTrace: new(false), Resources: resources, Keyed: true}, function[payment]("charge"), refund)),
+		"charge": untyped(client.Reversible(app, client.Tool{Name: "charge", UndoLeavesTrace: new(false), Resources: resources, Keyed: true, KeyLifetime: 24 * time.Hour}, function[payment]("charge"), refund)),
 		"email":  untyped(client.Irreversible(app, client.Tool{Name: "email", Unkeyed: true, Resources: []string{}, MayRefuse: true}, function[letter]("email"))),
 	}
-	confirm := client.Tool{Name: "confirm", Decides: true, Keyed: true, RemembersRefusals: true, Resources: []string{}}
+	confirm := client.Tool{Name: "confirm", Decides: true, Keyed: true, KeyLifetime: 24 * time.Hour, RemembersRefusals: true, Resources: []string{}}
 	functions["confirm"] = untyped(client.Irreversible(app, confirm, function[order]("confirm")))
 	version, _ := strconv.Atoi(os.Getenv("HOST_VERSION"))
-	if book := (client.Tool{Name: "book", Keyed: true, Resources: []string{}, MayRefuse: true, Version: version}); os.Getenv("HOST_NUMBERED") == "" {
+	if book := (client.Tool{Name: "book", Keyed: true, KeyLifetime: 24 * time.Hour, Resources: []string{}, MayRefuse: true, Version: version}); os.Getenv("HOST_NUMBERED") == "" {
 		functions["book"] = untyped(client.Irreversible(app, book, function[letter]("book")))
 	} else {
 		functions["book"] = untyped(client.Irreversible(app, book, function[numbered]("book")))

@@ -10,6 +10,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"time"
 
 	"sluice/client"
 )
@@ -43,7 +44,7 @@ type job struct {
 var (
 	app    client.App
 	orders = client.NewRecords[order](&app, client.Collection{Name: "orders", Index: []string{"by", "n", "paid"}})
-	mail   = client.Irreversible(&app, client.Tool{Name: "mail", Keyed: true, NeverRefuses: true, Resources: []string{}},
+	mail   = client.Irreversible(&app, client.Tool{Name: "mail", Keyed: true, KeyLifetime: 24 * time.Hour, NeverRefuses: true, Resources: []string{}},
 		func(_ context.Context, l letter) (bool, error) {
 			emit(event{"event": "mailed", "value": l.Text})
 			return true, nil

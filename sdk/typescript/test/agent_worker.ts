@@ -17,7 +17,7 @@ const report = (order: string, body: string, kind = "events") => (reports = repo
 
 const note = recordedTool(tool({ inputSchema: Order, execute: ({ order }) => report(order, "note").then(() => randomUUID()) }));
 const ship = tool({ inputSchema: Order, needsApproval: true, execute: ({ order }) => report(order, "ship").then(() => "shipped") });
-const notify = app.irreversible("notify", Order, async ({ order }) => void (await report(order, "notify")), { dedupe: "key", resources: [], mayRefuse: true });
+const notify = app.irreversible("notify", Order, async ({ order }) => void (await report(order, "notify")), { dedupe: "key", keyLifetimeMs: 86_400_000, resources: [], mayRefuse: true });
 const take = app.transactional("take", Order.extend({ qty: z.number() }), async (tx, { order, qty }) => {
   const left = (await crates.get(tx, order)) ?? 10;
   if (left < qty) throw new Refused("too few are left", { left });

@@ -322,7 +322,7 @@ test("a submitted agent is shown a read function's error, and code outlives it",
   const track = app.read("track_parcel", z.object({ parcel: z.string() }), ({ parcel }) => {
     if (parcel !== "3") throw new Error(`no answer about ${parcel}`);
     return 3;
-  });
+  }, { resources: [] });
   const model = scripted([["track_parcel", { parcel: "x" }]], "Not found.");
   let runs = 0;
   const find = app.workflow(unique(), z.void(), async (tx) => {

@@ -31,7 +31,7 @@ const draft = app.recorded("draft", z.void(), async (_, { emit }) => {
 const label = app.reversible("label", z.object({ order: z.string() }), () => Buffer.from("fbff00", "hex"), {
   undo: (bytes) => write({ event: "undone", value: hex(bytes) }),
   undoLeavesTrace: false,
-  dedupe: "key",
+  dedupe: "key", keyLifetimeMs: 86_400_000,
   resources: [],
 });
 const inFunction = app.transactional("function", z.any(), play);

@@ -111,7 +111,7 @@ test("a pause that meets an overload is sent again", async (t) => {
 
 test("a workflow whose question is new each time is parked", async (t) => {
   const app = makeApp(t);
-  const charge = app.reversible(unique(), z.object({}), () => Promise.reject(new Refused("the card is frozen")), { undoLeavesTrace: false, undo: () => {}, dedupe: "key", resources: [] });
+  const charge = app.reversible(unique(), z.object({}), () => Promise.reject(new Refused("the card is frozen")), { undoLeavesTrace: false, undo: () => {}, dedupe: "key", keyLifetimeMs: 86_400_000, resources: [] });
   const ask = app.workflow(unique(), z.number(), async (tx, steady) => {
     await assert.rejects(charge(tx, {}), /frozen/);
     for (let n = 0; n <= steady; n++) tx.pause(n < steady ? n : unique());
@@ -123,8 +123,8 @@ test("a workflow whose question is new each time is parked", async (t) => {
 
 test("a workflow does not charge on each pass of an outage", async (t) => {
   const [app, count] = [makeApp(t), { charges: 0, refunds: 0, tries: 0 }];
-  const charge = app.reversible(unique(), z.object({}), () => ++count.charges, { undoLeavesTrace: false, undo: () => void count.refunds++, dedupe: "key", resources: [] });
-  const track = app.read(unique(), z.object({}), () => (count.tries < 7 ? Promise.reject(new Error("the tracker is down")) : null));
+  const charge = app.reversible(unique(), z.object({}), () => ++count.charges, { undoLeavesTrace: false, undo: () => void count.refunds++, dedupe: "key", keyLifetimeMs: 86_400_000, resources: [] });
+  const track = app.read(unique(), z.object({}), () => (count.tries < 7 ? Promise.reject(new Error("the tracker is down")) : null), { resources: [] });
   const ship = app.workflow(unique(), z.void(), async (tx) => {
     count.tries++;
     await charge(tx, {});
@@ -149,7 +149,7 @@ test("workflows that fill every slot do not starve a compensation", async (t) =>
   const app = makeApp(t, { slots: 1, workflowSlots: 1 });
   let [refund, start] = [() => {}, () => {}];
   const [refunded, running] = [new Promise<void>((resolve) => (refund = resolve)), new Promise<void>((resolve) => (start = resolve))];
-  const charge = app.reversible(unique(), z.object({}), () => null, { undoLeavesTrace: false, undo: () => refund(), dedupe: "key", resources: [] });
+  const charge = app.reversible(unique(), z.object({}), () => null, { undoLeavesTrace: false, undo: () => refund(), dedupe: "key", keyLifetimeMs: 86_400_000, resources: [] });
   const waiter = app.workflow(unique(), z.void(), () => (start(), refunded));
   const handle = await waiter.start();
   await running;
@@ -182,8 +182,8 @@ test("an error that is the cause of its own group is reported", async (t) => {
 test("a client sees the repeat of a tool that was declared after it connected", async (t) => {
   const [first, app, price, send] = [makeApp(t), makeApp(t), unique(), unique()];
   const early = await first.client();
-  app.read(price, z.object({}), () => 5);
-  app.irreversible(send, z.object({}), () => {}, { dedupe: "key", resources: [], neverRefuses: true });
+  app.read(price, z.object({}), () => 5, { resources: [] });
+  app.irreversible(send, z.object({}), () => {}, { dedupe: "key", keyLifetimeMs: 86_400_000, resources: [], neverRefuses: true });
   await app.start();
   const twice = (tool: string, repeat = false) => early.run({ id: unique() }, async (tx) => (await tx.all((tx) => tx.call(tool), (tx) => tx.call(tool, {}, { repeat }))).length);
   const declared = () => early.run({ id: unique() }, (tx) => tx.call(price)).catch(() => false); // its gateway may hear of it late
@@ -196,7 +196,7 @@ test("a client sees the repeat of a tool that was declared after it connected", 
 test("a submitted workflow and a function have the context of no request", async (t) => {
   const [app, user] = [makeApp(t), new AsyncLocalStorage<string>()];
   const who = () => user.getStore() ?? "nobody";
-  const read = app.read(unique(), z.object({}), who);
+  const read = app.read(unique(), z.object({}), who, { resources: [] });
   const author = app.workflow(unique(), z.void(), async (tx) => [who(), await read(tx, {})]);
   await user.run("ada", () => app.run(() => 1)); // which starts the app
   assert.deepEqual(await (await author.start()).result(), ["nobody", "nobody"]);

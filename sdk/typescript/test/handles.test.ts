@@ -13,7 +13,7 @@ import { erasable, expectEffects, gateways, inFunction, makeApp, unique } from "
 const app = makeApp();
 const money = app.records("money", z.number());
 const child = app.workflow("child", z.void(), () => {});
-const rate = app.read("rate", z.object({}), () => 7);
+const rate = app.read("rate", z.object({}), () => 7, { resources: [] });
 const think = app.recorded("think", z.void(), () => 1);
 const add = app.transactional("add", z.tuple([z.string(), z.number()]), async (tx, [key, n]) => {
   const balance = ((await money.get(tx, key)) ?? 0) + n;
@@ -51,7 +51,7 @@ const oldLines: [line: (tx: any, old: any) => unknown, advice: string][] = [
   [(_, old) => new old.App().transactional("total", z.any(), (lines: any) => lines.length), "(tx, input) =>"],
   [() => (recorded as any)({ model: "any" }), "recorded(tx, settings)"],
   [() => (separateTasks as any)(ignore), "separateTasks(tx, "],
-  [(_, old) => new old.App().reversible("book", z.object({}), ignore, { undo: ignore, dedupe: "key", resources: [] }), "{ undoLeavesTrace: false }"],
+  [(_, old) => new old.App().reversible("book", z.object({}), ignore, { undo: ignore, dedupe: "key", keyLifetimeMs: 86_400_000, resources: [] }), "{ undoLeavesTrace: false }"],
 ];
 for (const [line, advice] of oldLines) {
   test(`an old program is shown ${advice}`, () => assert.rejects(app.run((tx) => line(tx, sluice)), (error) => error instanceof TypeError && error.message.includes(advice)));
@@ -166,7 +166,7 @@ test("drained-queue-loses-a-race: reads may overlap and race", async () => {
 
 test("a workflow goes on after a function whose Promise.all has left a read running", async (t) => {
   const [own, key, returned] = [makeApp(t), unique(), new Latch()];
-  const price = own.read(unique(), z.boolean(), (slow) => (slow ? returned.promise.then(() => stored(unique())) : soldOut()));
+  const price = own.read(unique(), z.boolean(), (slow) => (slow ? returned.promise.then(() => stored(unique())) : soldOut()), { resources: [] });
   await own.run(async (tx) => {
     await assert.rejects(inFunction(tx, (inner) => Promise.all([price(inner, false), price(inner, true)])), /sold out/);
     await money.set(tx, key, 1);

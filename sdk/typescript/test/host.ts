@@ -26,16 +26,16 @@ const functions: Record<string, (tx: Tx, input: any) => Promise<unknown>> = {
   charge: app.reversible("charge", Payment, (input, invocation) => ask("charge", input, invocation), {
     undo: (result, input, invocation) => ask("refund", input, invocation, result),
     undoLeavesTrace: false,
-    dedupe: "key",
+    dedupe: "key", keyLifetimeMs: 86_400_000,
     resources,
   }),
   book: app.irreversible("book", Order.extend({ text: env.HOST_NUMBERED ? z.int() : z.string() }), (input, invocation) => ask("book", input, invocation), {
     resources: [],
     mayRefuse: true,
-    dedupe: "key",
+    dedupe: "key", keyLifetimeMs: 86_400_000,
     version: Number(env.HOST_VERSION ?? 1),
   }),
-  confirm: app.irreversible("confirm", Order, (input, invocation) => ask("confirm", input, invocation), { decides: true, dedupe: "key", remembersRefusals: true, resources: [] }),
+  confirm: app.irreversible("confirm", Order, (input, invocation) => ask("confirm", input, invocation), { decides: true, dedupe: "key", keyLifetimeMs: 86_400_000, remembersRefusals: true, resources: [] }),
   email: app.irreversible("email", Letter, (input, invocation) => ask("email", input, invocation), { dedupe: "none", resources: [], mayRefuse: true }),
 };
 

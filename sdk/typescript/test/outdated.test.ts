@@ -12,7 +12,7 @@ for (const when of ["before", "after"]) {
     const program = `
       import { App } from "sluice-runtime"; import { z } from "zod";
       const app = new App({ gateways: ${JSON.stringify(gateways)}, signal: AbortSignal.timeout(120000) });
-      const price = app.read("${tool}", z.string(), () => 5);
+      const price = app.read("${tool}", z.string(), () => 5, { resources: [] });
       app.workflow("${name}", z.null(), (tx) => price(tx, "crate"));
       await app.start();
       console.log("ready");`;
@@ -20,7 +20,7 @@ for (const when of ["before", "after"]) {
     t.after(() => old.kill("SIGKILL"));
     await once(old.stdout, "data");
     old.kill("SIGSTOP");
-    const price = app.read(tool, z.number(), () => 5);
+    const price = app.read(tool, z.number(), () => 5, { resources: [] });
     await until(() => app.start().then(() => true, () => false)); // until the old worker's offer has ended
     const client = await app.client();
     const submit = () => Promise.all(Array.from({ length: 20 }, () => client.submit(name, null)));

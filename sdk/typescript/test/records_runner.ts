@@ -9,7 +9,7 @@ const app = new App({ gateways: process.argv[2]!.split(","), signal: AbortSignal
 const Order = z.object({ by: z.string(), n: z.number().int().default(0), paid: z.boolean().default(false) });
 const orders = app.records("orders", Order, { index: ["by", "n", "paid"] });
 const emit = (event: object) => console.log(JSON.stringify(event));
-const mail = app.irreversible("mail", z.object({ text: z.string() }), ({ text }) => emit({ event: "mailed", value: text }), { dedupe: "key", resources: [], mayRefuse: true });
+const mail = app.irreversible("mail", z.object({ text: z.string() }), ({ text }) => emit({ event: "mailed", value: text }), { dedupe: "key", keyLifetimeMs: 86_400_000, resources: [], mayRefuse: true });
 const permits = new Map<number, () => void>();
 
 const verbs: Record<string, (tx: Tx, ...args: any[]) => unknown> = {

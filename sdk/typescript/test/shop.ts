@@ -9,8 +9,8 @@ import { App, type AppConfig, type Handle, type Status, type Tx } from "../src/i
 export const maxWaitMs = 120_000;
 export const gateways = process.env.GATEWAYS!.split(",");
 export const unique = () => `w${randomUUID().replaceAll("-", "")}`;
-export const held = { dedupe: "key" as const, resources: [], neverRefuses: true };
-export const erasable = { dedupe: "key" as const, resources: [], undoLeavesTrace: false };
+export const held = { dedupe: "key" as const, keyLifetimeMs: 86_400_000, resources: [], neverRefuses: true };
+export const erasable = { dedupe: "key" as const, keyLifetimeMs: 86_400_000, resources: [], undoLeavesTrace: false };
 
 /** Makes an app that stops with a test, or else with its file. */
 export function makeApp(t?: TestContext, config?: AppConfig): App {

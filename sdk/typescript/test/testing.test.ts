@@ -6,7 +6,7 @@ import { Cluster, type Fake } from "../src/testing.js";
 
 const app = new App({ gateways: ["nowhere.invalid:1"] });
 const never = (): string => assert.fail("the real function has run");
-const charge = app.reversible("charge", z.object({ cents: z.number() }), never, { undo: never, undoLeavesTrace: false, dedupe: "key", resources: [], version: 2 });
+const charge = app.reversible("charge", z.object({ cents: z.number() }), never, { undo: never, undoLeavesTrace: false, dedupe: "key", keyLifetimeMs: 86_400_000, resources: [], version: 2 });
 const buy = app.workflow("buy", z.array(z.number()), async (tx, prices) => {
   const receipts = [];
   for (const cents of prices) receipts.push(await charge(tx, { cents }));
@@ -49,7 +49,7 @@ withCluster("a function that is not faked does not run, and fails the test", asy
 
 void test("an unfaked call that is still owed fails the test", async () => {
   const shop = new App({ gateways: ["nowhere.invalid:1"] });
-  const [book, mail] = ["book", "mail"].map((name) => shop.irreversible(name, z.object({}), () => {}, { neverRefuses: true, dedupe: "key", resources: [] }));
+  const [book, mail] = ["book", "mail"].map((name) => shop.irreversible(name, z.object({}), () => {}, { neverRefuses: true, dedupe: "key", keyLifetimeMs: 86_400_000, resources: [] }));
   const cluster = await Cluster.start({ apps: [shop], config: process.env.CONFIG });
   await cluster.fake(book, () => new Promise(() => {}));
   await shop.run(async (tx) => {

@@ -10,9 +10,9 @@ import { erasable, expectEffects, held, makeApp, maxWaitMs, repaired, unique, un
 
 const app = makeApp();
 const call = async (tool: string, args: object) => (await app.run((tx) => tx.call(tool, args))).value;
-const echo = app.read("echo", z.any(), (value) => value);
-const echoLater = app.read("echoLater", z.object({ at: z.any() }).refine(async () => true), ({ at }) => typeof at);
-const limitOf = app.read("limitOf", z.string(), (name) => new Map([["ada", 5]]).get(name));
+const echo = app.read("echo", z.any(), (value) => value, { resources: [] });
+const echoLater = app.read("echoLater", z.object({ at: z.any() }).refine(async () => true), ({ at }) => typeof at, { resources: [] });
+const limitOf = app.read("limitOf", z.string(), (name) => new Map([["ada", 5]]).get(name), { resources: [] });
 const references: string[] = [];
 const Seat = z.object({ seat: z.object({ reference: z.string().default(() => randomUUID()) }) });
 const undone = new EventEmitter();
@@ -66,7 +66,7 @@ const onOrder = { ...held, resources: ["order/{id}"] };
 const pack = app.irreversible("pack", Move.extend({ at: z.coerce.string() }).refine(async ({ id }) => id !== "none"), () => void moves.emit("move", "pack"), onOrder);
 const packOn = app.irreversible("packOn", Move.extend({ at: z.preprocess((at: any) => new Date(at), z.any()) }).refine(async () => true), () => void moves.emit("move", "pack"), onOrder);
 const ship = app.irreversible("ship", Move, () => void moves.emit("move", "ship"), onOrder);
-const erase = app.read("erase", z.object({ $unset: z.array(z.string()).optional() }), ({ $unset }) => $unset ?? null);
+const erase = app.read("erase", z.object({ $unset: z.array(z.string()).optional() }), ({ $unset }) => $unset ?? null, { resources: [] });
 const Count = z.object({ n: z.number() });
 const child = app.workflow("child", Count, (_, { n }) => n);
 
@@ -172,7 +172,7 @@ test("a function is not done while a promise that it returns has failed", async 
   const app = makeApp(t);
   let tries = 0;
   const send = async () => assert.ok(++tries > 1, "it is busy");
-  const mail = app.irreversible(unique(), z.array(z.string()), (to) => ({ sent: to.map(send) }), { dedupe: "key", resources: [], neverRefuses: true });
+  const mail = app.irreversible(unique(), z.array(z.string()), (to) => ({ sent: to.map(send) }), { dedupe: "key", keyLifetimeMs: 86_400_000, resources: [], neverRefuses: true });
   await app.run((tx) => mail(tx, ["ada"]).then(() => {}));
   for (const deadline = Date.now() + maxWaitMs; tries < 2; await nextTurn()) assert.ok(Date.now() < deadline);
 });
@@ -190,7 +190,7 @@ test("the queries that a function returns are run once, at any depth", async (t)
 test("values-change: an argument or a result that would come back as another value is refused", async (t) => {
   const own = makeApp(t);
   // @ts-expect-error the compiler refuses it too
-  const expiry = own.read(unique(), z.string(), () => new Date(0));
+  const expiry = own.read(unique(), z.string(), () => new Date(0), { resources: [] });
   await assert.rejects(own.run((tx) => expiry(tx, "card")), /would come back from JSON as/);
   for (const value of [{ at: new Date() }, [undefined], 7n]) await assert.rejects(app.run((tx) => echo(tx, value)), /would come back from JSON as/);
 });
@@ -298,7 +298,7 @@ for (const [name, [part, change, ending]] of Object.entries(defaults)) {
     const [own, schema] = [makeApp(t), z.object({ part })];
     const attempt = async (input: any) => change(input.part);
     const use = (input: unknown) => attempt(input).catch((error) => (error instanceof TypeError ? "read-only" : String(error)));
-    const calls = [own.read(unique(), schema, use), own.recorded("use", schema, use), own.transactional("use", schema, (_, input) => use(input))];
+    const calls = [own.read(unique(), schema, use, { resources: [] }), own.recorded("use", schema, use), own.transactional("use", schema, (_, input) => use(input))];
     const workflow = own.workflow(unique(), schema, (_, input) => use(input));
     for (let i = 0; i < 2; i++) {
       for (const each of calls) assert.equal((await own.run((tx) => each(tx, {} as never))).value, ending);

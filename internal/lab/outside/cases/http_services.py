@@ -11,17 +11,19 @@ from directed.desk import Attempt, Json, eventually, expect, together
 from .scene import Scene
 
 LATE_UNDOS = ("send", "skip", "park")
-EFFECT = 'never_refuses = true, resources = [], request = { path = "/send" }'
+EFFECT = 'never_refuses = true, schema.additionalProperties = true, resources = [], request = { path = "/send" }'
 HOLD = """service = "venue", tier = "reversible", undo_leaves_trace = false, resources = [], lifetime = "4s", \
 request = { path = "/hold" }, undo = { path = "/undo", body = { key = "{key}", id = "{@result.id}" } }"""
 WORDS = {
     "[services]\n": """[services]
-venue = { url = "MOCK/venue", done = { has = ["id"] }, dedupe = "key", timeout = "600ms", clock_error = "10ms" }
+venue = { url = "MOCK/venue", done = { has = ["id"] }, dedupe = "key", key_lifetime = "24h", \
+timeout = "600ms", clock_error = "10ms" }
 guarded = { url = "MOCK/guarded", done = "2xx", dedupe = "none", \
 oauth = { url = "MOCK/token", client_id = "check", client_secret = "${LAB_URL}" } }
-locking = { url = "MOCK/locking", done = "2xx", dedupe = "key" }
-limited = { url = "MOCK/limited", done = "2xx", dedupe = "key" }
-bank = { url = "${LAB_URL}/bank", done = { has = ["id"] }, dedupe = "key", remembers_refusals = true }
+locking = { url = "MOCK/locking", done = "2xx", dedupe = "key", key_lifetime = "24h" }
+limited = { url = "MOCK/limited", done = "2xx", dedupe = "key", key_lifetime = "24h" }
+bank = { url = "${LAB_URL}/bank", done = { has = ["id"] }, dedupe = "key", key_lifetime = "24h", \
+remembers_refusals = true }
 """,
     "[records]\n": '[records]\naccount = { service = "bank", account = true, load = { path = "/load/{@record}" } }\n',
     "[tools]\n": '[tools]\nbalance = { records = "account", op = "get", key = "{key}" }\n'

@@ -35,7 +35,7 @@ WORDS = {
     'timeout = "4s", retry_timeout = "8s"': 'timeout = "10s", retry_timeout = "12s"',
     "[tools]\n": f"""[tools]
 litter = {{ {LITTERS} }}
-litter_later = {{ {LITTERS}, tier = "irreversible", never_refuses = true }}
+litter_later = {{ {LITTERS}, tier = "irreversible", never_refuses = true, schema.additionalProperties = true }}
 litter_now = {{ {LITTERS}, tier = "reversible", undo_leaves_trace = false, undo.sql = "SELECT 1" }}
 note = {{ service = "db", tier = "reversible", undo_leaves_trace = false, resources = [], \
 request = {{ sql = "INSERT INTO sent VALUES ($1)", params = ["{{key}}"] }}, \

@@ -20,28 +20,33 @@ FIRST_BALANCE = 5000  # of an account whose key starts with "a"
 
 UNDO = 'undo_leaves_trace = false, undo = { path = "/undo", body = { id = "{@result.id}" } }'
 FLAG = 'service = "board", request = { path = "/flag" }'
+HELD_FLAG = FLAG + ", schema.additionalProperties = true"
 TOOLS = f"""[tools]
-flag = {{ {FLAG}, tier = "bufferable", may_refuse = true, resources = ["flag/{{key}}"] }}
+flag = {{ {HELD_FLAG}, tier = "bufferable", may_refuse = true, resources = ["flag/{{key}}"] }}
 top_up = {{ records = "item", op = "add", key = "{{key}}", amount = "n" }}
-flag_all = {{ {FLAG}, tier = "bufferable", may_refuse = true, resources = ["flag"] }}
-flag_two = {{ {FLAG}, may_refuse = true, resources = ["flag/{{other}}", "flag/{{key}}"] }}
-flag_lane = {{ {FLAG}, may_refuse = true, resources = ["flag/{{key}}"], order = "lane/{{memo}}" }}
+flag_all = {{ {HELD_FLAG}, tier = "bufferable", may_refuse = true, resources = ["flag"] }}
+flag_two = {{ {HELD_FLAG}, may_refuse = true, resources = ["flag/{{other}}", "flag/{{key}}"] }}
+flag_lane = {{ {HELD_FLAG}, may_refuse = true, resources = ["flag/{{key}}"], order = "lane/{{memo}}" }}
 flag_now = {{ {FLAG}, tier = "reversible", resources = ["flag/{{key}}"], {UNDO} }}
 queue = {{ service = "single", request = {{ path = "/queue" }}, tier = "reversible", resources = [], {UNDO} }}
 deposit = {{ {FLAG}, tier = "reversible", approval = "1h", lifetime = "forever", resources = [], {UNDO} }}
-rent = {{ {FLAG}, hold = "deposit", resources = [] }}
-rush = {{ {FLAG}, approval = "1s", may_refuse = true, resources = [] }}
-page = {{ service = "venue", request = {{ path = "/page" }}, may_refuse = true, resources = [] }}
+rent = {{ {HELD_FLAG}, hold = "deposit", resources = [] }}
+rush = {{ {HELD_FLAG}, approval = "1s", may_refuse = true, resources = [] }}
+page = {{ service = "venue", request = {{ path = "/page" }}, may_refuse = true, resources = [], \
+schema.additionalProperties = true }}
 """
 
 
 def tool(name: str, service: str, path: str, more: str) -> str:
-    return f'[tools.{name}]\nservice = "{service}"\nrequest = {{ path = "{path}", done = "2xx" }}\n{more}\n'
+    request = f'request = {{ path = "{path}", done = "2xx" }}\nschema.additionalProperties = true'
+    return f'[tools.{name}]\nservice = "{service}"\n{request}\n{more}\n'
 
 
 def service(name: str, more: str) -> str:
     """Another service that takes keys, and a tool of the same name that sends it an effect."""
     url = 'url = "${LAB_URL}/pager"\ndone = "2xx"\ndedupe = "key"'
+    if "key_lifetime" not in more:
+        more += '\nkey_lifetime = "24h"'
     return f"[services.{name}]\n{url}\n{more}\n" + tool(name, name, "/page", "may_refuse = true\nresources = []")
 
 

@@ -114,11 +114,11 @@ func declare(app *client.App, services string) {
 		}
 		return answer, err
 	})
-	client.Reversible(app, client.Tool{Name: "h_swap", UndoLeavesTrace: new(false), Resources: cell, Timeout: timeout, Keyed: true, RemembersRefusals: true}, doing("/host/h_swap"), undoing("/host/undo"))
-	client.Irreversible(app, client.Tool{Name: "h_set", Resources: cell, Timeout: timeout, Keyed: true, NeverRefuses: true}, doing("/host/h_set"))
+	client.Reversible(app, client.Tool{Name: "h_swap", UndoLeavesTrace: new(false), Resources: cell, Timeout: timeout, Keyed: true, KeyLifetime: 24 * time.Hour, RemembersRefusals: true}, doing("/host/h_swap"), undoing("/host/undo"))
+	client.Irreversible(app, client.Tool{Name: "h_set", Resources: cell, Timeout: timeout, Keyed: true, KeyLifetime: 24 * time.Hour, NeverRefuses: true}, doing("/host/h_set"))
 	client.Reversible(app, client.Tool{Name: "h_poke", UndoLeavesTrace: new(false), Resources: []string{}, Timeout: timeout, Unkeyed: true}, doing("/bare/h_poke"), undoing("/bare/undo"))
 	client.Irreversible(app, client.Tool{Name: "h_once", Resources: []string{}, Timeout: timeout, Unkeyed: true, NeverRefuses: true}, doing("/bare/h_once"))
-	client.Irreversible(app, client.Tool{Name: "h_pay", Resources: cell, Timeout: timeout, Keyed: true, RemembersRefusals: true, Decides: true}, doing("/host/h_pay"))
+	client.Irreversible(app, client.Tool{Name: "h_pay", Resources: cell, Timeout: timeout, Keyed: true, KeyLifetime: 24 * time.Hour, RemembersRefusals: true, Decides: true}, doing("/host/h_pay"))
 	client.NewRecords[object](app, client.Collection{Name: "docs", Index: []string{"owner"}})
 	thinking = client.Recorded(app, "think", ponder)
 }

@@ -9,8 +9,11 @@ import threading
 
 from rig import Cluster, KeyedService, background, finish, wait_for
 
-TOML = '[services.shop]\nurl = "URL"\ndedupe = "key"\ndone = { has = ["id"] }\nretry_timeout = "2s"\n' + "".join(
-    f"""
+TOML = (
+    '[services.shop]\nurl = "URL"\ndedupe = "key"\nkey_lifetime = "24h"\n'
+    'done = { has = ["id"] }\nretry_timeout = "2s"\n'
+    + "".join(
+        f"""
 [tools.{name}]
 service = "shop"
 tier = "reversible"
@@ -19,7 +22,8 @@ resources = []
 request = {{ path = "/{name}" }}
 undo = {{ path = "/undo/{name}" }}
 """
-    for name in ["order", "line"]
+        for name in ["order", "line"]
+    )
 )
 up, undone = threading.Event(), []
 

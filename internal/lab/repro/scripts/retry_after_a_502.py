@@ -16,6 +16,7 @@ done = { has = ["id"] }
 service = "mail"
 resources = []
 may_refuse = true
+schema.additionalProperties = true
 request = { path = "/mails" }
 """
 mails, working = [], []

@@ -19,7 +19,7 @@ export interface ReadOptions {
   description?: string;
   /** Raise it to change the function's contract while workers that have the old one still run. */
   version?: number;
-  /** What it reads or changes, such as "customer/{customer}". Calls on one resource are serializable. */
+  /** What it reads or changes, such as "customer/{customer}". Calls on one resource are serializable. Every function needs it, and it may be empty. */
   resources?: string[];
   /** For a read. With "snapshot" each call is as in tx.snapshot. By default a stale answer gets a repair. */
   isolation?: "snapshot" | "claim";
@@ -27,7 +27,7 @@ export interface ReadOptions {
   timeoutMs?: number;
 }
 
-/** The settings of a function that changes something. It must have dedupe, and resources, which may be empty. */
+/** The settings of a function that changes something. It must have dedupe. */
 export interface ChangeOptions extends ReadOptions {
   /**
    * With "key" the function, and its undo, promise to act once for each idempotencyKey, however often they run.
@@ -39,7 +39,7 @@ export interface ChangeOptions extends ReadOptions {
   // refused once never does. See journal/exactly-once.md.
   /** A key that has been refused once never takes effect. Otherwise a refusal after an unanswered run is in doubt. */
   remembersRefusals?: boolean;
-  /** How long a key is remembered; a day by default. */
+  /** How long a key is remembered. dedupe: "key" needs it, since a call that is repeated later takes effect twice. */
   keyLifetimeMs?: number;
   /** A workflow that calls it commits only after a person's yes, which may take this long. */
   approvalMs?: number;

@@ -827,7 +827,7 @@ export type ToolDeclaration = Message<"sluice.v1.ToolDeclaration"> & {
   timeoutMs: bigint;
 
   /**
-   * 0 means a day
+   * a keyed function must have it
    *
    * @generated from field: int64 key_lifetime_ms = 11;
    */
@@ -841,7 +841,7 @@ export type ToolDeclaration = Message<"sluice.v1.ToolDeclaration"> & {
   repeat: boolean;
 
   /**
-   * A function that changes something must be keyed or unkeyed, and have resources or no_resources.
+   * A function that changes something must be keyed or unkeyed. Every function must have resources or no_resources.
    * An irreversible one must have never_refuses or may_refuse. None of these four is part of the contract.
    *
    * @generated from field: bool unkeyed = 12;

@@ -37,6 +37,7 @@ timeout = "60s"
 done.has = ["id"]
 refused = {{ status = [422], has = ["why"] }}
 dedupe = "key"
+key_lifetime = "24h"
 remembers_refusals = true
 '''
                 for name in ("carrier", "web")
@@ -51,6 +52,7 @@ request.path = "/book"
 [tools.mail]
 service = "web"
 never_refuses = true
+schema.additionalProperties = true
 resources = []
 request.path = "/mail"
 

@@ -15,7 +15,7 @@ CONFIG = (
     _stream.sql_tool("account", "SELECT n FROM accounts WHERE name = $1")
     + _stream.sql_tool("points", "SELECT n FROM points WHERE name = $1")
     + _stream.sql_tool("credit", CREDIT, "irreversible")
-    + "never_refuses = true\n"
+    + "never_refuses = true\nschema.additionalProperties = true\n"
 )
 
 

@@ -12,6 +12,7 @@ CONFIG = """
 [tools.pay]
 service = "web"
 never_refuses = true
+schema.additionalProperties = true
 resources = []
 approval = "10m"
 request.path = "/pay"

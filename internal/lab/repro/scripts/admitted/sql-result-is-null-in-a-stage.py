@@ -16,7 +16,9 @@ def story(lab):
     import sluice
 
     db = _lab.Postgres(lab, "CREATE TABLE orders (id serial PRIMARY KEY, customer text NOT NULL)")
-    lab.configure(CONFIG + 'tier = "irreversible"\nnever_refuses = true\n' * lab.control, a=db)
+    lab.configure(
+        CONFIG + 'tier = "irreversible"\nnever_refuses = true\nschema.additionalProperties = true\n' * lab.control, a=db
+    )
     app = sluice.App(_lab.Cluster(lab).gateway().address)
 
     @app.workflow

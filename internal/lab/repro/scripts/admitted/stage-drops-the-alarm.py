@@ -10,6 +10,7 @@ CONFIG = """
 [tools.book_late]
 service = "carrier"
 may_refuse = true
+schema.additionalProperties = true
 resources = ["truck/{key}"]
 request.path = "/book"
 """

@@ -19,12 +19,14 @@ SUPPLIER = """
 [services.supplier]
 url = "%s"
 dedupe = "key"
+key_lifetime = "24h"
 done.has = ["number"]
 
 [tools.mail]
 service = "supplier"
 resources = []
 never_refuses = true
+schema.additionalProperties = true
 request.path = "/mail"
 """
 

@@ -34,11 +34,12 @@ def test(lab):
 [services.carrier]
 url = "{url}"
 dedupe = "key"
+key_lifetime = "24h"
 done = "2xx"
 {login}
 
 [tools]
-label = {{ service = "carrier", resources = [], never_refuses = true, request.path = "/labels" }}
+label = {{ service = "carrier", resources = [], never_refuses = true, schema.additionalProperties = true, request.path = "/labels" }}
 quote = {{ service = "carrier", tier = "read", resources = [], request.path = "/quote" }}
 """)
     client = lab.cluster()

@@ -59,7 +59,7 @@ def test(lab):
 
     lab.configure(f"""
 services.bank = {{ url = "{lab.serve(answer, tls)}", dedupe = "none", done.has = ["id"], ca_file = "{server}", cert_file = "{outdated}" }}
-tools.pay = {{ service = "bank", resources = [], never_refuses = true, request.path = "/payments" }}
+tools.pay = {{ service = "bank", resources = [], never_refuses = true, schema.additionalProperties = true, request.path = "/payments" }}
 """)
     print("tools check:", lab.check()[1].splitlines()[-1].replace(lab.folder, ""))
     client = lab.cluster()

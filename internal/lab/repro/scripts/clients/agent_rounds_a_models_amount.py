@@ -18,7 +18,7 @@ AMOUNT = "1.123456789012345678"
 def trial():
     app, paid = sluice.App(_rig.dev()), {}
 
-    @app.irreversible(never_refuses=True, dedupe="key", resources=[])
+    @app.irreversible(never_refuses=True, dedupe="key", key_lifetime=86400, resources=[])
     def pay(to: str, amount: Decimal) -> None:
         paid[to] = str(amount)
 

@@ -24,11 +24,13 @@ def trial():
     def new_reference() -> str:
         return uuid.uuid4().hex
 
-    @app.read
+    @app.read(resources=[])
     def look_up(seconds: float) -> None:
         time.sleep(seconds)
 
-    @app.reversible(undo=lambda key, who, reference: None, undo_leaves_trace=False, dedupe="key", resources=[])
+    @app.reversible(
+        undo=lambda key, who, reference: None, undo_leaves_trace=False, dedupe="key", key_lifetime=86400, resources=[]
+    )
     def charge(who: str, reference: str) -> str:
         charges.append(who)
         return sluice.idempotency_key()

@@ -23,7 +23,7 @@ def trial():
     def remove(line: str, item: str) -> None:
         cart.pop(line, None)
 
-    @app.reversible(undo=remove, undo_leaves_trace=False, dedupe="key", resources=["cart/{item}"])
+    @app.reversible(undo=remove, undo_leaves_trace=False, dedupe="key", key_lifetime=86400, resources=["cart/{item}"])
     def add(item: str) -> str:
         cart[sluice.idempotency_key()] = 9000
         return sluice.idempotency_key()

@@ -18,11 +18,11 @@ def trial():
     app = sluice.App(_rig.dev())
     chats = app.records("chats", dict)
 
-    @app.irreversible(dedupe="key", never_refuses=True, resources=[])
+    @app.irreversible(dedupe="key", key_lifetime=86400, never_refuses=True, resources=[])
     def book(order: str) -> dict:
         return {"tracking": "TRK-1"}
 
-    @app.irreversible(dedupe="key", never_refuses=True, resources=[])
+    @app.irreversible(dedupe="key", key_lifetime=86400, never_refuses=True, resources=[])
     def mail(text: str) -> None: ...
 
     def ship(tx, order: str):

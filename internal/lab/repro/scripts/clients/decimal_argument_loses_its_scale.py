@@ -15,11 +15,11 @@ AMOUNT = Decimal("10.51" if CONTROL else "10.50")
 def trial():
     app, got = sluice.App(_rig.dev()), {}
 
-    @app.irreversible(dedupe="key", never_refuses=True, resources=[])
+    @app.irreversible(dedupe="key", key_lifetime=86400, never_refuses=True, resources=[])
     def mail(route: str, amount: Decimal) -> None:
         got[route] = amount
 
-    @app.reversible(undo=lambda *_, **__: None, undo_leaves_trace=False, dedupe="key", resources=[])
+    @app.reversible(undo=lambda *_, **__: None, undo_leaves_trace=False, dedupe="key", key_lifetime=86400, resources=[])
     def charge(amount: Decimal) -> Decimal:
         got["reversible argument"] = amount
         return AMOUNT

@@ -17,7 +17,7 @@ type One[T any] struct { Value T `json:"value"` }
 var app client.App
 var calls = map[string]func(context.Context, *client.Tx) (string, error){}
 func offer[In any](name string, input In) {
-	f := client.Read(&app, client.Tool{Name: name}, func(context.Context, In) (string, error) { return "ok", nil })
+	f := client.Read(&app, client.Tool{Name: name, Resources: []string{}}, func(context.Context, In) (string, error) { return "ok", nil })
 	calls[name] = func(ctx context.Context, tx *client.Tx) (string, error) { return f.Call(ctx, tx, input) }
 }
 func main() {
@@ -32,7 +32,7 @@ func main() {
 		offer("map", One[map[string]int]{})
 		offer("quoted", struct { Value int64 `json:"value,string"` }{5})
 	}
-	client.Read(&app, client.Tool{Name: "embedded"}, func(_ context.Context, p Payment) (string, error) {
+	client.Read(&app, client.Tool{Name: "embedded", Resources: []string{}}, func(_ context.Context, p Payment) (string, error) {
 		if p.Cents != 500 { return "it ran without its amount", nil }
 		return "ok", nil
 	})

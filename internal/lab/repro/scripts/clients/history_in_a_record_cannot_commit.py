@@ -20,7 +20,9 @@ def trial():
     def send_mail(text: str) -> None: ...
 
     tool = (
-        app.read(send_mail) if CONTROL else app.irreversible(never_refuses=True, dedupe="key", resources=[])(send_mail)
+        app.read(resources=[])(send_mail)
+        if CONTROL
+        else app.irreversible(never_refuses=True, dedupe="key", key_lifetime=86400, resources=[])(send_mail)
     )
     url = _models.serve(
         lambda messages: "Done." if messages[-1]["role"] == "tool" else [("send_mail", '{"text": "Thanks"}')]

@@ -16,7 +16,7 @@ def trial():
     app = sluice.App(_rig.dev())
     orders = app.records("orders", dict)
 
-    @app.irreversible(dedupe="key", never_refuses=True, resources=[])
+    @app.irreversible(dedupe="key", key_lifetime=86400, never_refuses=True, resources=[])
     def book(order: str) -> dict:
         return {"tracking": "TRK-1"}
 

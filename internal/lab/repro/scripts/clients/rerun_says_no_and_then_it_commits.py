@@ -20,7 +20,9 @@ import sluice
 def trial():
     app, answers, counter = sluice.App(_rig.dev()), threading.Event(), itertools.count()
 
-    @app.irreversible(decides=True, remembers_refusals=True, dedupe="key", resources=["order/{order}"])
+    @app.irreversible(
+        decides=True, remembers_refusals=True, dedupe="key", key_lifetime=86400, resources=["order/{order}"]
+    )
     def book(order: str) -> None:
         answers.wait(8)
 

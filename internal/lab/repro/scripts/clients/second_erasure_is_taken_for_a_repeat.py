@@ -21,6 +21,7 @@ CONFIG = """
 url = "http://127.0.0.1:%d"
 done = "2xx"
 dedupe = "key"
+key_lifetime = "24h"
 
 [tools.change_customer]
 service = "crm"

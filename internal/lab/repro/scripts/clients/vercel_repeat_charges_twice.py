@@ -14,7 +14,7 @@ import sluice
 JS = """
 const charged = new Map();
 const charge = app.reversible("charge_ts", z.object({ cents: z.int() }), ({ cents }, { idempotencyKey: key }) => (charged.set(key, cents), key),
-  { repeat: !control, undo: (key) => charged.delete(key), undoLeavesTrace: false, dedupe: "key", resources: [] });
+  { repeat: !control, undo: (key) => charged.delete(key), undoLeavesTrace: false, dedupe: "key", keyLifetimeMs: 86_400_000, resources: [] });
 const payOrder = app.transactional("pay_order", z.object({ order: z.string() }), async (tx, { order }) => {
   for (const cents of [300, 200]) await charge(tx, { cents });
   return `order ${order} is paid`;
@@ -34,6 +34,7 @@ def trial():
         undo=lambda key, cents: charged.pop(key),
         undo_leaves_trace=False,
         dedupe="key",
+        key_lifetime=86400,
         resources=[],
     )
     def charge(cents: int) -> str:

@@ -6,7 +6,9 @@ def start(rig, runtime="", booking=None):
     seen = []
     url = rig.serve(lambda r: (seen.append((r.path, r.body)), (200, booking if r.path == "/book" else {}))[1])
     tools = "".join(
-        f'[tools.{name}]\nservice = "desk"\nresources = []\nnever_refuses = true\nrequest.path = "/{name}"\n'
+        f'[tools.{name}]\nservice = "desk"\nresources = []\nnever_refuses = true\nschema.additionalProperties = true\nrequest.path = "/{name}"\n'
         for name in ("pay", "book", "mail")
     )
-    return rig.cluster(f'{runtime}\n[services.desk]\nurl = "{url}"\ndedupe = "key"\ndone = "2xx"\n{tools}'), seen
+    return rig.cluster(
+        f'{runtime}\n[services.desk]\nurl = "{url}"\ndedupe = "key"\nkey_lifetime = "24h"\ndone = "2xx"\n{tools}'
+    ), seen

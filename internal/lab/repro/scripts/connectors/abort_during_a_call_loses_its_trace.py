@@ -44,6 +44,7 @@ def test(rig):
 [services.supplier]
 url = "{rig.serve(supplier)}"
 dedupe = "key"
+key_lifetime = "24h"
 done.has = ["id"]
 [tools.order]
 service = "supplier"
@@ -56,6 +57,7 @@ undo.path = "/orders/{{@result.id}}/cancel"
 service = "supplier"
 resources = []
 never_refuses = true
+schema.additionalProperties = true
 request.path = "/mail"
 """)
     worker = rig.start([sys.executable, rig.write("worker.py", WORKER), rig.gateway], "worker.log")

@@ -26,12 +26,12 @@ def test(rig):
     url = rig.serve(service)
     client = rig.cluster(f"""
 services.store = {{ url = "{url}", never_refuses = true, done = "2xx" }}
-services.mail = {{ url = "{url}", dedupe = "key", done = "2xx" }}
+services.mail = {{ url = "{url}", dedupe = "key", key_lifetime = "24h", done = "2xx" }}
 records.notes = {{ service = "store", store.path = "/writes", load = {{ path = "/notes/{{@record}}", absent = {{ status = [404], has = ["error"] }} }} }}
 [tools]
 get = {{ records = "notes", op = "get", key = "{{key...}}" }}
 put = {{ records = "notes", op = "put", key = "{{key...}}", value = "value" }}
-mail = {{ service = "mail", never_refuses = true, resources = [], request.path = "/messages" }}
+mail = {{ service = "mail", never_refuses = true, schema.additionalProperties = true, resources = [], request.path = "/messages" }}
 """)
     check = subprocess.run([rig.binary, "tools", "check", rig.config], capture_output=True, text=True)
     print(check.stdout, check.stderr)

@@ -14,6 +14,7 @@ url = "{rig.serve(lambda r: (200, {"id": 1}))}"
 rate = {{ per_second = 1, key = "{{carrier}}" }}
 concurrency = 16
 dedupe = "key"
+key_lifetime = "24h"
 done.has = ["id"]
 [tools.reserve]
 service = "broker"

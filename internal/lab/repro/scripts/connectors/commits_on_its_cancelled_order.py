@@ -25,7 +25,7 @@ def post(path, **body):
 def cancel(result: dict, number: str) -> None:
     post(f"/orders/{result['number']}/cancel")
 
-@app.reversible(undo=cancel, undo_leaves_trace=True, dedupe="key", resources=["order/{number}"])
+@app.reversible(undo=cancel, undo_leaves_trace=True, dedupe="key", key_lifetime=86400, resources=["order/{number}"])
 def hosted_order(number: str) -> dict:
     return post("/orders", number=number)
 
@@ -61,6 +61,7 @@ def test(rig):
 [services.supplier]
 url = "{url}"
 dedupe = "key"
+key_lifetime = "24h"
 done.has = ["number"]
 [tools.order]
 service = "supplier"
@@ -73,6 +74,7 @@ undo.path = "/orders/{{{"@result.number" if rig.control else "number"}}}/cancel"
 service = "supplier"
 resources = []
 never_refuses = true
+schema.additionalProperties = true
 request.path = "/mail"
 """)
     tool = "hosted_order" if "--function" in sys.argv and not rig.control else "order"

@@ -13,7 +13,7 @@ def test(rig):
     from sluice.testing import Cluster, ClusterError
 
     os.environ["SLUICE_BINARY"], app = rig.binary, sluice.App()
-    tool = '[tools.%s]\nservice = "mail"\nresources = []\nnever_refuses = true\nrequest = { from = "a@example.com", to = "b@example.com", subject = "s", text = "t" }\n'
+    tool = '[tools.%s]\nservice = "mail"\nresources = []\nnever_refuses = true\nschema.additionalProperties = true\nrequest = { from = "a@example.com", to = "b@example.com", subject = "s", text = "t" }\n'
     config = (
         f'[services.mail]\ndriver = "smtp"\nurl = "smtp://127.0.0.1:{free_port()}"\ndedupe = "none"\n'
         + tool % "book"

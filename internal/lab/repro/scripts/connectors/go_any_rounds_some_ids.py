@@ -35,15 +35,18 @@ def test(rig):
 [services.shop]
 url = "{rig.serve(lambda r: (200, {"id": id} if r.command == "GET" else shipped.append(r.body["id"])))}"
 dedupe = "key"
+key_lifetime = "24h"
 done = "2xx"
 [tools.next_order]
 service = "shop"
 tier = "read"
+resources = []
 request.path = "/next"
 [tools.ship]
 service = "shop"
 resources = []
 never_refuses = true
+schema.additionalProperties = true
 request.path = "/ship"
 """)
     kind = subprocess.run(

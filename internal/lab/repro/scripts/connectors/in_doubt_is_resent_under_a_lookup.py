@@ -21,6 +21,7 @@ def test(rig):
 url = "{rig.serve(broker)}"
 timeout = "2s"
 dedupe = "{"key" if rig.control else "lookup"}"
+key_lifetime = "24h"
 done.has = ["id"]
 in_doubt = {{ status = [502], body.error = "outcome_unknown" }}
 lookup = {{ path = "/lookup/{{@key}}", found.has = ["id"], not_seen = {{ status = [404], body.error = "unseen" }} }}
@@ -28,6 +29,7 @@ lookup = {{ path = "/lookup/{{@key}}", found.has = ["id"], not_seen = {{ status 
 service = "broker"
 resources = []
 never_refuses = true
+schema.additionalProperties = true
 request.path = "/bookings"
 """)
     client.run(lambda tx: tx.call("book", {"order": 17}) and None, id="order/17")

@@ -25,6 +25,7 @@ def test(rig):
 [services.inventory]
 url = "{rig.serve(store)}"
 decide.path = "/decisions"
+key_lifetime = "24h"
 timeout = "1s"
 retry_for = "10s"
 [records.stock]

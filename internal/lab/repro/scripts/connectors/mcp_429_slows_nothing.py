@@ -53,6 +53,7 @@ retry_for = "40s"
 service = "desk"
 resources = []
 never_refuses = true
+schema.additionalProperties = true
 request.tool = "notify"
 """)
     start = time.monotonic()

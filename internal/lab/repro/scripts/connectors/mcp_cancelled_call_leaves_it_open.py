@@ -14,6 +14,7 @@ def test(rig):
 [services.shop]
 url = "{rig.serve(lambda r: (seen.append(r.path), time.sleep(1.5), (200, {}))[2])}"
 dedupe = "key"
+key_lifetime = "24h"
 done = "2xx"
 [tools.charge]
 service = "shop"
@@ -26,6 +27,7 @@ undo.path = "/refund"
 service = "shop"
 resources = []
 never_refuses = true
+schema.additionalProperties = true
 request.path = "/book"
 """)
     server = subprocess.Popen(

@@ -15,6 +15,7 @@ def test(rig):
 [services.ci]
 url = "{rig.serve(lambda _: (200, {}))}"
 dedupe = "key"
+key_lifetime = "24h"
 done = "2xx"
 [tools.run]
 service = "ci"
@@ -27,7 +28,7 @@ service = "ci"
 resources = []
 never_refuses = true
 request.path = "/workflows/{{workflow}}/dispatches"
-{f"schema = '{top}'" if rig.control else ""}
+{f"schema = '{top}'" if rig.control else "schema.additionalProperties = true"}
 """)
     call, failures = rig.mcp(), {}
     handle = call("begin")["workflow"]

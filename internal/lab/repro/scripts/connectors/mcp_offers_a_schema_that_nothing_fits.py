@@ -23,7 +23,7 @@ OTHERS = {
 
 def test(rig):
     schemas = SOUND if rig.control else OTHERS
-    config = f'[services.shop]\nurl = "{rig.serve(lambda _: (200, {}))}"\ndedupe = "key"\ndone = "2xx"\n'
+    config = f'[services.shop]\nurl = "{rig.serve(lambda _: (200, {}))}"\ndedupe = "key"\nkey_lifetime = "24h"\ndone = "2xx"\n'
     for name, schema in schemas.items():
         config += f"""[tools.{name}]
 service = "shop"

@@ -29,7 +29,7 @@ def test(rig):
 
     client = rig.cluster(f"""
 services.desk = {{ driver = "mcp", url = "{rig.serve(server)}", dedupe = "none", rate = 1, done.has = ["id"] }}
-tools.notify = {{ service = "desk", resources = [], never_refuses = true }}
+tools.notify = {{ service = "desk", resources = [], never_refuses = true, schema.additionalProperties = true }}
 """)
     for n in range(3):
         client.run(lambda tx: tx.call("notify", {"n": n}) and None, id=f"w{n}")

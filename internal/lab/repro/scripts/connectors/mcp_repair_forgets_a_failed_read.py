@@ -34,6 +34,7 @@ value = "value"
 [services.shop]
 url = "{rig.serve(shop)}"
 dedupe = "key"
+key_lifetime = "24h"
 done = "2xx"
 [tools.order_of]
 service = "shop"
@@ -44,6 +45,7 @@ request.path = "/orders/{{who}}"
 service = "shop"
 resources = ["order/{{who}}"]
 never_refuses = true
+schema.additionalProperties = true
 request.path = "/orders"
 """)
 

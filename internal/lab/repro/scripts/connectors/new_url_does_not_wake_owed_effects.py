@@ -17,9 +17,10 @@ def test(rig):
 [services.mail]
 url = "{old}"
 dedupe = "key"
+key_lifetime = "24h"
 done.has = ["id"]
 [tools]
-mail = {{ service = "mail", resources = [], order = "mail/{{order}}", never_refuses = true, request.path = "/messages" }}
+mail = {{ service = "mail", resources = [], order = "mail/{{order}}", never_refuses = true, schema.additionalProperties = true, request.path = "/messages" }}
 """)
 
     def mail(order, text):

@@ -28,7 +28,7 @@ def test(rig):
 
     client = rig.cluster(f"""
 services.desk = {{ driver = "mcp", url = "{rig.serve(server)}", dedupe = "none", done.has = ["id"] }}
-tools.notify = {{ service = "desk", resources = [], never_refuses = true }}
+tools.notify = {{ service = "desk", resources = [], never_refuses = true, schema.additionalProperties = true }}
 tools.look = {{ service = "desk", tier = "read", resources = [], request.tool = "notify" }}
 """)
     import sluice

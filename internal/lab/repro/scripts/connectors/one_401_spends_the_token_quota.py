@@ -26,11 +26,12 @@ def test(rig):
 [services.carrier]
 url = "{url}"
 dedupe = "key"
+key_lifetime = "24h"
 done.has = ["id"]
 oauth = {{ url = "{url}/token", client_id = "shop", client_secret = "${{CARRIER_SECRET}}" }}
 [tools]
-label = {{ service = "carrier", resources = [], never_refuses = true, request.path = "/labels" }}
-book = {{ service = "carrier", resources = [], never_refuses = true, request.path = "/bookings" }}
+label = {{ service = "carrier", resources = [], never_refuses = true, schema.additionalProperties = true, request.path = "/labels" }}
+book = {{ service = "carrier", resources = [], never_refuses = true, schema.additionalProperties = true, request.path = "/bookings" }}
 """)
     client.run(lambda tx: tx.call("label", {}) and None, id="label")
     time.sleep(20)

@@ -28,11 +28,11 @@ def test(rig):
     client = rig.cluster(f"""
 runtime = {{ max_arguments = 1048576, record_memory = "1s" }}
 services.store = {{ url = "{url}", never_refuses = true, done = "2xx" {", max_answer = 1048576" if rig.control else ""} }}
-services.mail = {{ url = "{url}", dedupe = "key", done = "2xx" }}
+services.mail = {{ url = "{url}", dedupe = "key", key_lifetime = "24h", done = "2xx" }}
 records.notes = {{ service = "store", store.path = "/writes", load = {{ path = "/notes/{{@record}}", absent = {{ status = [404], has = ["error"] }} }} }}
 [tools]
 put = {{ records = "notes", op = "put", key = "{{key}}", value = "value" }}
-mail = {{ service = "mail", never_refuses = true, resources = [], request.path = "/messages" }}
+mail = {{ service = "mail", never_refuses = true, schema.additionalProperties = true, resources = [], request.path = "/messages" }}
 """)
     with contextlib.suppress(sluice.CallError):
         rig.once("put", key=1, value="x" * 300_000)

@@ -12,9 +12,10 @@ def test(rig):
 [services.mail]
 url = "{rig.serve(lambda r: times.append(time.monotonic()) or (429, {"error": "quota"}))}"
 dedupe = "key"
+key_lifetime = "24h"
 done.has = ["id"]
 [tools]
-mail = {{ service = "mail", resources = [], never_refuses = true, request.path = "/messages" }}
+mail = {{ service = "mail", resources = [], never_refuses = true, schema.additionalProperties = true, request.path = "/messages" }}
 """)
     for n in range(30 if rig.control else 3):
         client.run(lambda tx: tx.call("mail", {"n": n}) and None, id=f"w{n}")

@@ -17,6 +17,7 @@ def test(rig):
 url = "{rig.serve(lambda r: times.append(time.monotonic()) or ((404, {"error": "unseen"}) if r.command == "GET" else (200, {"id": len(times)})))}"
 rate = {RATE}
 dedupe = "lookup"
+key_lifetime = "24h"
 done.has = ["id"]
 lookup = {{ path = "/lookup/{{@key}}", found.has = ["id"], not_seen = {{ status = [404], body.error = "unseen" }} }}
 [tools.reserve]

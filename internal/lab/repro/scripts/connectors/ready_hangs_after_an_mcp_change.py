@@ -29,7 +29,7 @@ command = {json.dumps(server)}
 timeout = "2s"
 dedupe = "none"
 [tools]
-notify = {{ service = "desk", resources = [], never_refuses = true, request.tool = "notify" }}
+notify = {{ service = "desk", resources = [], never_refuses = true, schema.additionalProperties = true, request.tool = "notify" }}
 """)
     client.run(lambda tx: tx.call("notify", {}) and None, id="order")
     assert until(lambda: rig.read("calls"), 15)

@@ -26,6 +26,7 @@ def test(rig):
 url = "{rig.serve(bank)}"
 timeout = "1s"
 dedupe = "key"
+key_lifetime = "24h"
 remembers_refusals = true
 done.has = ["id"]
 [tools]

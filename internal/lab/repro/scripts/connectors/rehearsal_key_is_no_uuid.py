@@ -40,6 +40,7 @@ def test(rig):
 [services.inventory]
 url = "{rig.serve(store)}"
 decide.path = "/decisions"
+key_lifetime = "24h"
 retry_timeout = "5s"
 [records.stock]
 service = "inventory"

@@ -26,6 +26,7 @@ def test(rig):
 [services.bank]
 url = "{url}"
 dedupe = "key"
+key_lifetime = "24h"
 remembers_refusals = true
 done.has = ["id"]
 oauth = {{ url = "{url}/token", client_id = "shop", client_secret = "${{BANK_SECRET}}" }}

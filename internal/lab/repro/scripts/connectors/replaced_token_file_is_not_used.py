@@ -23,12 +23,14 @@ def test(rig):
 url = "{rig.serve(chat)}"
 token_file = "{rig.write("token", "first-token")}"
 dedupe = "key"
+key_lifetime = "24h"
 done.body.ok = true
 refused.body.ok = false
 [tools.post]
 service = "chat"
 resources = []
 never_refuses = true
+schema.additionalProperties = true
 request.path = "/messages"
 """)
 

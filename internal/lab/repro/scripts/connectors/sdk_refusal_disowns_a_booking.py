@@ -22,7 +22,7 @@ def book(order: str, pickup: FutureDatetime) -> int:
     return post("/book")
 def cancel(result: int, order: str, pickup) -> None:
     post("/cancel")
-terms = dict(dedupe="key", remembers_refusals=True, resources=["order/{order}"])
+terms = dict(dedupe="key", key_lifetime=86400, remembers_refusals=True, resources=["order/{order}"])
 (app.irreversible(decides=True, **terms) if tier == "decides" else app.reversible(undo=cancel, undo_leaves_trace=False, **terms))(book)
 with app:
     print("ready", flush=True)
@@ -35,7 +35,7 @@ const [gateway, carrier, tier] = process.argv.slice(2);
 const app = new App({ gateways: [gateway] });
 const post = async (path, { idempotencyKey }) => (await (await fetch(carrier + path, { method: "POST", headers: { "Idempotency-Key": idempotencyKey } })).json()).id;
 const input = z.object({ order: z.string(), pickup: z.string().refine((at) => new Date(at) > new Date(), "must be in the future") });
-const terms = { dedupe: "key", remembersRefusals: true, resources: ["order/{order}"] };
+const terms = { dedupe: "key", keyLifetimeMs: 86_400_000, remembersRefusals: true, resources: ["order/{order}"] };
 if (tier === "decides") app.irreversible("book", input, (_, call) => post("/book", call), { ...terms, decides: true });
 else app.reversible("book", input, (_, call) => post("/book", call), { ...terms, undoLeavesTrace: false, undo: (_, __, call) => post("/cancel", call) });
 await app.start();

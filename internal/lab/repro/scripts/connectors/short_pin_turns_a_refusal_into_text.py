@@ -13,6 +13,7 @@ def test(rig):
 [services.desk]
 url = "{url}"
 dedupe = "key"
+key_lifetime = "24h"
 done = "2xx"
 headers.X-Pin = "${{DESK_PIN}}"
 [tools.rates]

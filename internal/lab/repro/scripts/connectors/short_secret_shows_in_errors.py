@@ -14,6 +14,7 @@ def test(rig):
 [services.desk]
 url = "{url}"
 dedupe = "key"
+key_lifetime = "24h"
 done = "2xx"
 headers.X-Key = "${{DESK_KEY}}"
 [tools.rates]

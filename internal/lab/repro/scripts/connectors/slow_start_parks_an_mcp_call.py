@@ -28,6 +28,7 @@ done.has = ["id"]
 service = "desk"
 resources = []
 never_refuses = true
+schema.additionalProperties = true
 request.tool = "notify"
 """)
     client.run(lambda tx: [tx.call("notify", {"n": n}) for n in (1, 2)] and None, id="order")

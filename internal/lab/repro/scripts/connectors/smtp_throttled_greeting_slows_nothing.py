@@ -25,6 +25,7 @@ dedupe = "none"
 service = "mail"
 resources = []
 never_refuses = true
+schema.additionalProperties = true
 request = {{ from = "desk@example.com", to = "ann@example.com", subject = "Order", text = "{{text}}" }}
 """)
     for n in range(50):

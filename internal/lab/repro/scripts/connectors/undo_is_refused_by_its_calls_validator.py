@@ -20,7 +20,9 @@ def test(rig):
     def refund(receipt: str, customer: str, valid_until: datetime.datetime) -> None:
         charges.discard(receipt)
 
-    @app.reversible(undo=refund, undo_leaves_trace=False, dedupe="key", resources=["customer/{customer}"])
+    @app.reversible(
+        undo=refund, undo_leaves_trace=False, dedupe="key", key_lifetime=86400, resources=["customer/{customer}"]
+    )
     def charge(customer: str, valid_until: FutureDatetime) -> str:
         charges.add(sluice.idempotency_key())
         return sluice.idempotency_key()

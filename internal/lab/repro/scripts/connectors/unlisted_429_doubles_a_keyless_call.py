@@ -21,7 +21,7 @@ done.has = ["id"]
 retry_statuses = []
 throttled = {{ status = [429], body.error = "rate_limited" }}
 [tools]
-book = {{ service = "broker", resources = [], never_refuses = true, request.path = "/bookings" }}
+book = {{ service = "broker", resources = [], never_refuses = true, schema.additionalProperties = true, request.path = "/bookings" }}
 """)
     client.run(lambda tx: tx.call("book", {"order": 17}) and None, id="order/17")
     until(lambda: len(booked) > 1 or rig.parked(), 25)

@@ -22,7 +22,9 @@ def test(rig):
     def refund(receipt, customer, quote):
         charges.discard(receipt)
 
-    @app.reversible(undo=refund, undo_leaves_trace=False, dedupe="key", resources=["customer/{customer}"])
+    @app.reversible(
+        undo=refund, undo_leaves_trace=False, dedupe="key", key_lifetime=86400, resources=["customer/{customer}"]
+    )
     def charge(customer: str, quote: Annotated[str, AfterValidator(unused)]) -> str:
         charges.add(sluice.idempotency_key())
         return sluice.idempotency_key()

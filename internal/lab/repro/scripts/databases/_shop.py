@@ -6,12 +6,14 @@ url = "${STUBS}/carrier"
 done.has = ["id"]
 refused = { status = [422], has = ["why"] }
 dedupe = "key"
+key_lifetime = "24h"
 remembers_refusals = true
 
 [services.post]
 url = "${STUBS}/post"
 done.has = ["id"]
 dedupe = "key"
+key_lifetime = "24h"
 
 [tools.book]
 service = "carrier"
@@ -22,6 +24,7 @@ request.path = "/book"
 [tools.mail]
 service = "post"
 never_refuses = true
+schema.additionalProperties = true
 resources = []
 request.path = "/mail"
 """

@@ -25,7 +25,9 @@ request = { sql = "INSERT INTO invoices VALUES ($1)", params = ["{key}"] }
 
 def story(lab, control):
     lab.network()
-    config = CONFIG.replace("TIER", "" if control else 'tier = "irreversible"\nnever_refuses = true')
+    config = CONFIG.replace(
+        "TIER", "" if control else 'tier = "irreversible"\nnever_refuses = true\nschema.additionalProperties = true'
+    )
     client, db = _shop.start(
         lab,
         config,

@@ -18,6 +18,7 @@ orders = { service = "a", table = "orders", key_columns = ["id"], columns = ["ce
 service = "a"
 tier = "irreversible"
 never_refuses = true
+schema.additionalProperties = true
 resources = ["invoices/{key}"]
 request = { sql = "INSERT INTO invoices VALUES ($1)", params = ["{key}"] }
 """ + _shop.record_tools("orders")

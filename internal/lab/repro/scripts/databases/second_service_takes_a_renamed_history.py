@@ -1,5 +1,5 @@
 """Ann's and Bob's deposits commit, with a dump between them. The service "a" is renamed "ledger". Later the operator adds the service "analytics"
-with the same url, to give reports a longer timeout. The dump is restored. The ledger has lost Bob's deposit, but it is not barred, and commits go on.
+with the same url, to give reports a longer timeout, which may be refused. The dump is restored. The ledger has lost Bob's deposit, but it is not barred, and commits go on.
 --control: the new service is named "reports", which sorts after "ledger"."""
 
 import subprocess
@@ -31,16 +31,16 @@ def story(lab, control):
     def deposit(name, patience=15):
         return _shop.attempt(client, name, lambda tx: tx.call("credit", {"key": name, "n": 1}) and None, patience)
 
-    def apply(change):
+    def apply(change, refusal=None):
         (lab.dir / "next.toml").write_text(change(lab.cli("config")[1]))
         applied, told = lab.cli("config", "apply", lab.dir / "next.toml")
-        assert applied, told
+        assert applied or refusal and refusal in told, told
 
     assert deposit("ann") == "committed"
     subprocess.run([database_lab.PGBIN / "pg_dump", "-Fc", "-f", lab.dir / "dump", db.url()], check=True)
     assert deposit("bob") == "committed"
     apply(lambda text: text.replace('service = "a"', 'service = "ledger"').replace("[services.a]", "[services.ledger]"))
-    apply(lambda text: text + SECOND.format(name="reports" if control else "analytics"))
+    apply(lambda text: text + SECOND.format(name="reports" if control else "analytics"), "names the database of")
 
     subprocess.run([database_lab.PGBIN / "pg_restore", "--clean", "-1", "-d", db.url(), lab.dir / "dump"], check=True)
     database_lab.until(lambda: _shop.parked(lab), 3)

@@ -38,11 +38,13 @@ nodes = Nodes(f'''
     url = "{url}"
     oauth = {{ url = "{url}/token", client_id = "shop", client_secret = "${{CRM_SECRET}}" }}
     dedupe = "key"
+    key_lifetime = "24h"
     done.body.success = true
     [tools.add_lead]
     service = "crm"
     resources = []
     never_refuses = true
+    schema.additionalProperties = true
     request.path = "/leads"
 ''')
 client, sent, began = sluice.Client(nodes.address), 0, time.time()

@@ -91,6 +91,7 @@ def shop(url):
 [services.s]
 url = "{url}"
 dedupe = "key"
+key_lifetime = "24h"
 done = "2xx"
 [tools.charge]
 service = "s"
@@ -102,6 +103,7 @@ undo = {{ path = "/refund", body.id = "{{@result.id}}" }}
 [tools.mail]
 service = "s"
 never_refuses = true
+schema.additionalProperties = true
 resources = []
 request.path = "/mail"
 [records.notes]

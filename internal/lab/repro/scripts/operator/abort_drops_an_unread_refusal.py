@@ -49,6 +49,7 @@ undo.path = "/void"
 [tools.book]
 service = "s"
 may_refuse = true
+schema.additionalProperties = true
 resources = []
 request.path = "/book"
 """
@@ -58,7 +59,8 @@ def story():
     s = Stub()
     s.rule = lambda path, body: (422, {"why": "no truck"}) if path == "/book" else None
     c = Cluster(
-        f'[services.s]\nurl="{s.url}"\ndedupe="key"\ndone="2xx"\nrefused={{status=[422],has=["why"]}}\n' + TOOLS
+        f'[services.s]\nurl="{s.url}"\ndedupe="key"\nkey_lifetime="24h"\ndone="2xx"\nrefused={{status=[422],has=["why"]}}\n'
+        + TOOLS
     )
     c.worker("w", WORKER)
     until("the submission", lambda: "http_error" not in c.post("Submit", workflow="ship", name="ship", input={}))

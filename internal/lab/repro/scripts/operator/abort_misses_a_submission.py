@@ -24,6 +24,7 @@ TOOLS = """
 [tools.book]
 service = "s"
 never_refuses = true
+schema.additionalProperties = true
 resources = []
 request.path = "/book"
 """
@@ -31,7 +32,7 @@ request.path = "/book"
 
 def story():
     s = Stub()
-    c = Cluster(f'[services.s]\nurl="{s.url}"\ndedupe="key"\ndone="2xx"\n' + TOOLS)
+    c = Cluster(f'[services.s]\nurl="{s.url}"\ndedupe="key"\nkey_lifetime="24h"\ndone="2xx"\n' + TOOLS)
     c.worker("w", WORKER, f"{TMP}/go")
     until("the submission", lambda: "http_error" not in c.post("Submit", workflow="running", name="ship", input={}))
     c.post("Submit", workflow="asleep", name="ship", input={}, after="SIGNAL")

@@ -35,10 +35,12 @@ id_memory = "5s"
 [services.email]
 url = "{s.url}"
 dedupe = "key"
+key_lifetime = "24h"
 done = "2xx"
 [tools.mail]
 service = "email"
 may_refuse = true
+schema.additionalProperties = true
 resources = []
 request.path = "/mail"
 ''')

@@ -37,7 +37,7 @@ with app:
 def story():
     s = Stub()
     c = Cluster(
-        f'[services.s]\nurl="{s.url}"\ndedupe="key"\ndone="2xx"\n[tools.bill]\nservice="s"\nnever_refuses=true\nresources=[]\nrequest.path="/bill"\n'
+        f'[services.s]\nurl="{s.url}"\ndedupe="key"\nkey_lifetime="24h"\ndone="2xx"\n[tools.bill]\nservice="s"\nnever_refuses=true\nschema.additionalProperties=true\nresources=[]\nrequest.path="/bill"\n'
     )
     w = c.worker("w", WORKER)
 

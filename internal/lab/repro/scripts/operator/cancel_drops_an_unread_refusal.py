@@ -44,6 +44,7 @@ undo.path = "/refund"
 [tools.book]
 service = "s"
 may_refuse = true
+schema.additionalProperties = true
 resources = []
 request.path = "/book"
 """
@@ -53,7 +54,8 @@ def story():
     s, answers = Stub(), threading.Event()
     s.rule = lambda path, body: (422, {"why": "no truck"}) if path == "/book" and answers.wait() else None
     c = Cluster(
-        f'[services.s]\nurl="{s.url}"\ndedupe="key"\ndone="2xx"\nrefused={{status=[422],has=["why"]}}\n' + TOOLS
+        f'[services.s]\nurl="{s.url}"\ndedupe="key"\nkey_lifetime="24h"\ndone="2xx"\nrefused={{status=[422],has=["why"]}}\n'
+        + TOOLS
     )
     assert c.worker("stages", WORKER, "stages").wait(30) == 0, log_of("stages")
     c.worker("orders", WORKER, "orders")

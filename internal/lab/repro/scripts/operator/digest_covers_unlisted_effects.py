@@ -27,6 +27,7 @@ timeout = "1s"
 [tools.mail]
 service = "email"
 never_refuses = true
+schema.additionalProperties = true
 resources = []
 request.path = "/mail"
 ''')

@@ -26,8 +26,8 @@ with app:
 def story():
     s = Stub()
     config = (
-        f'[services.s]\nurl="{s.url}"\ndedupe="key"\ndone="2xx"\n'
-        '[tools.bill]\nservice="s"\nnever_refuses=true\nresources=[]\nrequest.path="/bill"\n'
+        f'[services.s]\nurl="{s.url}"\ndedupe="key"\nkey_lifetime="24h"\ndone="2xx"\n'
+        '[tools.bill]\nservice="s"\nnever_refuses=true\nschema.additionalProperties=true\nresources=[]\nrequest.path="/bill"\n'
     )
     c = Cluster(config)
     w = c.worker("w", WORKER)

@@ -39,7 +39,7 @@ def story():
     s.rule = lambda path, body: time.sleep(22) if path == "/reserve" else None
     c = Cluster(
         "".join(
-            f'[services.{service}]\nurl="{s.url}"\ndedupe="{dedupe}"\ndone="2xx"\ntimeout="25s"\n'
+            f'[services.{service}]\nurl="{s.url}"\ndedupe="{dedupe}"\nkey_lifetime="24h"\ndone="2xx"\ntimeout="25s"\n'
             f'[tools.{tool}]\nservice="{service}"\ntier="reversible"\nundo_leaves_trace=false\nresources=[]\n'
             f'request.path="/{tool}"\nundo.path="/undo-{tool}"\n'
             for service, dedupe, tool in (("cards", "key", "charge"), ("depot", "none", "reserve"))

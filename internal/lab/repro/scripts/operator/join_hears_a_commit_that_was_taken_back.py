@@ -45,6 +45,7 @@ def story():
 [services.s]
 url = "{s.url}"
 dedupe = "key"
+key_lifetime = "24h"
 done = "2xx"
 [tools.charge]
 service = "s"
@@ -56,6 +57,7 @@ undo = {{ path = "/refund", body.id = "{{@result.id}}" }}
 [tools.mail]
 service = "s"
 never_refuses = true
+schema.additionalProperties = true
 resources = []
 request.path = "/mail"
 ''')

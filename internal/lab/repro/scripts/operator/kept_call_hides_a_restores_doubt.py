@@ -47,6 +47,7 @@ undo.path = "/refund"
 [tools.mail]
 service = "s"
 never_refuses = true
+schema.additionalProperties = true
 resources = []
 request.path = "/mail"
 """
@@ -54,7 +55,7 @@ request.path = "/mail"
 
 def story():
     s = Stub()
-    c = Cluster(f'[services.s]\nurl="{s.url}"\ndedupe="key"\ndone="2xx"\ntimeout="1s"\n' + TOOLS)
+    c = Cluster(f'[services.s]\nurl="{s.url}"\ndedupe="key"\nkey_lifetime="24h"\ndone="2xx"\ntimeout="1s"\n' + TOOLS)
     w = c.worker("w", WORKER)
     until("the submission", lambda: "http_error" not in c.post("Submit", workflow="nightly", name="nightly", input={}))
     until("the charge", lambda: s.at("/charge"))

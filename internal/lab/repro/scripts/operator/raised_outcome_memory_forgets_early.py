@@ -15,8 +15,8 @@ def story():
 
     def text(memory):
         return (
-            f'[runtime]\ntimeout="5s"\nmax_timeout="5s"\noutcome_memory="{memory}"\n[services.s]\nurl="{s.url}"\ndedupe="key"\ndone="2xx"\n'
-            '[tools.pay]\nservice="s"\nnever_refuses=true\nresources=[]\nrequest.path="/pay"\n'
+            f'[runtime]\ntimeout="5s"\nmax_timeout="5s"\noutcome_memory="{memory}"\n[services.s]\nurl="{s.url}"\ndedupe="key"\nkey_lifetime="24h"\ndone="2xx"\n'
+            '[tools.pay]\nservice="s"\nnever_refuses=true\nschema.additionalProperties=true\nresources=[]\nrequest.path="/pay"\n'
         )
 
     c = Cluster(text("12s"))

@@ -82,6 +82,7 @@ def story():
 [services.cards]
 url = "{s.url}"
 dedupe = "key"
+key_lifetime = "24h"
 done = "2xx"
 [tools.charge]
 service = "cards"

@@ -28,7 +28,7 @@ def story():
     s, busy = Stub(), [True]
     s.rule = lambda path, body: (429, {}) if busy else None
     c = Cluster(
-        f'[services.s]\nurl="{s.url}"\ndedupe="key"\ndone="2xx"\n[tools.mail]\nservice="s"\nnever_refuses=true\nresources=[]\nrequest.path="/mail"\n'
+        f'[services.s]\nurl="{s.url}"\ndedupe="key"\nkey_lifetime="24h"\ndone="2xx"\n[tools.mail]\nservice="s"\nnever_refuses=true\nschema.additionalProperties=true\nresources=[]\nrequest.path="/mail"\n'
     )
     w = c.worker("w", WORKER)
     until(

@@ -13,7 +13,7 @@ def story():
     s.rule = lambda path, body: (depot[0], {}) if path == "/release" else None
     c = Cluster(
         "".join(
-            f'[services.{service}]\nurl="{s.url}"\ndedupe="key"\ndone="2xx"\ntimeout="1s"\n'
+            f'[services.{service}]\nurl="{s.url}"\ndedupe="key"\nkey_lifetime="24h"\ndone="2xx"\ntimeout="1s"\n'
             f'[tools.{tool}]\nservice="{service}"\ntier="reversible"\nundo_leaves_trace=false\nresources=[]\n'
             f'request.path="/{tool}"\nundo.path="/{undo}"\n'
             for service, tool, undo in (("cards", "charge", "refund"), ("depot", "reserve", "release"))

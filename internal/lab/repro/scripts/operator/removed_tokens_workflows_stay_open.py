@@ -21,8 +21,8 @@ def story():
     without = open(f"{TMP}/tokens.toml").read()
     agent = token("agent", "worker", "--tools", "*")
     c = Cluster(
-        f'[services.s]\nurl="{s.url}"\ndedupe="key"\ndone="2xx"\n'
-        '[tools.pay]\napproval="1h"\nservice="s"\nnever_refuses=true\nresources=[]\nrequest.path="/pay"\n'
+        f'[services.s]\nurl="{s.url}"\ndedupe="key"\nkey_lifetime="24h"\ndone="2xx"\n'
+        '[tools.pay]\napproval="1h"\nservice="s"\nnever_refuses=true\nschema.additionalProperties=true\nresources=[]\nrequest.path="/pay"\n'
         '[tools.charge]\nservice="s"\ntier="reversible"\nundo_leaves_trace=false\nresources=[]\nrequest.path="/charge"\nundo.path="/refund"\n',
         flags=["--tokens", f"{TMP}/tokens.toml"],
         env={"SLUICE_TOKEN": ops},

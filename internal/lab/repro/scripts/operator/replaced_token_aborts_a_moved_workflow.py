@@ -28,8 +28,8 @@ def story():
     old = token("agent", "worker", "--tools", "*")
     entry = tokens().removeprefix(without)
     c = Cluster(
-        f'[services.s]\nurl="{s.url}"\ndedupe="key"\ndone="2xx"\n'
-        '[tools.mail]\nservice="s"\nnever_refuses=true\nresources=[]\nrequest.path="/mail"\n'
+        f'[services.s]\nurl="{s.url}"\ndedupe="key"\nkey_lifetime="24h"\ndone="2xx"\n'
+        '[tools.mail]\nservice="s"\nnever_refuses=true\nschema.additionalProperties=true\nresources=[]\nrequest.path="/mail"\n'
         '[tools.charge]\nservice="s"\ntier="reversible"\nundo_leaves_trace=false\nresources=[]\n'
         'request.path="/charge"\nundo.path="/refund"\n',
         flags=["--tokens", f"{TMP}/tokens.toml"],

@@ -42,7 +42,7 @@ def story():
         {"busy": (429, {}), "full": (422, {"error": "no room"}), "open": None}[carrier[0]] if path == "/book" else None
     )
     text = "".join(
-        f'[services.{n}]\nurl="{s.url}"\ndedupe="key"\ndone="2xx"\ntimeout="1s"\n'
+        f'[services.{n}]\nurl="{s.url}"\ndedupe="key"\nkey_lifetime="24h"\ndone="2xx"\ntimeout="1s"\n'
         for n in ("carrier", "email", "cards")
     )
     for tool, service, refusal in (
@@ -50,7 +50,7 @@ def story():
         ("mail", "email", "never_refuses"),
         ("refund", "cards", "never_refuses"),
     ):
-        text += f'[tools.{tool}]\nservice="{service}"\n{refusal}=true\nresources=[]\nrequest.path="/{tool}"\n'
+        text += f'[tools.{tool}]\nservice="{service}"\n{refusal}=true\nschema.additionalProperties=true\nresources=[]\nrequest.path="/{tool}"\n'
     c = Cluster(text)
     w = c.worker("w", WORKER)
     until(

@@ -21,6 +21,7 @@ def story():
 [services.cards]
 url = "{s.url}"
 dedupe = "key"
+key_lifetime = "24h"
 done = "2xx"
 timeout = "3s"
 [tools.authorize]
@@ -34,11 +35,13 @@ undo = {{ path = "/void", body.id = "{{@result.id}}" }}
 [tools.capture]
 service = "cards"
 hold = "authorize"
+schema.additionalProperties = true
 resources = ["card/{{card}}"]
 request = {{ path = "/capture", body = {{ card = "{{card}}", authorization = "{{@hold.id}}" }} }}
 [tools.receipt]
 service = "cards"
 never_refuses = true
+schema.additionalProperties = true
 resources = []
 request.path = "/receipt"
 ''')

@@ -13,10 +13,10 @@ def story():
     s, answers = Stub(), {"/capture": (429, {})}
     s.rule = lambda path, body: answers.get(path)
     c = Cluster(
-        f'[services.cards]\nurl="{s.url}"\ndedupe="key"\ndone="2xx"\ntimeout="1s"\n'
+        f'[services.cards]\nurl="{s.url}"\ndedupe="key"\nkey_lifetime="24h"\ndone="2xx"\ntimeout="1s"\n'
         '[tools.authorize]\nservice="cards"\ntier="reversible"\nundo_leaves_trace=false\nlifetime="16s"\n'
         'late_undo="send"\nrequest.path="/authorize"\nundo.path="/void"\n'
-        '[tools.capture]\nservice="cards"\nhold="authorize"\nresources=["card/{card}"]\nrequest.path="/capture"\n'
+        '[tools.capture]\nservice="cards"\nhold="authorize"\nschema.additionalProperties=true\nresources=["card/{card}"]\nrequest.path="/capture"\n'
     )
     commit(c, "w", ("capture", {"card": "ada"}))
     answers["/authorize"] = 422, {}

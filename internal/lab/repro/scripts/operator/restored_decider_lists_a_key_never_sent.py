@@ -16,7 +16,7 @@ def story():
     s, backed_up = Stub(), threading.Event()
     s.rule = lambda path, body: backed_up.wait() and None
     c = Cluster(
-        f'[services.carrier]\nurl="{s.url}"\ndedupe="key"\nremembers_refusals=true\nrefused={{status=[422],has=["error"]}}\ndone="2xx"\ntimeout="3s"\n'
+        f'[services.carrier]\nurl="{s.url}"\ndedupe="key"\nkey_lifetime="24h"\nremembers_refusals=true\nrefused={{status=[422],has=["error"]}}\ndone="2xx"\ntimeout="3s"\n'
         f'[tools.book]\nservice="carrier"\n{"never_refuses" if CONTROL else "decides"}=true\nresources=["order/{{order}}"]\nrequest.path="/book"\n'
     )
     first = threading.Thread(target=commit, args=(c, "w", ("book", {"order": 1})))

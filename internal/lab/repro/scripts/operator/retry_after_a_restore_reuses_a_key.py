@@ -22,8 +22,8 @@ def story():
 
     s.rule = rule
     c = Cluster(
-        f'[services.bank]\nurl="{s.url}"\ndedupe="key"\nremembers_refusals=true\ndone="2xx"\ntimeout="1s"\n'
-        '[tools.pay]\nservice="bank"\nmay_refuse=true\nresources=[]\nrequest.path="/pay"\n'
+        f'[services.bank]\nurl="{s.url}"\ndedupe="key"\nkey_lifetime="24h"\nremembers_refusals=true\ndone="2xx"\ntimeout="1s"\n'
+        '[tools.pay]\nservice="bank"\nmay_refuse=true\nschema.additionalProperties=true\nresources=[]\nrequest.path="/pay"\n'
     )
     commit(c, "w", ("pay", {"to": "ada"}))
     first = until("it is parked", lambda: parked(c))[0]

@@ -17,9 +17,9 @@ def story():
     s, answers = Stub(), {"/book": None if CONTROL else (429, {}), "/pay": (429, {})}
     s.rule = lambda path, body: answers.get(path)
     c = Cluster(
-        f'[services.carrier]\nurl="{s.url}"\ndedupe="key"\ndone="2xx"\ntimeout="1s"\n'
+        f'[services.carrier]\nurl="{s.url}"\ndedupe="key"\nkey_lifetime="24h"\ndone="2xx"\ntimeout="1s"\n'
         + "".join(
-            f'[tools.{t}]\nservice="carrier"\nmay_refuse=true\nresources=[]\nrequest.path="/{t}"\n'
+            f'[tools.{t}]\nservice="carrier"\nmay_refuse=true\nschema.additionalProperties=true\nresources=[]\nrequest.path="/{t}"\n'
             for t in ("book", "pay")
         )
     )

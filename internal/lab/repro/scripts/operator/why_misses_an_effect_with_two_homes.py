@@ -32,10 +32,12 @@ value = "value"
 [services.email]
 url = "{s.url}"
 dedupe = "key"
+key_lifetime = "24h"
 done = "2xx"
 [tools.mail]
 service = "email"
 never_refuses = true
+schema.additionalProperties = true
 resources = []
 request.path = "/mail"
 ''')

@@ -3,8 +3,8 @@
 SERVICES = """
 [services]
 a = { driver = "postgres", url = "${PG_A}" }
-carrier = { url = "${STUBS}/venue", done.has = ["id"], refused = { status = [422], has = ["why"] }, dedupe = "key", remembers_refusals = true, timeout = "30s" }
-post = { url = "${STUBS}/post", done.has = ["id"], dedupe = "key" }
+carrier = { url = "${STUBS}/venue", done.has = ["id"], refused = { status = [422], has = ["why"] }, dedupe = "key", key_lifetime = "24h", remembers_refusals = true, timeout = "30s" }
+post = { url = "${STUBS}/post", done.has = ["id"], dedupe = "key", key_lifetime = "24h" }
 
 [tools.book]
 service = "carrier"
@@ -15,6 +15,7 @@ request.path = "/pay"
 [tools.mail]
 service = "post"
 never_refuses = true
+schema.additionalProperties = true
 resources = []
 request.path = "/mail"
 """

@@ -9,6 +9,7 @@ CONFIG = """
 [tools.confirm]
 service = "post"
 never_refuses = true
+schema.additionalProperties = true
 resources = ["order/{id}"]
 request.path = "/mail"
 

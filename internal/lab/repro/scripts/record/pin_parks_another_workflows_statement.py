@@ -19,6 +19,7 @@ campaigns = {}
 service = "a"
 tier = "irreversible"
 never_refuses = true
+schema.additionalProperties = true
 resources = ["coupons/{id}"]
 request = { sql = "DELETE FROM coupons WHERE id = $1", params = ["{id}"] }
 """ + _shop.record_tools("orders", "campaigns")

@@ -17,7 +17,7 @@ def test(rig):
     pg, out = Postgres(rig), threading.Event()
     carrier = Carrier(rig, before=lambda body: body["order"][0] == "a" and (out.set() or time.sleep(8)))
     config = f"""
-services.carrier = {{ url = "{carrier.url}", dedupe = "key", remembers_refusals = true, timeout = "20s", done.has = ["tracking"], refused = {{ status = [422], has = ["error"] }} }}
+services.carrier = {{ url = "{carrier.url}", dedupe = "key", key_lifetime = "24h", remembers_refusals = true, timeout = "20s", done.has = ["tracking"], refused = {{ status = [422], has = ["error"] }} }}
 tools.book = {{ service = "carrier", decides = true, resources = ["booking/{{order}}"], request.path = "/shipments" }}
 """
     for db, table in ("inventory", "stock"), ("ledger", "accounts"):

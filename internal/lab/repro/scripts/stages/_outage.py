@@ -8,6 +8,7 @@ CONFIGURATION = """
 url = "http://ADDRESS"
 done = "2xx"
 dedupe = "key"
+key_lifetime = "24h"
 
 [tools.charge]
 service = "payments"

@@ -13,11 +13,11 @@ CONFIGURATION = '[runtime]\ntimeout = "10s"\nmax_timeout = "10s"\noutcome_memory
 WORKER = """
 app = sluice.App()
 
-@app.irreversible(never_refuses=True, dedupe="key", resources=[])
+@app.irreversible(never_refuses=True, dedupe="key", key_lifetime=86400, resources=[])
 def money(what: str) -> None:
     note(what=what, key=sluice.idempotency_key())
 
-@app.irreversible(never_refuses=True, dedupe="key", resources=[], approval=3600)
+@app.irreversible(never_refuses=True, dedupe="key", key_lifetime=86400, resources=[], approval=3600)
 def upgrade() -> None:
     pass
 

@@ -11,7 +11,7 @@ CONFIGURATION = '[runtime]\ntimeout = "5s"\nmax_timeout = "5s"\noutcome_memory =
 WORKER = """
 app = sluice.App()
 
-@app.irreversible(never_refuses=True, dedupe="key", resources=[])
+@app.irreversible(never_refuses=True, dedupe="key", key_lifetime=86400, resources=[])
 def pay(invoice: int) -> None:
     note(key=sluice.idempotency_key())
 

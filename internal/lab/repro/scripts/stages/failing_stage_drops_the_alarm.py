@@ -12,7 +12,7 @@ from _rig import main
 WORKER = """
 app = sluice.App()
 
-@app.irreversible(may_refuse=True, dedupe="key", resources=[])
+@app.irreversible(may_refuse=True, dedupe="key", key_lifetime=86400, resources=[])
 def book(order: str) -> str:
     raise sluice.Refused("too heavy")
 

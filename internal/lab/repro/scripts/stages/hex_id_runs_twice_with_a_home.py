@@ -13,7 +13,7 @@ CONFIGURATION = '[runtime]\ntimeout = "10s"\nmax_timeout = "10s"\noutcome_memory
 WORKER = """
 app = sluice.App()
 
-@app.irreversible(never_refuses=True, dedupe="key", resources=[])
+@app.irreversible(never_refuses=True, dedupe="key", key_lifetime=86400, resources=[])
 def pay(customer: str) -> None:
     note(paid=customer, key=sluice.idempotency_key())
 

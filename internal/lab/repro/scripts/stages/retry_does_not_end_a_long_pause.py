@@ -21,6 +21,7 @@ retry_timeout = "2s"
 [tools.rate]
 service = "rates"
 tier = "read"
+resources = []
 request.path = "/rate"
 """
 WORKER = """

@@ -19,7 +19,7 @@ class Load(pydantic.BaseModel):
         assert tons < (4 if release == "bad" else 40)
         return tons
 
-@app.irreversible(never_refuses=True, dedupe="key", resources=[])
+@app.irreversible(never_refuses=True, dedupe="key", key_lifetime=86400, resources=[])
 def book(load: Load) -> str:
     if release == "first":
         note(busy=True)

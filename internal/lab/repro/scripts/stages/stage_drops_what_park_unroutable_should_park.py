@@ -14,10 +14,12 @@ CONFIGURATION = """
 url = "http://ADDRESS"
 done = "2xx"
 dedupe = "key"
+key_lifetime = "24h"
 
 [tools.book]
 service = "carrier"
 never_refuses = true
+schema.additionalProperties = true
 resources = []
 request.path = "/old"
 """

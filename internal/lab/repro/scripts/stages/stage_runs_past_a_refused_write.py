@@ -15,6 +15,7 @@ url = "http://ADDRESS"
 may_refuse = true
 done = "2xx"
 dedupe = "key"
+key_lifetime = "24h"
 
 [records.orders]
 service = "store"
@@ -31,6 +32,7 @@ value = "value"
 service = "store"
 tier = "bufferable"
 may_refuse = true
+schema.additionalProperties = true
 resources = []
 request.path = "/orders"
 """

@@ -12,7 +12,7 @@ WORKER = """
 from datetime import UTC, datetime, timedelta
 app = sluice.App()
 
-@app.irreversible(never_refuses=True, dedupe="key", resources=[], approval=3600)
+@app.irreversible(never_refuses=True, dedupe="key", key_lifetime=86400, resources=[], approval=3600)
 def pay() -> None:
     pass
 

@@ -2,12 +2,12 @@
 
 CONFIG = """
 [services]
-arena = { url = "${STUBS}/arena", @RATE@ done = { has = ["id"] }, refused = { status = [422], has = ["why"] }, timeout = "1s", clock_error = "100ms", dedupe = "key", remembers_refusals = true }
-mail = { url = "${STUBS}/post", dedupe = "key", done = { has = ["id"] } }
+arena = { url = "${STUBS}/arena", @RATE@ done = { has = ["id"] }, refused = { status = [422], has = ["why"] }, timeout = "1s", clock_error = "100ms", dedupe = "key", key_lifetime = "24h", remembers_refusals = true }
+mail = { url = "${STUBS}/post", dedupe = "key", key_lifetime = "24h", done = { has = ["id"] } }
 [tools]
 hold = { service = "arena", tier = "reversible", undo_leaves_trace = false, lifetime = "@LIFE@s", late_undo = "send", request = { path = "/ehold" }, undo = { path = "/undo", body = { id = "{@result.id}" } } }
-buy = { service = "arena", resources = ["seat/{key}"], hold = "hold", request = { path = "/ebook", body = { key = "{key}", hold = "{@hold.id}" } } }
-mail = { service = "mail", never_refuses = true, resources = [], request = { path = "/mail" } }
+buy = { service = "arena", resources = ["seat/{key}"], hold = "hold", schema.additionalProperties = true, request = { path = "/ebook", body = { key = "{key}", hold = "{@hold.id}" } } }
+mail = { service = "mail", never_refuses = true, schema.additionalProperties = true, resources = [], request = { path = "/mail" } }
 """
 
 

@@ -6,9 +6,9 @@ import database_lab
 
 CONFIG = """
 [services]
-audit = { url = "${STUBS}/audit", dedupe = "key", done = { has = ["id"] }, rate = 1 }
+audit = { url = "${STUBS}/audit", dedupe = "key", key_lifetime = "24h", done = { has = ["id"] }, rate = 1 }
 [tools]
-log = { service = "audit", never_refuses = true, resources = ["order/{key}"], commutes_with = ["log"], request = { path = "/log" } }
+log = { service = "audit", never_refuses = true, schema.additionalProperties = true, resources = ["order/{key}"], commutes_with = ["log"], request = { path = "/log" } }
 """
 
 
@@ -21,7 +21,9 @@ def story(lab, control):
             app.run(lambda tx: tx.call("log", {"key": f"o{i}"}) and None)
     new = sluice.App([lab.addr("g1")])
 
-    @new.irreversible(never_refuses=True, dedupe="key", resources=["other/{key}" if control else "order/{key}"])
+    @new.irreversible(
+        never_refuses=True, dedupe="key", key_lifetime=86400, resources=["other/{key}" if control else "order/{key}"]
+    )
     def ship(key: str) -> None:
         pass
 

@@ -10,13 +10,13 @@ import database_lab
 
 CONFIG = """
 [services]
-bank = { url = "${STUBS}/bank", rate = { per_second = 5, key = "{account}" }, done = { has = ["id"] }, refused = { status = [402], has = ["why"] }, dedupe = "key", remembers_refusals = true }
+bank = { url = "${STUBS}/bank", rate = { per_second = 5, key = "{account}" }, done = { has = ["id"] }, refused = { status = [402], has = ["why"] }, dedupe = "key", key_lifetime = "24h", remembers_refusals = true }
 [records]
 account = { service = "bank", account = true, load = { path = "/load/{@record}" } }
 [tools]
 balance = { records = "account", op = "get", key = "{account}", schema.properties.account.type = "string" }
 debit = { records = "account", op = "add", key = "{account}", schema.properties.account.type = "string", amount = 1, fee = 0, negate = true, min = 0, undo_leaves_trace = false, request = { path = "/debit", body = { key = "{@record}", amount = "{@amount}" } }, undo = { path = "/undo", body = { id = "{@result.id}" } } }
-statement = { service = "bank", tier = "read", schema.properties.account.type = "string", request = { path = "/tally/{account}", done = { has = ["n"] } } }
+statement = { service = "bank", tier = "read", resources = [], schema.properties.account.type = "string", request = { path = "/tally/{account}", done = { has = ["n"] } } }
 """
 
 

@@ -10,16 +10,18 @@ import _venue
 import database_lab
 
 MORE = """
-note = { service = "crm", tier = "bufferable", may_refuse = true, resources = ["customer/{key}"], request = { path = "/note" } }
+note = { service = "crm", tier = "bufferable", may_refuse = true, schema.additionalProperties = true, resources = ["customer/{key}"], request = { path = "/note" } }
 charge = { service = "card", tier = "reversible", undo_leaves_trace = false, resources = ["card/{key}"], request = { path = "/charge" }, undo = { path = "/undo", body = { id = "{@result.id}" } } }
-greet = { service = "mail", never_refuses = true, resources = ["customer/{key}"], request = { path = "/greet" } }
+greet = { service = "mail", never_refuses = true, schema.additionalProperties = true, resources = ["customer/{key}"], request = { path = "/greet" } }
 [services.crm]
 url = "${STUBS}/crm"
 dedupe = "key"
+key_lifetime = "24h"
 done.has = ["id"]
 [services.card]
 url = "${STUBS}/card"
 dedupe = "key"
+key_lifetime = "24h"
 done.has = ["id"]
 """
 

@@ -11,14 +11,14 @@ import database_lab
 
 CONFIG = """
 [services]
-carrier = { url = "http://@CARRIER@", dedupe = "key", done = { has = ["id"] } }
+carrier = { url = "http://@CARRIER@", dedupe = "key", key_lifetime = "24h", done = { has = ["id"] } }
 [records]
 customers = {}
 [tools]
 get = { records = "customers", op = "get", key = "{key}" }
 put = { records = "customers", op = "put", key = "{key}", value = "value" }
 track = { service = "carrier", tier = "read", resources = ["shipment/{id}"], request = { path = "/{id}", done = { has = ["state"] } } }
-replace = { service = "carrier", never_refuses = true, resources = ["shipment/{old}", "shipment/{new}"], request = { path = "/{old}/{new}" } }
+replace = { service = "carrier", never_refuses = true, schema.additionalProperties = true, resources = ["shipment/{old}", "shipment/{new}"], request = { path = "/{old}/{new}" } }
 """
 
 

@@ -37,7 +37,7 @@ Seconds = float | timedelta
 
 
 class ReadOptions(TypedDict, total=False):
-    """The optional settings of any function."""
+    """The settings of any function. It must have `resources`, which may be empty."""
 
     name: str
     """The tool's name, in place of the function's."""
@@ -56,7 +56,7 @@ class ReadOptions(TypedDict, total=False):
 
 
 class ChangeOptions(ReadOptions, total=False):
-    """The settings of a function that changes something. It must have `dedupe`, and `resources`, which may be empty."""
+    """The settings of a function that changes something. It must have `dedupe`."""
 
     dedupe: Literal["key", "none"]
     """With "key" the function, and its undo, promise to act once for each `idempotency_key()`, however often they run.
@@ -67,7 +67,7 @@ class ChangeOptions(ReadOptions, total=False):
     remembers_refusals: bool
     """A key that has been refused once never takes effect. Otherwise a refusal after an unanswered run is in doubt."""
     key_lifetime: Seconds
-    """How long a key is remembered; a day by default."""
+    """How long a key is remembered. `dedupe="key"` needs it, since a call that is repeated later takes effect twice."""
     approval: Seconds
     """A workflow that calls it commits only after a person's yes, which may take this long."""
 
@@ -111,17 +111,15 @@ class Functions(BaseApp):
     The decorated function itself takes no `tx`, and is the result's `__wrapped__`.
     """
 
-    @overload
-    def read(self, function: Callable[P, Coroutine[Any, Any, T]], /) -> Function[P, T]: ...
-    @overload
-    def read(self, function: Callable[P, T], /) -> Function[P, T]: ...
-    @overload
-    def read(self, /, **options: Unpack[ReadOptions]) -> Decorator: ...
-    def read(self, function: Callable[..., Any] | None = None, /, **options: Unpack[ReadOptions]) -> Any:
+    def read(self, function: None = None, /, **options: Unpack[ReadOptions]) -> Decorator:
         """Makes a tool of a function that changes nothing. It runs at once, and may run again."""
         _check(options, ReadOptions)
-        decorate = functools.partial(self._add, "read", None, cast(ChangeOptions, options))
-        return decorate(function) if function else decorate
+        if function is not None or options.get("resources") is None:
+            raise TypeError(
+                "a read must say what it reads, or a workflow could commit on an answer that another has made stale: "
+                'use @app.read(resources=["order/{id}"]), or resources=[] if no workflow changes its answer'
+            )
+        return functools.partial(self._add, "read", None, cast(ChangeOptions, options))
 
     def reversible(self, *, undo: Callable[..., Any], **options: Unpack[ReversibleOptions]) -> Decorator:
         """Makes a tool of a function that runs at once, and is undone unless its workflow commits.

@@ -1,0 +1,76 @@
+package catalog
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func withoutPostgresSettings(t *testing.T) {
+	for _, name := range []string{"PGHOST", "PGPORT", "PGDATABASE", "PGPASSWORD", "PGSSLMODE", "PGSERVICE"} {
+		t.Setenv(name, "")
+	}
+	t.Setenv("PGPASSFILE", t.TempDir()+"/none")
+}
+
+func TestTwoServicesCannotHaveOneDatabase(t *testing.T) {
+	withoutPostgresSettings(t)
+	for urls, isShared := range map[string]bool{
+		"a/shop a/shop": true, "ann@a/shop bob@A:5432/shop?connect_timeout=3": true, "a,b/shop b/shop": true,
+		"localhost/shop 127.0.0.1/shop": true, "shop@a a/?dbname=shop": true,
+		"a/shop a/bank": false, "a/shop b/shop": false, "a/shop a:5433/shop": false,
+	} {
+		first, second, _ := strings.Cut(urls, " ")
+		const service = "driver = 'postgres'\nurl = 'postgres://%s'\n"
+		err := parseStated(t, fmt.Sprintf(service, first), "[services.t]\n"+fmt.Sprintf(service, second)).CheckStated("f")
+		if (err != nil) != isShared || isShared && !strings.HasPrefix(err.Error(), "f: services.t.url: names the database of services.s") {
+			t.Errorf("%s: %v", urls, err)
+		}
+	}
+}
+
+func TestCredentialsLeaveTheMachineOnlyForAVerifiedServer(t *testing.T) {
+	withoutPostgresSettings(t)
+	t.Setenv("WORD", "hunter2")
+	const sql, header = "driver = 'postgres'\nurl = 'postgres://", "\nheaders.Authorization = 'Bearer ${WORD}'"
+	const oauth = "\noauth = { client_id = 'a', client_secret = '${WORD}', url = "
+	for service, isExposed := range map[string]bool{
+		"url = 'http://s'":                            false,
+		"url = 'http://s'\nheaders.Accept = 'a'":      false,
+		"url = 'https://s'" + header:                  false,
+		"url = 'http://localhost:1'" + header:         false,
+		"url = 'http://[::1]:1'" + header:             false,
+		"url = 'http://s'" + header:                   true,
+		"url = 'http://localhost.example'" + header:   true,
+		"driver = 'mcp'\nurl = 'http://s'" + header:   true,
+		"url = 'http://s'\nheaders.X-Api-Key = 'k'":   true,
+		"url = 'http://s'\nheaders.X-Who = '${WORD}'": true,
+		"url = 'http://ann:hunter2@s'":                true,
+		"url = 'http://s?token=${WORD}'":              true,
+		"url = 'http://s'\ntoken_file = 'f'":          true,
+		"url = 'https://s'" + oauth + "'https://o' }": false,
+		"url = 'https://s'" + oauth + "'http://o' }":  true,
+		"url = 'http://s'" + oauth + "'https://o' }":  true,
+		sql + "ann@s/db'":                             false,
+		sql + "ann:${WORD}@127.0.0.1/db'":             false,
+		sql + "ann:${WORD}@/db?host=/run/postgresql'": false,
+		sql + "ann:${WORD}@s/db?sslmode=verify-full'": false,
+		sql + "ann:${WORD}@s/db'":                     true,
+		sql + "ann:${WORD}@s/db?sslmode=require'":     true,
+		sql + "ann:${WORD}@s/db?sslmode=verify-ca'":   true,
+		sql + "ann@localhost,s/db?password=${WORD}'":  true,
+	} {
+		c := parseStated(t, service, "")
+		err := c.CheckStated("f")
+		if (err != nil) != isExposed || isExposed && (!strings.Contains(err.Error(), "without verified TLS") || strings.Contains(err.Error(), "hunter2")) {
+			t.Errorf("%s: %v", service, err)
+		}
+		trusting := parseStated(t, service, "trust_network = true")
+		if err := trusting.CheckStated("f"); err != nil {
+			t.Errorf("%s, with trust_network: %v", service, err)
+		}
+		if c.CheckStatedAt("f", 5) != nil || trusting.CheckKnownAt(5) == nil {
+			t.Errorf("%s: level 5 asks for trust_network, or takes it", service)
+		}
+	}
+}

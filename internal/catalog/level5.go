@@ -1,0 +1,27 @@
+package catalog
+
+// serviceKeysOfLevel6 are the keys of a service that level 5 lacks.
+var serviceKeysOfLevel6 = []string{"trust_network"}
+
+// findKeysOfLevel6 lists the keys that level 5 lacks.
+func (c *Catalog) findKeysOfLevel6(file *table) {
+	file.each("services", func(_ string, t *table) {
+		for _, key := range serviceKeysOfLevel6 {
+			if t.has(key) {
+				c.noteKeyOf(6, t.field(key))
+			}
+		}
+	})
+}
+
+// CheckStatedAt is CheckStated for a cluster at a level. At level 5 it asks for nothing that only a key of level 6 could say.
+func (c *Catalog) CheckStatedAt(name string, level uint32) error {
+	if level >= 6 {
+		return c.CheckStated(name)
+	}
+	return reportUnstated(name, c.unstated())
+}
+
+// CheckStatedFunctions is all that level 5 asks of a worker. A function that the cluster has already may stay as silent as it was,
+// so that the workers of the last release run until the upgrade is finished.
+func (m Merge) CheckStatedFunctions() error { return CheckStatedFunctions(m.Functions) }
