@@ -112,6 +112,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [configuration](configuration.md), [cluster-identity](cluster-identity.md), [restore](restore.md) | changing the tools of a running cluster; wrong files, copied disks and lost majorities; restored and rewound histories |
 | [hosted-tools](hosted-tools.md) | a worker's own functions as tools: the worker is a driver |
 | [own-functions-audit](own-functions-audit.md) | what an auditor and a new user found in functions, records and submitted workflows |
+| [observed-tables](observed-tables.md) | PostgreSQL reports what a statement has read, overwritten and searched; writes after a snapshot are judged by table |
 | [unchanged-since-the-snapshot](unchanged-since-the-snapshot.md) | a write in a database is judged by what its snapshot read, and not by its text |
 | [all-that-a-run-is-told](all-that-a-run-is-told.md) | failures that are validated, undos that cannot be told apart, and writes after a snapshot |
 | [declines](declines.md), [failed-reads](failed-reads.md), [undo-traces](undo-traces.md) | three rules in place of asking opaque services again |

@@ -36,8 +36,6 @@ Models that tested e5696c85 saw these, most of them once, and had no time for a 
 
 | where | what is reported |
 | --- | --- |
-| [new-key-fails-after-a-grouped-count](bugs/new-key-fails-after-a-grouped-count.md) | A count by one label is taken for a total even if its parameter is the key. So a put may revive a deleted row that a snapshot has seen only in that way |
-| a reversible insert after a snapshot | Its trigger may restore the snapshot's value by `EXECUTE`, unnoticed |
 | an old primary that has rejoined | If both Sluice and a base backup are restored to before it rejoined, that host is exempt until it answers |
 | a recovery | A read-only commit in a survivor's tail gets no notice if it has only searched where an unconfirmed commit deleted a record |
 | [renamed-field-of-a-step-is-zero](bugs/renamed-field-of-a-step-is-zero.md) | A TypeScript step has no schema for its result, so new code gets the old shape |

@@ -1,5 +1,7 @@
 # A write after a snapshot is judged by values
 
+Validation by values still stands. The rules by cells below have been replaced by [what the server reports](observed-tables.md).
+
 [The first rule](all-that-a-run-is-told.md#writes-after-a-snapshot) tied SQL to records by the names in a statement's text. It [let six lost updates through](bugs/snapshot-guard-has-gaps.md),
 and refused [a fresh read](bugs/snapshot-guard-refuses-a-fresh-read.md) and [another row](bugs/snapshot-guard-refuses-another-row.md) with no rival at all.
 

@@ -33,6 +33,7 @@ type Call struct {
 	OrderingKey string       // the ordering key, or empty
 	// References are the placeholders in Arguments. The gateway checks that they are its workflow's.
 	References []placeholder.Placeholder
+	OfSnapshot bool   // it is a snapshot's read, so its database is to say which tables it has used
 	expected   string // the document that a put must find, or empty
 }
 

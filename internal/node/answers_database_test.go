@@ -165,6 +165,7 @@ set_purse = { service = "db", resources = ["wallet/{id}"], request = { sql = "UP
 set_lines = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE lines SET cents = 110 WHERE wallet = $1", params = ["{id}"] } }
 set_later = { service = "db", tier = "irreversible", may_refuse = true, schema.additionalProperties = true, resources = ["later/{id}"], request = { sql = "UPDATE wallets SET currency = 'EUR' WHERE id = $1", params = ["{id}"] } }
 set_both = { service = "db", resources = ["wallet/{id}", "wallet/{other}"], request = { sql = "UPDATE wallets SET cents = 110 WHERE id IN ($1, $2)", params = ["{id}", "{other}"] } }
+counted = { service = "db", tier = "read", resources = ["wallet/{id}"], request = { sql = "SELECT cents, count(*) FROM wallets WHERE id = $1 GROUP BY cents", params = ["{id}"] } }
 set_joined = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE wallets SET cents = v.cents + 10 FROM (VALUES (100)) v (cents) WHERE id = $1", params = ["{id}"] } }
 store = { service = "db", resources = ["wallet/{id}"], request = { sql = "SELECT store($1)", params = ["{id}"] } }
 close = { service = "db", resources = ["wallet/{id}"], request = { sql = "DELETE FROM wallets WHERE id = $1", params = ["{id}"] } }
@@ -221,6 +222,7 @@ columns = ["name"]
 const walletRow = ",'quote':{'cents':110},'row':{'cents':110,'currency':'EUR','tier':null,'rate':null}}"
 
 // No commit here passes on what its snapshot has covered. With no rival each story commits, unless it uses only records.
+// One that fails after the rival commits once it repeats the snapshot's read, as the error says.
 func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 	db, c := startWithWallets(t, walletStatements)
 	db.Run(t, `CREATE VIEW purses AS SELECT id, cents FROM wallets;
@@ -289,8 +291,8 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 		{"funds", "currency", "set_cents", false},
 		{"nameless", "", "set_cents", false},
 		{"cents", "", "note_and_store", false},
-		{"everyone", "", "note_and_store new", false},
-		{"everyone", "", "open_numbered new", true},
+		{"everyone", "", "note_and_store new", true},
+		{"everyone", "", "open_numbered new", false},
 		{"cents", "", "journal_and_store", false},
 		{"gold", "", "note_and_store", false},
 		{"by_owner", "", "set_cents", false},
@@ -302,44 +304,46 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 		{"everyone", "currency", "close", false},
 		{"everyone", "currency", "store_dynamically", false},
 		{"whole_rows", "currency", "set_cents", false},
-		{"everyone", "cents", "store", true},
-		{"everyone", "purse", "set_purse", true},
-		{"everyone", "cents", "close", true},
-		{"everyone", "cents", "store_dynamically", true},
-		{"everyone", "funds", "set_funds", true},
-		{"everyone", "currency", "set_currency", true},
-		{"whole_rows", "cents", "set_cents", true},
-		{"get_wallet", "", "set_cents eve", true},
-		{"cents", "", "put_wallet eve", true},
+		{"everyone", "cents", "store", false},
+		{"everyone", "purse", "set_purse", false},
+		{"everyone", "cents", "close", false},
+		{"everyone", "cents", "store_dynamically", false},
+		{"everyone", "funds", "set_funds", false},
+		{"everyone", "currency", "set_currency", false},
+		{"whole_rows", "cents", "set_cents", false},
+		{"get_wallet", "", "set_cents eve", false},
+		{"cents", "", "put_wallet eve", false},
 		{"all", "", "set_cents", false},
 		{"owned", "get_owner", "drop_owner", false},
 		{"cents", "", "store_part", false},
-		{"all", "cents", "set_cents", true},
+		{"all", "cents", "set_cents", false},
 		{"everyone", "get_wallet eve", "drop_wallet eve", true},
 		{"glance", "", "rename", true},
 		{"glance", "", "file_report", true},
-		{"cents", "get_wallet", "store", true},
-		{"purse", "get_wallet", "set_purse", true},
-		{"worth", "get_wallet", "set_cents", true},
+		{"cents", "get_wallet", "store", false},
+		{"purse", "get_wallet", "set_purse", false},
+		{"worth", "get_wallet", "set_cents", false},
 		{"cents", "cents", "drop_owner", true},
-		{"everyone", "", "put_wallet new", true},
-		{"cents", "", "put_wallet new", true},
-		{"total", "", "put_wallet new", true},
-		{"cents", "", "set_cents eve", true},
+		{"everyone", "", "put_wallet new", false},
+		{"cents", "", "put_wallet new", false},
+		{"total", "", "put_wallet new", false},
+		{"cents", "", "set_cents eve", false},
 		{"cents", "", "add_cents", true},
 		{"total", "", "set_lines", true},
-		{"total", "cents", "set_cents", true},
-		{"total", "get_wallet", "set_cents", true},
-		{"get_wallet", "", "open_wallet new", true},
+		{"total", "cents", "set_cents", false},
+		{"total", "get_wallet", "set_cents", false},
+		{"get_wallet", "", "open_wallet new", false},
 		{"get_wallet eve", "", "set_cents", true},
 		{"cents eve", "", "put_wallet", true},
 		{"cents", "cents", "set_cents", true},
+		{"everyone", "get_wallet", "put_wallet", true},
+		{"glance", "get_wallet", "put_wallet", true},
 		{"cents", "cents", "put_wallet", true},
 		{"cents", "get_wallet", "put_wallet", true},
-		{"cents", "get_wallet", "set_cents", true},
+		{"cents", "get_wallet", "set_cents", false},
 		{"get_wallet", "get_wallet", "set_cents", true},
-		{"get_wallet", "", "drop_owner eve", true},
-		{"get_wallet", "", "expel eve", true},
+		{"get_wallet", "", "drop_owner eve", false},
+		{"get_wallet", "", "expel eve", false},
 		{"get_wallet", "", "expel", false},
 		{"cents", "", "quote", false},
 		{"everyone", "", "quote", false},
@@ -353,22 +357,26 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 		{"cents", "", "upsert", false},
 		{"cents", "", "store_for_bob eve", false},
 		{"joined", "", "set_cents", false},
-		{"everyone", "cents", "quote", true},
-		{"everyone", "cents", "put_quote", true},
-		{"everyone", "get_wallet", "put_quote", true},
-		{"everyone", "", "tip", true},
-		{"everyone", "", "rebate", true},
-		{"cents", "", "log_now", false},
-		{"everyone", "", "open_wallet new", true},
-		{"cents", "", "quote eve", true},
-		{"get_wallet", "", "put_quote eve", true},
-		{"cents", "", "upsert eve", true},
-		{"cents", "", "store eve", true},
-		{"joined", "", "set_cents eve", true},
+		{"everyone", "cents", "quote", false},
+		{"everyone", "cents", "put_quote", false},
+		{"everyone", "get_wallet", "put_quote", false},
+		{"everyone", "", "tip", false},
+		{"everyone", "", "rebate", false},
+		{"cents", "", "log_now", true},
+		{"everyone", "", "open_wallet new", false},
+		{"cents", "", "quote eve", false},
+		{"get_wallet", "", "put_quote eve", false},
+		{"cents", "", "upsert eve", false},
+		{"cents", "", "store eve", false},
+		{"joined", "", "set_cents eve", false},
 	} {
-		for _, rival := range []bool{true, false} {
-			t.Log(story, rival)
-			name := fmt.Sprint("w", i, "-", rival)
+		for _, variant := range []string{"rival", "alone", "repeats"} {
+			rival, repeats := variant != "alone", variant == "repeats"
+			if repeats && (story.commits || story.snapshot == "glance") {
+				continue
+			}
+			t.Log(story, variant)
+			name := fmt.Sprint("w", i, "-", variant)
 			db.Run(t, "INSERT INTO wallets VALUES ('"+name+"bob', 100, 'EUR'), ('"+name+"eve', 0, 'EUR')")
 			db.Run(t, "INSERT INTO owners VALUES ('"+name+"bob'), ('"+name+"eve'); UPDATE wallets SET owner = id WHERE id IN ('"+name+"bob', '"+name+"eve')")
 			about := func(call string) (tool, arguments string) {
@@ -389,8 +397,11 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 			if story.ownRead != "" {
 				w.call(about(story.ownRead)).has("answer.kind", "OK")
 			}
+			if repeats {
+				w.call(about(story.snapshot)).has("answer.kind", "OK")
+			}
 			w.call(about(story.write))
-			if story.commits || !rival && i > 0 {
+			if story.commits || repeats || !rival && i > 0 {
 				w.commit().has("outcome.state", "COMMITTED")
 			} else {
 				last := 0
@@ -420,7 +431,7 @@ func TestAnInsertThatItsTriggerTurnsIntoAnUpdateRestsOnItsSnapshot(t *testing.T)
 func TestAPutDoesNotReviveARowThatItsSnapshotHasSeen(t *testing.T) {
 	db, c := startWithWallets(t, walletStatements)
 	db.Run(t, "ALTER TABLE wallets ADD owner serial")
-	for _, read := range []string{"cents", "everyone", "gold", "per_owner"} {
+	for _, read := range []string{"cents", "everyone", "gold", "per_owner", "counted", "total"} {
 		db.Run(t, "INSERT INTO wallets VALUES ('ann', 100, 'EUR')")
 		w := c.begin(read)
 		s := c.snapshot("of-"+read, "'caller':'"+read+"','caller_attempt':1,")

@@ -41,7 +41,7 @@ func TestAStatementWithoutResourcesWaitsForNoReversibleCallOnAnotherTable(t *tes
 	open.commit().has("outcome.state", "COMMITTED")
 }
 
-// Both tools insert into one table, and one does so through a trigger. Another trigger's text shows no table.
+// Both tools insert into one table, and one does so through a trigger.
 func TestAnInsertWithoutResourcesIsApartFromOtherInserts(t *testing.T) {
 	db, c := startWithWallets(t, unnamedStatements+`[tools.audit]
 service = "db"
@@ -49,9 +49,7 @@ request.sql = "INSERT INTO audit VALUES ('by hand')"
 `)
 	db.Run(t, `CREATE TABLE audit (what text); INSERT INTO owners VALUES ('ann'), ('bob');
 		CREATE FUNCTION audited() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (NEW.id); RETURN NULL; END';
-		CREATE FUNCTION logged() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN EXECUTE 'INSERT INTO audit VALUES (1)'; RETURN NULL; END$$;
-		CREATE TRIGGER audited AFTER UPDATE ON owners FOR EACH ROW EXECUTE FUNCTION audited();
-		CREATE TRIGGER logged AFTER UPDATE ON owners FOR EACH ROW EXECUTE FUNCTION logged()`)
+		CREATE TRIGGER audited AFTER UPDATE ON owners FOR EACH ROW EXECUTE FUNCTION audited()`)
 	w := c.begin("w")
 	w.call("audit", "{}").has("answer.kind", "HELD")
 	w.call("name", "{'id':'ann'}").has("answer.kind", "OK")

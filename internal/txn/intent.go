@@ -169,7 +169,7 @@ func (m *Machine) refuse(t *attempts.Attempt, reason *api.Error) {
 // sendBack answers a seal that its decider found stale or busy, or that its relay withdrew.
 func (m *Machine) sendBack(t *attempts.Attempt, seal *wire.Seal, v *wire.Verdict) {
 	reply, _ := m.validate(t, seal)
-	reply.Stale.Verdict = &wire.Verdict{Kind: v.Kind, Reason: v.Reason, Step: v.Step, Found: v.Found, AwaitsShare: v.AwaitsShare}
+	reply.Stale.Verdict = &wire.Verdict{Kind: v.Kind, Reason: v.Reason, Step: v.Step, Found: v.Found, AwaitsShare: v.AwaitsShare, Overwrote: v.Overwrote}
 	if v.Kind != wire.Verdict_STALE {
 		m.claims.Release(t) // another program may keep its lock for any time
 		t.NextSeal = seal.Number + 1

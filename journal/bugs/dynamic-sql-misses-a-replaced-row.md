@@ -1,12 +1,12 @@
 # dynamic-sql-misses-a-replaced-row: an UPDATE that a function runs with EXECUTE changes nothing
 
-**Open.** It is what remains of [function-misses-a-replaced-row](function-misses-a-replaced-row.md), and was found by the model that fixed that.
+**Fixed.** It is what remained of [function-misses-a-replaced-row](function-misses-a-replaced-row.md), and was found by the model that fixed that.
 
-Another program deletes a row and inserts it again, while code whose text does not show its tables updates that row. The workflow commits, and the row is unchanged.
-By reading, the same goes for code in another language, a deferred trigger, a table that only a `SECURITY DEFINER` function may write, and the triggers of a cascade from a record whose own table has none.
+Another program deleted a row and inserted it again, while code whose text does not show its tables updated that row. The workflow committed, and the row was unchanged.
+The same went for a deferred trigger, a `SECURITY DEFINER` function, a default that calls a function, and a function that is called as a field.
 
-**Cause.** The proofs need the tables before the write, and the right to read or lock them.
+**Cause.** The proofs need the tables, and took them from the code's text. What the text did not show, or the role could not lock, was left out.
 
-**What could be tried.** `pg_locks` shows the written tables afterwards. But it does not tell an insert from an update, so on a busy server each dynamic audit trigger would lock its table. That was not built.
+**Fix.** [The server reports](../observed-tables.md#a-replaced-row) the tables that such a write has searched, and it is made again with the same proofs on those.
 
-**Test.** `TestDynamicSQLMissesNoRowThatIsDeletedAndInsertedAgain` is expected to fail.
+**Test.** `TestCodeThatCannotBeReadMissesNoRowThatIsDeletedAndInsertedAgain`, `TestADynamicInsertLocksNoTable` and `TestAWriteThatNothingCanProveNamesTheGrantThatItNeeds`.

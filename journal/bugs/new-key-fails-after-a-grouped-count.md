@@ -9,3 +9,5 @@
 **Test.** The script `new_key_fails_after_a_grouped_count.py`.
 
 **Cost.** None measured. That entry says what is left.
+
+**Since then** writes after a snapshot [are judged by table](../observed-tables.md), so this is a named refusal again. The script demands that refusal, and a commit after a `get` of the new key.

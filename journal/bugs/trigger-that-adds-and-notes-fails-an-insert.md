@@ -9,3 +9,5 @@
 **Test.** The script `trigger_that_adds_and_notes_fails_an_insert.py`.
 
 **Cost.** None measured. That entry says what is left.
+
+**Since then** writes after a snapshot [are judged by table](../observed-tables.md), so this is a named refusal again. The script demands that refusal, and a commit after the repeated read.

@@ -23,3 +23,5 @@ None measured.
 `TestFixed`, `TestNoToolOverwritesARowThatOnlyASnapshotHasRead`, and the script `upsert_fails_for_another_rows_change.py`.
 
 **The attempt to break it,** by a model that had not written it. Gave a function a time that it casts to its row's date. The write was taken for another row's and lost an update, which e5696c85 had refused.
+
+**Since then** writes after a snapshot [are judged by table](../observed-tables.md), so this is a named refusal again. The script demands that refusal, and a commit after the repeated read.

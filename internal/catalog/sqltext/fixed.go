@@ -23,34 +23,6 @@ func (w Write) Fixed(columns []string, a Arguments) map[string][]int {
 	return nil
 }
 
-// Fixed is for one table of a query. It returns nil unless the query has that table just once, and no subquery.
-func (t Text) Fixed(table string, columns []string) map[string][]int {
-	if !t.startsWith("select") || t[1:].has("select", "table") {
-		return nil
-	}
-	head, _ := t.cut("where")
-	_, source := head.cut("from")
-	var aliases []string
-	for i, token := range source {
-		if rest := source[i+1:]; token.name() == table && !rest.startsWith(".") {
-			if rest.startsWith("as") {
-				rest = rest[1:]
-			}
-			if len(rest) > 0 && !rest[0].is(afterATable...) {
-				token, rest = rest[0], rest[1:]
-			}
-			if token.depth > 0 || rest.startsWith("(") { // its columns may have other names
-				return nil
-			}
-			aliases = append(aliases, token.name())
-		}
-	}
-	if len(aliases) != 1 {
-		return nil
-	}
-	return t.fixedIn(aliases[0], columns, t.Parameters())
-}
-
 func (t Text) fixedIn(alias string, columns []string, a Arguments) map[string][]int {
 	_, condition := t.cut("where")
 	for _, clause := range []string{"returning", "group", "order", "limit", "for"} {

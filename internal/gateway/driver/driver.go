@@ -66,6 +66,8 @@ type Call struct {
 	Strings   wire.Payload_Strings
 	Floor     Floor // for a Replicated driver
 
+	ListsTables bool // it is a snapshot's read, or a reversible call: see Answer.Tables
+
 	Undo   bool   // send the call's compensation, and not the call
 	Result []byte // in an undo, what the call returned
 
@@ -118,6 +120,8 @@ type Answer struct {
 	Balance *int64 // of an account, also in a refusal
 	Server  string // that has committed a call, if its driver is Replicated
 
+	// Tables may be set if the call ListsTables. They are those that a read has used, or in which a write has updated or deleted rows.
+	Tables *wire.TableNames
 	// Behind says that a database lacks a part of its Floor.
 	Behind bool
 	// StatusOnly says that a refusal was read from a status alone, which a proxy could have sent, or was made by a

@@ -67,8 +67,6 @@ type Reach struct {
 type Surveyor interface {
 	// Reach takes a record tool, or a SQL read.
 	Reach(ctx context.Context, deadline time.Time, tool *catalog.Tool) Reach
-	// Cells returns what a read uses, or what a write may overwrite, which an insert or an add does not.
-	Cells(ctx context.Context, deadline time.Time, tool *catalog.Tool) []Cells
 	// Tables takes any tool of its database. It answers Done or Retry.
 	Tables(ctx context.Context, deadline time.Time, tool *catalog.Tool) (Tables, Answer)
 }

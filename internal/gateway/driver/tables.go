@@ -3,11 +3,15 @@ package driver
 import "slices"
 
 // Tables are all those that a tool's calls may use, through any function, view, trigger or cascade.
-// The zero value stands for code whose text does not show them.
+// Unless they are Known, the tool has code whose text does not show its tables, and may use any besides those listed.
 type Tables struct {
 	Known bool
 	// These have no schemas. A table that the tool only inserts into is not among those that it uses.
 	Used, Changed, Inserted []string
+	// Own is the table of the tool's record, or the one to whose rows its statement only adds.
+	// Overwritten are those in which a call may update or delete other rows than these, and do more than add.
+	Own         string
+	Overwritten []string
 	// Swept are those among Changed from which it deletes, or whose rows it does not pick by their whole key.
 	Swept []string
 }

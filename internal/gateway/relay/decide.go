@@ -90,7 +90,8 @@ func (e *retryLoop) stepOf(step *wire.Step, databases ...string) (driver.Step, e
 		if records == nil || records.Account || foreign(records.Service) {
 			return driver.Step{}, fmt.Errorf("service %s has no collection of records for %s", e.service.Name, step.Resource)
 		}
-		return driver.Step{Records: records, Key: key, Op: step.Op, Exact: step.Exact, Before: step.Before, Reservation: step.Reservation}, nil
+		return driver.Step{Records: records, Key: key, Op: step.Op, Exact: step.Exact, Before: step.Before, Reservation: step.Reservation,
+			Spares: step.Spares, OwnTable: step.OwnTable}, nil
 	}
 	var payload wire.Payload
 	if err := payload.UnmarshalVT(step.Payload); err != nil {
@@ -105,7 +106,8 @@ func (e *retryLoop) stepOf(step *wire.Step, databases ...string) (driver.Step, e
 		return driver.Step{}, fmt.Errorf("service %s has no collection of records called %s", e.service.Name, step.Searched)
 	}
 	call := &driver.Call{Tool: tool, Arguments: payload.Arguments, Hold: payload.Hold, Strings: payload.Strings}
-	return driver.Step{Call: call, Result: step.Result, Searched: searched, InPlace: step.InPlace, Reservation: step.Reservation}, nil
+	return driver.Step{Call: call, Result: step.Result, Searched: searched, InPlace: step.InPlace, Reservation: step.Reservation,
+		Spares: step.Spares, OwnTable: step.OwnTable}, nil
 }
 
 // Vet returns an error if a decider's own types rule out a write. Without an answer it returns none, since the verdict will tell.

@@ -101,15 +101,6 @@ func (c *Relay) Reach(ctx context.Context, tool *catalog.Tool) driver.Reach {
 	return driver.Reach{Known: true}
 }
 
-// Cells is driver.Surveyor's too.
-func (c *Relay) Cells(ctx context.Context, tool *catalog.Tool) []driver.Cells {
-	e := c.newRead(tool.Service)
-	if surveyor, ok := e.driver.(driver.Surveyor); ok {
-		return surveyor.Cells(ctx, e.deadline(), tool)
-	}
-	return nil
-}
-
 // Tables is driver.Surveyor's, and is asked until there is an answer.
 func (c *Relay) Tables(ctx context.Context, tool *catalog.Tool) (tables driver.Tables, _ []*api.ServiceWait, failure *api.Error) {
 	e := c.newRead(tool.Service)

@@ -195,7 +195,7 @@ func (c *Relay) Read(ctx context.Context, call *catalog.Call) (*wire.Result, []*
 
 func (e *retryLoop) readCall(ctx context.Context, view driver.View, call *catalog.Call) (*wire.Result, []*api.ServiceWait, *api.Error) {
 	e.arguments = call.Arguments
-	request := &driver.Call{Tool: call.Tool, Arguments: call.Arguments, Strings: e.StringsFor(call.Tool)}
+	request := &driver.Call{Tool: call.Tool, Arguments: call.Arguments, Strings: e.StringsFor(call.Tool), ListsTables: call.OfSnapshot && call.Tool.Searches == nil}
 	answer, failure := e.read(ctx, func(deadline time.Time) driver.Answer {
 		if view == nil && !call.Tool.Rechecked {
 			if answer := e.prove(ctx); answer.Kind != driver.Done {
@@ -271,7 +271,7 @@ func (e *retryLoop) failed(retryable bool, format string, args ...any) *api.Erro
 
 // resultOf turns an answer that is Done or Refused into a result.
 func resultOf(answer driver.Answer) *wire.Result {
-	result := &wire.Result{Value: answer.Value, Reason: answer.Reason, Balance: answer.Balance, Version: answer.Version}
+	result := &wire.Result{Value: answer.Value, Reason: answer.Reason, Balance: answer.Balance, Version: answer.Version, Tables: answer.Tables}
 	if answer.Kind != driver.Done {
 		result.Kind, result.Status, result.ByService = wire.Result_REFUSED, uint32(answer.Status), !answer.NotSent
 	}

@@ -123,12 +123,13 @@ func (c *Relay) callOf(effect *wire.Effect) (*driver.Call, error) {
 		return nil, fmt.Errorf("the configuration has no tool %q that can do this", payload.Tool)
 	}
 	call := &driver.Call{
-		Tool:      tool,
-		Arguments: payload.Arguments,
-		Key:       spellKey(c.config.Cluster, c.config.Catalog, effect, payload.KeyForm),
-		Hold:      payload.Hold,
-		Undo:      effect.Undo,
-		Strings:   payload.Strings,
+		ListsTables: tool.Tier == catalog.Reversible && c.logKeepsTables(),
+		Tool:        tool,
+		Arguments:   payload.Arguments,
+		Key:         spellKey(c.config.Cluster, c.config.Catalog, effect, payload.KeyForm),
+		Hold:        payload.Hold,
+		Undo:        effect.Undo,
+		Strings:     payload.Strings,
 	}
 	keepOldMeaning(call)
 	if err := tool.CheckKeys(); err != nil && effect.Undo {

@@ -112,8 +112,6 @@ func (t *Attempt) evaluateRecord(c *Call) (*api.Answer, need) {
 		_, isRefused := record.Apply(value, c.Op)
 		isRefused = isRefused || c.Unexpected(value)
 		switch {
-		case len(b.Value) > 0 && t.mayOnlyInsert(c):
-			return unfit(seenOnlyInASnapshot(c, b.Resource)), needNothing
 		case isRefused && !b.confirmed:
 			return nil, needConfirmedBase
 		case isRefused && t.restsOnAGuess(c), t.declinesOnAGuess(c), t.keepsMisguessing(c):

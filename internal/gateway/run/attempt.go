@@ -32,8 +32,8 @@ type Attempt struct {
 	timers   lateTimers
 
 	snapshot            *snapshot                       // nil unless it is one
-	restedOn            []*snapshotRead                 // see unchanged.go
-	cells               map[string][]driver.Cells       // by tool, for the same
+	seen                []*snapshotRead                 // see unchanged.go
+	overwrote           map[string][]string             // by tool, the tables that a lane has seen its calls overwrite
 	tables              map[*catalog.Tool]driver.Tables // see unnamed.go
 	changedSinceCovered []string                        // the covered resources on which another workflow may have committed
 

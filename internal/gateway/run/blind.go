@@ -16,9 +16,6 @@ import (
 // needsNoBase reports whether a call can be answered and committed without its record's value.
 // If a later call on the record needs that, it loads it, and the review answers both from it.
 func (t *Attempt) needsNoBase(c *Call) bool {
-	if t.mayOnlyInsert(c) {
-		return false
-	}
 	if c.Tool.InLane() {
 		if c.Op.Kind == wire.Op_ADD && t.ending.decline != nil {
 			return false // no commit will find out that it overflows

@@ -193,6 +193,7 @@ func (t *Attempt) addDecider(ctx context.Context, seal *wire.Seal) (calls []*Cal
 	}
 	calls = t.deciderCalls()
 	steps := t.steps(seal, calls)
+	t.spareSeenTables(calls, steps)
 	switch i := slices.IndexFunc(t.calls, func(c *Call) bool { return c.counts() && c.Tool.Decides }); {
 	case i < 0:
 		t.nameDecider(seal, calls, steps)
@@ -296,7 +297,7 @@ func (t *Attempt) step(seal *wire.Seal, c *Call) *wire.Step {
 	switch {
 	case step.Op.Kind == wire.Op_GET, c.Expects():
 		step.Exact, step.Before = true, before
-	case c.Op.Kind == wire.Op_PUT && c.Tool.Records.Table.OmitsColumns(c.Op.Value) && !t.followsAPut(c), t.mayOnlyInsert(c):
+	case c.Op.Kind == wire.Op_PUT && c.Tool.Records.Table.OmitsColumns(c.Op.Value) && !t.followsAPut(c):
 		step.Exact, step.Before = true, before // on another row it might have been unfit
 		if len(before) > 0 {
 			readExactly(seal, step.Resource)
@@ -337,6 +338,9 @@ func (t *Attempt) takeVerdict(ctx context.Context, reply *wire.Reply, steps []*C
 
 // takeStale is given the call whose step was stale, or nil if the decider did not say.
 func (t *Attempt) takeStale(ctx context.Context, v *wire.Verdict, fresh []*wire.Base, c *Call, steps []*Call) error {
+	if c != nil && t.noteOverwritten(c, v.Overwrote) {
+		return nil
+	}
 	t.verdicts.stale++
 	if t.verdicts.stale >= loops.MaxStaleVerdicts {
 		culprit := "what it read"

@@ -17,8 +17,6 @@ func (f *company) Reach(context.Context, time.Time, *catalog.Tool) driver.Reach 
 	return driver.Reach{Known: !f.reachesAll, RowsStandAlone: f.rowsStandAlone}
 }
 
-func (f *company) Cells(context.Context, time.Time, *catalog.Tool) []driver.Cells { return nil }
-
 func (f *company) Tables(context.Context, time.Time, *catalog.Tool) (driver.Tables, driver.Answer) {
 	return driver.Tables{Known: true}, driver.Answer{Kind: driver.Done}
 }

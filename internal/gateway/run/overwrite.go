@@ -5,7 +5,6 @@ import (
 
 	"sluice/api"
 	"sluice/internal/catalog"
-	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/frontier"
 )
@@ -40,19 +39,9 @@ func (t *Attempt) writing(c *Call) writing {
 	return overwrite
 }
 
-// mayOverwriteRows reports whether a call is subject to the rule in unchanged.go.
-func (t *Attempt) mayOverwriteRows(c *Call) bool {
-	return c.writesRows() && (t.writing(c) != harmless || len(t.overwrittenBy(c)) > 0)
-}
-
 // writesRows is false for a statement that is declared to commute with itself.
 func (c *Call) writesRows() bool {
 	return c.Tool.Tier != catalog.Read && (c.Tool.InLane() || c.isSQL()) && !(c.isSQL() && c.Tool.Commutes(c.Tool))
-}
-
-// overwrittenBy leaves out the record of a harmless call.
-func (t *Attempt) overwrittenBy(c *Call) []rows {
-	return slices.DeleteFunc(t.rowsOf(c, driver.Cells{}), func(r rows) bool { return r.areOwnRecord() && t.writing(c) == harmless })
 }
 
 func (t *Attempt) followsASnapshot(index int) bool {
@@ -60,25 +49,33 @@ func (t *Attempt) followsASnapshot(index int) bool {
 }
 
 func (t *Attempt) checkOverwrite(c *Call) *api.Error {
-	if !t.followsASnapshot(c.index) || t.writing(c) == harmless && !t.mayOverwriteRows(c) {
+	if !t.followsASnapshot(c.index) {
 		return nil
 	}
-	for _, part := range t.unread(c, c.touches()...) {
-		if t.writing(c) == overwrite || slices.Contains(t.changedSinceCovered, part.Resources[0]) {
-			return seenOnlyInASnapshot(c, part.Resources[0])
+	if kind := t.writing(c); kind != harmless {
+		for _, part := range t.unread(c, c.touches()...) {
+			if kind == overwrite || slices.Contains(t.changedSinceCovered, part.Resources[0]) {
+				return api.Errorf(api.Error_INVALID, seenOnlyInASnapshot+"read that first, outside the snapshot", c.Tool.Name, part.Resources[0])
+			}
 		}
 	}
-	for _, read := range t.restedOn {
-		if read.state == outdated && t.mayOverwriteRows(c) && !t.restsOnlyIfItExists(read, c) && t.mayRestOn(c, read) {
-			return seenOnlyInASnapshot(c, "what "+read.seen.tool+" returns")
+	for _, read := range t.seen {
+		if read.state == outdated && t.restsOn(c, read) {
+			return api.Errorf(api.Error_INVALID, seenOnlyInASnapshot+"%s", c.Tool.Name, "what "+read.seen.tool+" returns", read.remedy())
 		}
 	}
 	return nil
 }
 
-func seenOnlyInASnapshot(c *Call, resource string) *api.Error {
-	return api.Errorf(api.Error_INVALID, "%s could overwrite %s, which this workflow has seen only in a snapshot, and which may have changed since: "+
-		"read that first, outside the snapshot", c.Tool.Name, resource)
+const seenOnlyInASnapshot = "%s could overwrite %s, which this workflow has seen only in a snapshot, and which may have changed since: "
+
+// remedy says how to make a write that rests on the read.
+func (read *snapshotRead) remedy() string {
+	const byRecord = "get the row as a record and then put it, with no trigger that overwrites another row of those tables"
+	if read.Call != nil && read.Tool.Isolation == catalog.Snapshot {
+		return `read that with a tool whose isolation is "claim" instead, or ` + byRecord
+	}
+	return "repeat that very call first, outside the snapshot, or " + byRecord
 }
 
 // unread returns the parts of some resources that a snapshot has covered, and that the run has not read itself before c.
@@ -91,7 +88,7 @@ func (t *Attempt) unread(c *Call, resources ...string) (parts []*wire.OpaqueRead
 					continue
 				}
 				part = max(part, resource) // the narrower
-				if !slices.ContainsFunc(earlier, func(e *Call) bool { return t.hasRead(e, part) || t.gotARowOf(e, c) && e.hasKeyOf(part) }) {
+				if !slices.ContainsFunc(earlier, func(e *Call) bool { return t.hasRead(e, part) }) {
 					parts = append(parts, &wire.OpaqueRead{Resources: []string{part}, Since: since})
 				}
 			}
@@ -112,11 +109,4 @@ func (t *Attempt) unread(c *Call, resources ...string) (parts []*wire.OpaqueRead
 		add(coveredBy(e.apart), since)
 	}
 	return parts
-}
-
-// mayOnlyInsert reports whether c overwrites a record that a snapshot's SQL may have shown, and nothing proves that unchanged. It is unfit if that record exists.
-func (t *Attempt) mayOnlyInsert(c *Call) bool {
-	return slices.ContainsFunc(t.restedOn, func(read *snapshotRead) bool {
-		return (read.state == beforeInserts || read.state == outdated) && t.mayOverwriteRows(c) && t.mayRestOn(c, read)
-	})
 }

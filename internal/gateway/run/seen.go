@@ -9,8 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tidwall/gjson"
-
 	"sluice/internal/catalog"
 	"sluice/internal/transport/wire"
 )
@@ -28,7 +26,7 @@ const (
 type seenRead struct {
 	call, found     signature
 	tool, arguments string
-	values          seenValues // of a SQL read
+	tables          *wire.TableNames // of a SQL read, if its database has said
 }
 
 func (rn *Runner) signRead(read *catalog.Call) signature {
@@ -39,8 +37,8 @@ func (rn *Runner) signRead(read *catalog.Call) signature {
 func (t *Attempt) seenBy(c *Call, read *catalog.Call) seenRead {
 	seen := seenRead{call: t.runner.signRead(read), tool: c.asked.tool}
 	seen.found, _ = t.foundBy(c)
-	if l := t.opaqueReads[t.name(c)]; l != nil && l.result != nil {
-		seen.values = valuesIn(read.Resources, append(parametersOf(read), gjson.GetBytes(l.result.Value, "rows")))
+	if l := t.opaqueReads[t.name(c)]; l != nil && l.result != nil && t.runner.observesTables() {
+		seen.tables = l.result.Tables
 	}
 	if len(read.Arguments) <= maxSeenArguments {
 		seen.arguments = string(read.Arguments)
@@ -80,7 +78,10 @@ func (rn *Runner) tokenCipher() cipher.AEAD {
 
 // tokenOf gives equal reads the same token.
 func (rn *Runner) tokenOf(seen seenRead) string {
-	text := slices.Concat(seen.call[:], seen.found[:], seen.values.encode(), []byte(seen.tool+"\x00"+seen.arguments))
+	text := slices.Concat(seen.call[:], seen.found[:], noChecksums, []byte(seen.tool+"\x00"+seen.arguments))
+	if seen.tables != nil {
+		text = append(append(text, 0), encode(seen.tables)...)
+	}
 	aead, unique := rn.tokenCipher(), rn.sign(forSeenRead, "nonce", 0, text)
 	nonce := unique[:aead.NonceSize()]
 	return seenPrefix + base64.RawURLEncoding.EncodeToString(aead.Seal(slices.Clone(nonce), nonce, text, nil))
@@ -98,8 +99,12 @@ func (rn *Runner) openToken(token string) (seen seenRead) {
 		return seen
 	}
 	seen.call, seen.found = signature(text), signature(text[signatureBytes:])
-	seen.values, text = cutSeenValues(text[2*signatureBytes:])
-	seen.tool, seen.arguments, _ = strings.Cut(string(text), "\x00")
+	tool, rest, _ := strings.Cut(string(afterChecksums(text[2*signatureBytes:])), "\x00")
+	arguments, tables, hasTables := strings.Cut(rest, "\x00") // no JSON has a zero byte
+	seen.tool, seen.arguments = tool, arguments
+	if read := (&wire.TableNames{}); hasTables && read.UnmarshalVT([]byte(tables)) == nil {
+		seen.tables = read
+	}
 	return seen
 }
 
@@ -110,6 +115,8 @@ type snapshotRead struct {
 	from  int  // the first of the run's calls that may rest on it
 	bound bool // it has its arguments, and so can be made again
 	state readState
+	// tables are those that it has used, or driver.AnyTable.
+	tables []string
 }
 
 // snapshotReads returns the reads of databases that the run's snapshots have made.

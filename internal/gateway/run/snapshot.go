@@ -66,8 +66,11 @@ func (t *Attempt) bindSnapshot(c *Call) {
 	case t.snapshot != nil && c.Tool.Tier != catalog.Read:
 		c.invalid = api.Errorf(api.Error_INVALID, "%s changes something, and a snapshot may only read: call it in the workflow itself", c.Tool.Name)
 		c.Call, c.reversible = nil, nil
-	case t.snapshot == nil && c.Tool.Isolation == catalog.Snapshot:
+	case t.snapshot != nil:
+		c.OfSnapshot = true
+	case c.Tool.Isolation == catalog.Snapshot:
 		c.apart, c.Call = c.Call, c.AsInput()
+		c.apart.OfSnapshot = true
 	}
 }
 

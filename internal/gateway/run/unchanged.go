@@ -5,23 +5,20 @@ import (
 	"errors"
 	"slices"
 
-	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 )
 
-// No name says which records a SQL tool uses, or which columns. So where a write in a database may rest on a snapshot's
-// read, the commit makes that read again. The write fails only if the read now finds something else (I52).
+// Where a write in a database overwrites a table that a snapshot has read (spared.go), the commit makes that read again.
+// The write fails only if the read now finds something else (I52).
 
-// readState is what the last review has made of a snapshot's read on which a write may rest.
+// readState is what the last review has made of a snapshot's read.
 type readState int
 
 const (
-	// beforeInserts was not made again, since those writes are of records that it has not seen, and that do not exist. The lane checks that instead.
-	beforeInserts readState = iota
+	// spared is not made again, since no write is known to overwrite its tables. The lane checks that instead.
+	spared readState = iota
 	// unchanged has found the same, and is among the lane's steps.
 	unchanged
-	// spared has found something else, in a record that only a cascade could have reached. A rehearsal shows that none does.
-	spared
 	// outdated has found something else, or cannot be made again.
 	outdated
 )
@@ -29,94 +26,51 @@ const (
 // reviewSnapshots makes those reads.
 func (t *Attempt) reviewSnapshots(ctx context.Context) error {
 	if t.ending.decline != nil {
-		t.restedOn = slices.DeleteFunc(t.restedOn, func(read *snapshotRead) bool { return read.state == unchanged })
+		t.seen = slices.DeleteFunc(t.seen, func(read *snapshotRead) bool { return read.state != outdated })
 		return nil
 	}
-	t.restedOn = nil
+	t.seen = nil
 	if !t.followsASnapshot(len(t.calls)) {
 		return nil
 	}
-	t.cells = map[string][]driver.Cells{}
-	for _, c := range t.calls {
-		if c.counts() && c.writesRows() {
-			t.askCells(ctx, c)
-		}
-	}
-	writes := slices.DeleteFunc(slices.Clone(t.calls), func(c *Call) bool { return !c.counts() || !t.mayOverwriteRows(c) })
-	if len(writes) == 0 {
-		return nil
-	}
 	for _, read := range t.snapshotReads() {
-		var resting []*Call
-		for _, c := range writes {
-			t.askCellsFor(ctx, c, read.Call)
-			if t.mayRestOn(c, read) {
-				resting = append(resting, c)
-			}
-		}
-		if len(resting) == 0 {
+		writes := slices.DeleteFunc(slices.Clone(t.calls), func(c *Call) bool { return !c.counts() || !t.knowsOnlyFrom(c, read) })
+		if len(writes) == 0 {
 			continue
 		}
-		var err error
-		if read.state, err = t.stateOf(ctx, read, resting); err != nil {
+		err := t.askTablesOf(ctx, read, writes)
+		if err == nil {
+			read.state, err = t.stateOf(ctx, read, slices.DeleteFunc(writes, func(c *Call) bool { return !t.restsOn(c, read) }))
+		}
+		if err != nil {
 			return err
 		}
-		t.restedOn = append(t.restedOn, read)
+		t.seen = append(t.seen, read)
 	}
 	return nil
 }
 
+// stateOf takes the writes that rest on a read.
 func (t *Attempt) stateOf(ctx context.Context, read *snapshotRead, writes []*Call) (readState, error) {
-	onlyInserts := true
-	for _, c := range writes {
-		if c.Op != nil && t.bases[c.Resources[0]] == nil {
-			if err := t.loadDecided(ctx, c); err != nil {
-				return outdated, err
-			}
-		}
-		onlyInserts = onlyInserts && t.restsOnlyIfItExists(read, c) && len(t.baseValue(c)) == 0
-	}
-	if onlyInserts {
-		return beforeInserts, nil
-	}
-	if !read.bound || !t.mayValidate(read, writes) {
+	switch {
+	case len(writes) == 0:
+		return spared, nil
+	case !read.bound || !t.mayValidate(read, writes):
 		return outdated, nil
 	}
 	err := t.fetchAgain(ctx, read.Call)
 	if _, fromService := errors.AsType[readFailure](err); fromService {
 		return outdated, nil
 	}
-	switch found, known := t.foundBy(read.Call); {
-	case known && found == read.seen.found:
+	if found, known := t.foundBy(read.Call); known && found == read.seen.found {
 		return unchanged, nil
-	case err != nil:
-		return outdated, err
-	case read.Op != nil && !slices.ContainsFunc(writes, func(c *Call) bool { return !t.cascadeSpares(ctx, c, read) }):
-		return spared, nil
 	}
-	return outdated, nil
-}
-
-// cascadeSpares asks the database whether a read's record outlasts a delete, since no text says to which parent that belongs.
-func (t *Attempt) cascadeSpares(ctx context.Context, c *Call, read *snapshotRead) bool {
-	if !c.Tool.InLane() || slices.ContainsFunc(t.restingRows(c, read), func(r rows) bool { return r.Cause != driver.Swept || !r.Gone }) {
-		return false
-	}
-	steps := t.rehearsalOf(&Call{Call: read.Call.Call, index: c.index + 1})
-	var value []byte
-	t.unlocked(func() { value, _, _ = t.runner.Relay.Rehearse(ctx, c.Tool.Service, steps) })
-	return len(value) > 0
+	return outdated, err
 }
 
 // mayValidate is false if a reversible statement may have hidden a change already, or the run cannot have the read's database decide.
-// An insert or an add is taken to hide nothing through code whose text does not show its tables.
 func (t *Attempt) mayValidate(read *snapshotRead, writes []*Call) bool {
-	overwrites := func(c *Call) bool {
-		return t.writing(c) != harmless || slices.ContainsFunc(t.restingRows(c, read), func(r rows) bool { return r.Table != "" })
-	}
-	hides := func(c *Call) bool {
-		return c.reversible != nil && overwrites(c) && (read.Op == nil || c.isGivenKeyOf(read.Call))
-	}
+	hides := func(c *Call) bool { return c.reversible != nil }
 	inLane := func(c *Call) bool { return c.counts() && c.Tool.Decider() == read.Tool.Decider() }
 	decides := func(c *Call) bool { return c.counts() && c.Tool.Decider() != "" }
 	return !slices.ContainsFunc(writes, hides) && (slices.ContainsFunc(t.calls, inLane) || !slices.ContainsFunc(t.calls, decides))
@@ -141,7 +95,7 @@ func (t *Attempt) fetchAgain(ctx context.Context, read *Call) error {
 
 // unchangedReads returns the snapshots' reads that the lane must validate.
 func (t *Attempt) unchangedReads() (reads []*Call) {
-	for _, read := range t.restedOn {
+	for _, read := range t.seen {
 		if read.state == unchanged {
 			reads = append(reads, read.Call)
 		}

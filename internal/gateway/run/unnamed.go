@@ -19,6 +19,15 @@ func isSQL(tool *catalog.Tool) bool {
 	return tool.Records == nil && tool.Searches == nil && tool.Request != nil && tool.Request.Statement != nil
 }
 
+func (c *Call) isSQL() bool { return isSQL(c.Tool) }
+
+// sparesRecords reports whether c is a statement with touches_records = false.
+func (c *Call) sparesRecords() bool { return c.isSQL() && c.Tool.InLane() && !c.Tool.TouchesPromises() }
+
+func (c *Call) sharesDatabaseWith(other *Call) bool {
+	return c.Tool.Service.Name == other.Tool.Service.Name
+}
+
 func isUnnamed(c *catalog.Call) bool { return isSQL(c.Tool) && len(c.Resources) == 0 }
 
 // goByTables reports whether two calls are of one database, and their resources cannot show them to be apart.

@@ -331,7 +331,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59, 0}
 }
 
 // What a json or jsonb parameter of its statement, or of its undo, makes of a string.
@@ -381,7 +381,7 @@ func (x Payload_Strings) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Payload_Strings.Descriptor instead.
 func (Payload_Strings) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87, 0}
 }
 
 type Links_Followers int32
@@ -430,7 +430,7 @@ func (x Links_Followers) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Links_Followers.Descriptor instead.
 func (Links_Followers) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89, 0}
 }
 
 type AskPermit_Need int32
@@ -482,7 +482,7 @@ func (x AskPermit_Need) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AskPermit_Need.Descriptor instead.
 func (AskPermit_Need) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95, 0}
 }
 
 type Result_Kind int32
@@ -534,7 +534,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{101, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -7416,8 +7416,11 @@ type Step struct {
 	Result      *Result     `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"` // of a read, which must get it again
 	// The collection of a search that stands in its place among the writes. The value of its result
 	// is the search.Digest of what the run was told. An earlier step has the same search's committed records.
-	Searched      string `protobuf:"bytes,7,opt,name=searched,proto3" json:"searched,omitempty"`
-	InPlace       bool   `protobuf:"varint,7000,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"` // a SQL read that stands in its place among the writes. An earlier step has the same read
+	Searched string `protobuf:"bytes,7,opt,name=searched,proto3" json:"searched,omitempty"`
+	InPlace  bool   `protobuf:"varint,7000,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"` // a SQL read that stands in its place among the writes. An earlier step has the same read
+	// From level 6: the tables that a snapshot has read, and that this write must not overwrite. "" stands for all.
+	Spares        []string `protobuf:"bytes,10300,rep,name=spares,proto3" json:"spares,omitempty"`
+	OwnTable      string   `protobuf:"bytes,10301,opt,name=own_table,json=ownTable,proto3" json:"own_table,omitempty"` // with spares: the table in which the step's own rows do not count
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -7515,6 +7518,65 @@ func (x *Step) GetInPlace() bool {
 	return false
 }
 
+func (x *Step) GetSpares() []string {
+	if x != nil {
+		return x.Spares
+	}
+	return nil
+}
+
+func (x *Step) GetOwnTable() string {
+	if x != nil {
+		return x.OwnTable
+	}
+	return ""
+}
+
+// TableNames are some tables of a database, without their schemas.
+type TableNames struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableNames) Reset() {
+	*x = TableNames{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableNames) ProtoMessage() {}
+
+func (x *TableNames) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableNames.ProtoReflect.Descriptor instead.
+func (*TableNames) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *TableNames) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 // Verdict is a deciding service's answer to one intent.
 type Verdict struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -7532,13 +7594,14 @@ type Verdict struct {
 	Awaited       []string `protobuf:"bytes,1100,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	Written       []string `protobuf:"bytes,1300,rep,name=written,proto3" json:"written,omitempty"`                  // if accepted, the participants to which it has written
 	Overwritten   []uint64 `protobuf:"fixed64,7100,rep,packed,name=overwritten,proto3" json:"overwritten,omitempty"` // if accepted, a digest of each record that it has written unread, as that was before
+	Overwrote     []string `protobuf:"bytes,10302,rep,name=overwrote,proto3" json:"overwrote,omitempty"`             // if stale because its step has not spared a table: all that the step has overwritten
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7550,7 +7613,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7563,7 +7626,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -7643,6 +7706,13 @@ func (x *Verdict) GetOverwritten() []uint64 {
 	return nil
 }
 
+func (x *Verdict) GetOverwrote() []string {
+	if x != nil {
+		return x.Overwrote
+	}
+	return nil
+}
+
 type Row struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
@@ -7653,7 +7723,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7665,7 +7735,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7678,7 +7748,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Row) GetResource() string {
@@ -7708,7 +7778,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7720,7 +7790,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7733,7 +7803,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Join) GetSettings() *Settings {
@@ -7778,7 +7848,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7790,7 +7860,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7803,7 +7873,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Configure) GetRequest() *api.ConfigureRequest {
@@ -7855,7 +7925,7 @@ type EarlierSchema struct {
 
 func (x *EarlierSchema) Reset() {
 	*x = EarlierSchema{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7867,7 +7937,7 @@ func (x *EarlierSchema) String() string {
 func (*EarlierSchema) ProtoMessage() {}
 
 func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7880,7 +7950,7 @@ func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierSchema.ProtoReflect.Descriptor instead.
 func (*EarlierSchema) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *EarlierSchema) GetTool() string {
@@ -7929,7 +7999,7 @@ type EarlierRequests struct {
 
 func (x *EarlierRequests) Reset() {
 	*x = EarlierRequests{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7941,7 +8011,7 @@ func (x *EarlierRequests) String() string {
 func (*EarlierRequests) ProtoMessage() {}
 
 func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7954,7 +8024,7 @@ func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierRequests.ProtoReflect.Descriptor instead.
 func (*EarlierRequests) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *EarlierRequests) GetRequest() []string {
@@ -7982,7 +8052,7 @@ type EarlierOutcomeMemory struct {
 
 func (x *EarlierOutcomeMemory) Reset() {
 	*x = EarlierOutcomeMemory{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7994,7 +8064,7 @@ func (x *EarlierOutcomeMemory) String() string {
 func (*EarlierOutcomeMemory) ProtoMessage() {}
 
 func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8007,7 +8077,7 @@ func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOutcomeMemory.ProtoReflect.Descriptor instead.
 func (*EarlierOutcomeMemory) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *EarlierOutcomeMemory) GetRaisedWallMs() int64 {
@@ -8050,7 +8120,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8062,7 +8132,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8075,7 +8145,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -8210,7 +8280,7 @@ type Callers struct {
 
 func (x *Callers) Reset() {
 	*x = Callers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8222,7 +8292,7 @@ func (x *Callers) String() string {
 func (*Callers) ProtoMessage() {}
 
 func (x *Callers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8235,7 +8305,7 @@ func (x *Callers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Callers.ProtoReflect.Descriptor instead.
 func (*Callers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Callers) GetAnyone() bool {
@@ -8278,7 +8348,7 @@ type TokenOwner struct {
 
 func (x *TokenOwner) Reset() {
 	*x = TokenOwner{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8290,7 +8360,7 @@ func (x *TokenOwner) String() string {
 func (*TokenOwner) ProtoMessage() {}
 
 func (x *TokenOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8303,7 +8373,7 @@ func (x *TokenOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenOwner.ProtoReflect.Descriptor instead.
 func (*TokenOwner) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *TokenOwner) GetFingerprint() string {
@@ -8345,7 +8415,7 @@ type Original struct {
 
 func (x *Original) Reset() {
 	*x = Original{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8357,7 +8427,7 @@ func (x *Original) String() string {
 func (*Original) ProtoMessage() {}
 
 func (x *Original) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8370,7 +8440,7 @@ func (x *Original) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Original.ProtoReflect.Descriptor instead.
 func (*Original) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Original) GetName() string {
@@ -8405,7 +8475,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8417,7 +8487,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8430,7 +8500,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Declare) GetReplaces() uint64 {
@@ -8507,7 +8577,7 @@ type DroppedTool struct {
 
 func (x *DroppedTool) Reset() {
 	*x = DroppedTool{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8519,7 +8589,7 @@ func (x *DroppedTool) String() string {
 func (*DroppedTool) ProtoMessage() {}
 
 func (x *DroppedTool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8532,7 +8602,7 @@ func (x *DroppedTool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedTool.ProtoReflect.Descriptor instead.
 func (*DroppedTool) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *DroppedTool) GetName() string {
@@ -8610,7 +8680,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8622,7 +8692,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8635,7 +8705,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -8671,7 +8741,7 @@ type LoweredLifetime struct {
 
 func (x *LoweredLifetime) Reset() {
 	*x = LoweredLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8683,7 +8753,7 @@ func (x *LoweredLifetime) String() string {
 func (*LoweredLifetime) ProtoMessage() {}
 
 func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8696,7 +8766,7 @@ func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoweredLifetime.ProtoReflect.Descriptor instead.
 func (*LoweredLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *LoweredLifetime) GetRoute() string {
@@ -8729,7 +8799,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8741,7 +8811,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8754,7 +8824,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 type Identity struct {
@@ -8768,7 +8838,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8780,7 +8850,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8793,7 +8863,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Identity) GetCluster() string {
@@ -8844,7 +8914,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8856,7 +8926,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8869,7 +8939,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -9018,7 +9088,7 @@ type OutcomeExtension struct {
 
 func (x *OutcomeExtension) Reset() {
 	*x = OutcomeExtension{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9030,7 +9100,7 @@ func (x *OutcomeExtension) String() string {
 func (*OutcomeExtension) ProtoMessage() {}
 
 func (x *OutcomeExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9043,7 +9113,7 @@ func (x *OutcomeExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeExtension.ProtoReflect.Descriptor instead.
 func (*OutcomeExtension) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *OutcomeExtension) GetPosition() uint64 {
@@ -9085,7 +9155,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9097,7 +9167,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9110,7 +9180,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -9143,7 +9213,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9155,7 +9225,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9168,7 +9238,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Route) GetName() string {
@@ -9237,7 +9307,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9249,7 +9319,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9262,7 +9332,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -9349,7 +9419,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9361,7 +9431,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9374,7 +9444,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -9465,7 +9535,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9477,7 +9547,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9490,7 +9560,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -9517,7 +9587,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9529,7 +9599,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9542,7 +9612,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Offer) GetService() string {
@@ -9576,7 +9646,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9588,7 +9658,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9601,7 +9671,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -9664,7 +9734,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9676,7 +9746,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9689,7 +9759,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -9717,7 +9787,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9729,7 +9799,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9742,7 +9812,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Grant) GetWorker() string {
@@ -9775,7 +9845,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9787,7 +9857,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9800,7 +9870,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Payload) GetTool() string {
@@ -9899,7 +9969,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9911,7 +9981,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9924,7 +9994,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -10262,7 +10332,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10274,7 +10344,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10287,7 +10357,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Links) GetLost() *Confirmed {
@@ -10813,7 +10883,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10825,7 +10895,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10838,7 +10908,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Write) GetResource() string {
@@ -10874,7 +10944,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10886,7 +10956,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10899,7 +10969,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -10946,7 +11016,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10958,7 +11028,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10971,7 +11041,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -11028,7 +11098,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11040,7 +11110,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11053,7 +11123,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -11093,7 +11163,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11105,7 +11175,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11118,7 +11188,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -11180,7 +11250,7 @@ type AskPermit struct {
 
 func (x *AskPermit) Reset() {
 	*x = AskPermit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11192,7 +11262,7 @@ func (x *AskPermit) String() string {
 func (*AskPermit) ProtoMessage() {}
 
 func (x *AskPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11205,7 +11275,7 @@ func (x *AskPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskPermit.ProtoReflect.Descriptor instead.
 func (*AskPermit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *AskPermit) GetService() string {
@@ -11276,7 +11346,7 @@ type Throttled struct {
 
 func (x *Throttled) Reset() {
 	*x = Throttled{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11288,7 +11358,7 @@ func (x *Throttled) String() string {
 func (*Throttled) ProtoMessage() {}
 
 func (x *Throttled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11301,7 +11371,7 @@ func (x *Throttled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throttled.ProtoReflect.Descriptor instead.
 func (*Throttled) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *Throttled) GetSlowedUs() int64 {
@@ -11339,7 +11409,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11351,7 +11421,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11364,7 +11434,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Permit) GetGranted() bool {
@@ -11419,7 +11489,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11431,7 +11501,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11444,7 +11514,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -11520,7 +11590,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11532,7 +11602,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11545,7 +11615,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{98}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -11626,7 +11696,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11638,7 +11708,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11651,7 +11721,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -11760,13 +11830,15 @@ type Result struct {
 	Verdict           *Verdict `protobuf:"bytes,130,opt,name=verdict,proto3" json:"verdict,omitempty"`                                                  // with DONE, from a store that decides
 	ByService         bool     `protobuf:"varint,7400,opt,name=by_service,json=byService,proto3" json:"by_service,omitempty"`                           // with REFUSED: the service said no. Otherwise Sluice did not send it, or stopped trying
 	Excerpt           bool     `protobuf:"varint,8300,opt,name=excerpt,proto3" json:"excerpt,omitempty"`                                                // with DONE: the answer was too long, and value has only the parts that other requests take from it
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With DONE, if its database has said: those that a snapshot's SQL read has used, or (from level 6) that a reversible statement has overwritten.
+	Tables        *TableNames `protobuf:"bytes,10303,opt,name=tables,proto3" json:"tables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11778,7 +11850,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11791,7 +11863,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -11920,6 +11992,13 @@ func (x *Result) GetExcerpt() bool {
 	return false
 }
 
+func (x *Result) GetTables() *TableNames {
+	if x != nil {
+		return x.Tables
+	}
+	return nil
+}
+
 // Receipt is a fact that one gateway learned, signed, and left with the worker for the next.
 type Receipt struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -11934,7 +12013,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11946,7 +12025,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11959,7 +12038,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{101}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -12009,7 +12088,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12021,7 +12100,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12034,7 +12113,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{102}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -12069,7 +12148,7 @@ type ServiceError struct {
 
 func (x *ServiceError) Reset() {
 	*x = ServiceError{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12081,7 +12160,7 @@ func (x *ServiceError) String() string {
 func (*ServiceError) ProtoMessage() {}
 
 func (x *ServiceError) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12094,7 +12173,7 @@ func (x *ServiceError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceError.ProtoReflect.Descriptor instead.
 func (*ServiceError) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{103}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *ServiceError) GetService() string {
@@ -12123,7 +12202,7 @@ type OwedTo struct {
 
 func (x *OwedTo) Reset() {
 	*x = OwedTo{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12135,7 +12214,7 @@ func (x *OwedTo) String() string {
 func (*OwedTo) ProtoMessage() {}
 
 func (x *OwedTo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12148,7 +12227,7 @@ func (x *OwedTo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedTo.ProtoReflect.Descriptor instead.
 func (*OwedTo) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{104}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *OwedTo) GetWorkflow() string {
@@ -12183,7 +12262,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12195,7 +12274,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12208,7 +12287,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{105}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *Wake) GetAsleep() []uint64 {
@@ -12238,7 +12317,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[108]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[109]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12250,7 +12329,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[108]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[109]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13015,7 +13094,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06probed\x18\xaa\v \x01(\bR\x06probed\"b\n" +
 	"\x05Steps\x12'\n" +
 	"\x05steps\x18\x01 \x03(\v2\x11.sluice.wire.StepR\x05steps\x120\n" +
-	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\"\xad\x02\n" +
+	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\"\xe4\x02\n" +
 	"\x04Step\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x1f\n" +
 	"\x02op\x18\x02 \x01(\v2\x0f.sluice.wire.OpR\x02op\x12\x16\n" +
@@ -13026,7 +13105,12 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\apayload\x18\x05 \x01(\fR\apayload\x12+\n" +
 	"\x06result\x18\x06 \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1a\n" +
 	"\bsearched\x18\a \x01(\tR\bsearched\x12\x1a\n" +
-	"\bin_place\x18\xd86 \x01(\bR\ainPlace\"\xaa\x03\n" +
+	"\bin_place\x18\xd86 \x01(\bR\ainPlace\x12\x17\n" +
+	"\x06spares\x18\xbcP \x03(\tR\x06spares\x12\x1c\n" +
+	"\town_table\x18\xbdP \x01(\tR\bownTable\"\"\n" +
+	"\n" +
+	"TableNames\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\xc9\x03\n" +
 	"\aVerdict\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Verdict.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
@@ -13039,7 +13123,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aawaited\x18\xcc\b \x03(\tR\aawaited\x12\x19\n" +
 	"\awritten\x18\x94\n" +
 	" \x03(\tR\awritten\x12!\n" +
-	"\voverwritten\x18\xbc7 \x03(\x06R\voverwritten\"T\n" +
+	"\voverwritten\x18\xbc7 \x03(\x06R\voverwritten\x12\x1d\n" +
+	"\toverwrote\x18\xbeP \x03(\tR\toverwrote\"T\n" +
 	"\x04Kind\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\f\n" +
 	"\bACCEPTED\x10\x01\x12\t\n" +
@@ -13481,7 +13566,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tthrottled\x18\xa6\t \x01(\rR\tthrottled\x12\x17\n" +
 	"\x06reason\x18\xa7\t \x01(\tR\x06reason\x12,\n" +
 	"\x11only_unauthorized\x18\xf0G \x01(\bR\x10onlyUnauthorized\x12+\n" +
-	"\x06stored\x18\xf1G \x01(\v2\x12.sluice.wire.WriteR\x06stored\"\xb7\x05\n" +
+	"\x06stored\x18\xf1G \x01(\v2\x12.sluice.wire.WriteR\x06stored\"\xe9\x05\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
@@ -13502,7 +13587,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\averdict\x18\x82\x01 \x01(\v2\x14.sluice.wire.VerdictR\averdict\x12\x1e\n" +
 	"\n" +
 	"by_service\x18\xe89 \x01(\bR\tbyService\x12\x19\n" +
-	"\aexcerpt\x18\xec@ \x01(\bR\aexcerpt\"?\n" +
+	"\aexcerpt\x18\xec@ \x01(\bR\aexcerpt\x120\n" +
+	"\x06tables\x18\xbfP \x01(\v2\x17.sluice.wire.TableNamesR\x06tables\"?\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04DONE\x10\x00\x12\v\n" +
 	"\aREFUSED\x10\x01\x12\f\n" +
@@ -13551,7 +13637,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 109)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 110)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(KeyForm)(0),                        // 0: sluice.wire.KeyForm
 	(Base_State)(0),                     // 1: sluice.wire.Base.State
@@ -13621,120 +13707,121 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Verdicts)(nil),                    // 65: sluice.wire.Verdicts
 	(*Steps)(nil),                       // 66: sluice.wire.Steps
 	(*Step)(nil),                        // 67: sluice.wire.Step
-	(*Verdict)(nil),                     // 68: sluice.wire.Verdict
-	(*Row)(nil),                         // 69: sluice.wire.Row
-	(*Join)(nil),                        // 70: sluice.wire.Join
-	(*Configure)(nil),                   // 71: sluice.wire.Configure
-	(*EarlierSchema)(nil),               // 72: sluice.wire.EarlierSchema
-	(*EarlierRequests)(nil),             // 73: sluice.wire.EarlierRequests
-	(*EarlierOutcomeMemory)(nil),        // 74: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 75: sluice.wire.Configuration
-	(*Callers)(nil),                     // 76: sluice.wire.Callers
-	(*TokenOwner)(nil),                  // 77: sluice.wire.TokenOwner
-	(*Original)(nil),                    // 78: sluice.wire.Original
-	(*Declare)(nil),                     // 79: sluice.wire.Declare
-	(*DroppedTool)(nil),                 // 80: sluice.wire.DroppedTool
-	(*EarlierLifetime)(nil),             // 81: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 82: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 83: sluice.wire.Leave
-	(*Identity)(nil),                    // 84: sluice.wire.Identity
-	(*Settings)(nil),                    // 85: sluice.wire.Settings
-	(*OutcomeExtension)(nil),            // 86: sluice.wire.OutcomeExtension
-	(*EmbeddedCollection)(nil),          // 87: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 88: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 89: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 90: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 91: sluice.wire.Offers
-	(*Offer)(nil),                       // 92: sluice.wire.Offer
-	(*Forward)(nil),                     // 93: sluice.wire.Forward
-	(*Ticket)(nil),                      // 94: sluice.wire.Ticket
-	(*Grant)(nil),                       // 95: sluice.wire.Grant
-	(*Payload)(nil),                     // 96: sluice.wire.Payload
-	(*Effect)(nil),                      // 97: sluice.wire.Effect
-	(*Links)(nil),                       // 98: sluice.wire.Links
-	(*Write)(nil),                       // 99: sluice.wire.Write
-	(*Reference)(nil),                   // 100: sluice.wire.Reference
-	(*Job)(nil),                         // 101: sluice.wire.Job
-	(*Assigned)(nil),                    // 102: sluice.wire.Assigned
-	(*Send)(nil),                        // 103: sluice.wire.Send
-	(*AskPermit)(nil),                   // 104: sluice.wire.AskPermit
-	(*Throttled)(nil),                   // 105: sluice.wire.Throttled
-	(*Permit)(nil),                      // 106: sluice.wire.Permit
-	(*Report)(nil),                      // 107: sluice.wire.Report
-	(*Postponement)(nil),                // 108: sluice.wire.Postponement
-	(*Failing)(nil),                     // 109: sluice.wire.Failing
-	(*Result)(nil),                      // 110: sluice.wire.Result
-	(*Receipt)(nil),                     // 111: sluice.wire.Receipt
-	(*Digest)(nil),                      // 112: sluice.wire.Digest
-	(*ServiceError)(nil),                // 113: sluice.wire.ServiceError
-	(*OwedTo)(nil),                      // 114: sluice.wire.OwedTo
-	(*Wake)(nil),                        // 115: sluice.wire.Wake
-	nil,                                 // 116: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 117: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 118: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 119: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 120: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 121: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 122: sluice.v1.Release
-	(*Tick)(nil),                        // 123: sluice.wire.Tick
-	(*api.ResolveRequest)(nil),          // 124: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 125: sluice.v1.ApprovalDecision
-	(*Confirmed)(nil),                   // 126: sluice.wire.Confirmed
-	(*Lacking)(nil),                     // 127: sluice.wire.Lacking
-	(*Replicated)(nil),                  // 128: sluice.wire.Replicated
-	(*Reached)(nil),                     // 129: sluice.wire.Reached
-	(*Replay)(nil),                      // 130: sluice.wire.Replay
-	(*api.GetOutcomeRequest)(nil),       // 131: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 132: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 133: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 134: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 135: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 136: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 137: sluice.v1.ListSubmissionsRequest
-	(*api.ListSchedulesRequest)(nil),    // 138: sluice.v1.ListSchedulesRequest
-	(*api.ListResolutionsRequest)(nil),  // 139: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 140: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 141: sluice.v1.ListApprovalsRequest
-	(*Audit)(nil),                       // 142: sluice.wire.Audit
-	(*api.Error)(nil),                   // 143: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 144: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 145: sluice.v1.Status
-	(*api.HotResource)(nil),             // 146: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 147: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 148: sluice.v1.ListWorkflowsResponse
-	(*AuditReply)(nil),                  // 149: sluice.wire.AuditReply
-	(*Timeline)(nil),                    // 150: sluice.wire.Timeline
-	(*Reach)(nil),                       // 151: sluice.wire.Reach
-	(*ReplayReply)(nil),                 // 152: sluice.wire.ReplayReply
-	(*api.Submission)(nil),              // 153: sluice.v1.Submission
-	(*api.ListSchedulesResponse)(nil),   // 154: sluice.v1.ListSchedulesResponse
-	(*DueSchedules)(nil),                // 155: sluice.wire.DueSchedules
-	(*Skip)(nil),                        // 156: sluice.wire.Skip
-	(*api.Assignment)(nil),              // 157: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 158: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 159: sluice.v1.ListApprovalsResponse
-	(*api.Owed)(nil),                    // 160: sluice.v1.Owed
-	(*Floor)(nil),                       // 161: sluice.wire.Floor
-	(*api.Preview)(nil),                 // 162: sluice.v1.Preview
-	(Reservation)(0),                    // 163: sluice.wire.Reservation
-	(*api.SubmitRequest)(nil),           // 164: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 165: sluice.v1.Take
-	(*LostPromises)(nil),                // 166: sluice.wire.LostPromises
-	(*Pass)(nil),                        // 167: sluice.wire.Pass
-	(*api.ConfigureRequest)(nil),        // 168: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 169: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 170: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 171: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 172: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 173: sluice.v1.Return
+	(*TableNames)(nil),                  // 68: sluice.wire.TableNames
+	(*Verdict)(nil),                     // 69: sluice.wire.Verdict
+	(*Row)(nil),                         // 70: sluice.wire.Row
+	(*Join)(nil),                        // 71: sluice.wire.Join
+	(*Configure)(nil),                   // 72: sluice.wire.Configure
+	(*EarlierSchema)(nil),               // 73: sluice.wire.EarlierSchema
+	(*EarlierRequests)(nil),             // 74: sluice.wire.EarlierRequests
+	(*EarlierOutcomeMemory)(nil),        // 75: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 76: sluice.wire.Configuration
+	(*Callers)(nil),                     // 77: sluice.wire.Callers
+	(*TokenOwner)(nil),                  // 78: sluice.wire.TokenOwner
+	(*Original)(nil),                    // 79: sluice.wire.Original
+	(*Declare)(nil),                     // 80: sluice.wire.Declare
+	(*DroppedTool)(nil),                 // 81: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 82: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 83: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 84: sluice.wire.Leave
+	(*Identity)(nil),                    // 85: sluice.wire.Identity
+	(*Settings)(nil),                    // 86: sluice.wire.Settings
+	(*OutcomeExtension)(nil),            // 87: sluice.wire.OutcomeExtension
+	(*EmbeddedCollection)(nil),          // 88: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 89: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 90: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 91: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 92: sluice.wire.Offers
+	(*Offer)(nil),                       // 93: sluice.wire.Offer
+	(*Forward)(nil),                     // 94: sluice.wire.Forward
+	(*Ticket)(nil),                      // 95: sluice.wire.Ticket
+	(*Grant)(nil),                       // 96: sluice.wire.Grant
+	(*Payload)(nil),                     // 97: sluice.wire.Payload
+	(*Effect)(nil),                      // 98: sluice.wire.Effect
+	(*Links)(nil),                       // 99: sluice.wire.Links
+	(*Write)(nil),                       // 100: sluice.wire.Write
+	(*Reference)(nil),                   // 101: sluice.wire.Reference
+	(*Job)(nil),                         // 102: sluice.wire.Job
+	(*Assigned)(nil),                    // 103: sluice.wire.Assigned
+	(*Send)(nil),                        // 104: sluice.wire.Send
+	(*AskPermit)(nil),                   // 105: sluice.wire.AskPermit
+	(*Throttled)(nil),                   // 106: sluice.wire.Throttled
+	(*Permit)(nil),                      // 107: sluice.wire.Permit
+	(*Report)(nil),                      // 108: sluice.wire.Report
+	(*Postponement)(nil),                // 109: sluice.wire.Postponement
+	(*Failing)(nil),                     // 110: sluice.wire.Failing
+	(*Result)(nil),                      // 111: sluice.wire.Result
+	(*Receipt)(nil),                     // 112: sluice.wire.Receipt
+	(*Digest)(nil),                      // 113: sluice.wire.Digest
+	(*ServiceError)(nil),                // 114: sluice.wire.ServiceError
+	(*OwedTo)(nil),                      // 115: sluice.wire.OwedTo
+	(*Wake)(nil),                        // 116: sluice.wire.Wake
+	nil,                                 // 117: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 118: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 119: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 120: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 121: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 122: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 123: sluice.v1.Release
+	(*Tick)(nil),                        // 124: sluice.wire.Tick
+	(*api.ResolveRequest)(nil),          // 125: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 126: sluice.v1.ApprovalDecision
+	(*Confirmed)(nil),                   // 127: sluice.wire.Confirmed
+	(*Lacking)(nil),                     // 128: sluice.wire.Lacking
+	(*Replicated)(nil),                  // 129: sluice.wire.Replicated
+	(*Reached)(nil),                     // 130: sluice.wire.Reached
+	(*Replay)(nil),                      // 131: sluice.wire.Replay
+	(*api.GetOutcomeRequest)(nil),       // 132: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 133: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 134: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 135: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 136: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 137: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 138: sluice.v1.ListSubmissionsRequest
+	(*api.ListSchedulesRequest)(nil),    // 139: sluice.v1.ListSchedulesRequest
+	(*api.ListResolutionsRequest)(nil),  // 140: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 141: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 142: sluice.v1.ListApprovalsRequest
+	(*Audit)(nil),                       // 143: sluice.wire.Audit
+	(*api.Error)(nil),                   // 144: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 145: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 146: sluice.v1.Status
+	(*api.HotResource)(nil),             // 147: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 148: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 149: sluice.v1.ListWorkflowsResponse
+	(*AuditReply)(nil),                  // 150: sluice.wire.AuditReply
+	(*Timeline)(nil),                    // 151: sluice.wire.Timeline
+	(*Reach)(nil),                       // 152: sluice.wire.Reach
+	(*ReplayReply)(nil),                 // 153: sluice.wire.ReplayReply
+	(*api.Submission)(nil),              // 154: sluice.v1.Submission
+	(*api.ListSchedulesResponse)(nil),   // 155: sluice.v1.ListSchedulesResponse
+	(*DueSchedules)(nil),                // 156: sluice.wire.DueSchedules
+	(*Skip)(nil),                        // 157: sluice.wire.Skip
+	(*api.Assignment)(nil),              // 158: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 159: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 160: sluice.v1.ListApprovalsResponse
+	(*api.Owed)(nil),                    // 161: sluice.v1.Owed
+	(*Floor)(nil),                       // 162: sluice.wire.Floor
+	(*api.Preview)(nil),                 // 163: sluice.v1.Preview
+	(Reservation)(0),                    // 164: sluice.wire.Reservation
+	(*api.SubmitRequest)(nil),           // 165: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 166: sluice.v1.Take
+	(*LostPromises)(nil),                // 167: sluice.wire.LostPromises
+	(*Pass)(nil),                        // 168: sluice.wire.Pass
+	(*api.ConfigureRequest)(nil),        // 169: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 170: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 171: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 172: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 173: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 174: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	11,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	12,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	25,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	16,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	116, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	117, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	117, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	118, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
 	36,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
 	26,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
 	29,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
@@ -13745,41 +13832,41 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	51,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
 	52,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
 	54,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	119, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	120, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	120, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	121, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
 	55,  // 18: sluice.wire.Command.signal:type_name -> sluice.wire.Signal
 	59,  // 19: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	121, // 20: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	122, // 20: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
 	31,  // 21: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
-	122, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	123, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
 	57,  // 23: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
 	56,  // 24: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
 	59,  // 25: sluice.wire.Command.unanswered_take:type_name -> sluice.wire.Take
-	123, // 26: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
-	115, // 27: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
-	70,  // 28: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	71,  // 29: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	79,  // 30: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	93,  // 31: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	90,  // 32: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	95,  // 33: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	103, // 34: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	104, // 35: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
-	107, // 36: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	124, // 37: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	124, // 26: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
+	116, // 27: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
+	71,  // 28: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	72,  // 29: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	80,  // 30: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	94,  // 31: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	91,  // 32: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	96,  // 33: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	104, // 34: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	105, // 35: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
+	108, // 36: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	125, // 37: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
 	13,  // 38: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	83,  // 39: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	84,  // 39: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
 	50,  // 40: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	125, // 41: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	126, // 41: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
 	65,  // 42: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	126, // 43: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
-	127, // 44: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
-	128, // 45: sluice.wire.Command.replicated:type_name -> sluice.wire.Replicated
-	129, // 46: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
-	130, // 47: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
+	127, // 43: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
+	128, // 44: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
+	129, // 45: sluice.wire.Command.replicated:type_name -> sluice.wire.Replicated
+	130, // 46: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
+	131, // 47: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
 	24,  // 48: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
 	17,  // 49: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	76,  // 50: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
+	77,  // 50: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
 	18,  // 51: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
 	25,  // 52: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
 	16,  // 53: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
@@ -13788,60 +13875,60 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	28,  // 56: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
 	45,  // 57: sluice.wire.Query.search:type_name -> sluice.wire.Search
 	33,  // 58: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	102, // 59: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	114, // 60: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
-	131, // 61: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	132, // 62: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	133, // 63: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	134, // 64: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	135, // 65: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	136, // 66: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	137, // 67: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	138, // 68: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
-	139, // 69: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	140, // 70: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	141, // 71: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	142, // 72: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	103, // 59: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	115, // 60: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
+	132, // 61: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	133, // 62: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	134, // 63: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	135, // 64: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	136, // 65: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	137, // 66: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	138, // 67: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	139, // 68: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
+	140, // 69: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	141, // 70: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	142, // 71: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	143, // 72: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
 	41,  // 73: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
 	15,  // 74: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	143, // 75: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	144, // 76: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	144, // 75: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	145, // 76: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
 	27,  // 77: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
 	37,  // 78: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	101, // 79: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	102, // 79: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
 	48,  // 80: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	96,  // 81: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	97,  // 81: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
 	58,  // 82: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
 	42,  // 83: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	84,  // 84: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	75,  // 85: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	145, // 86: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	146, // 87: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	147, // 88: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	148, // 89: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	97,  // 90: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	149, // 91: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
-	150, // 92: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
-	151, // 93: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
-	152, // 94: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	85,  // 84: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	76,  // 85: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	146, // 86: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	147, // 87: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	148, // 88: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	149, // 89: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	98,  // 90: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	150, // 91: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	151, // 92: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
+	152, // 93: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
+	153, // 94: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
 	64,  // 95: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	153, // 96: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	153, // 97: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	154, // 98: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
-	155, // 99: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
-	156, // 100: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
-	157, // 101: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	158, // 102: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	159, // 103: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	154, // 96: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	154, // 97: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	155, // 98: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
+	156, // 99: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
+	157, // 100: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
+	158, // 101: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	159, // 102: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	160, // 103: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
 	16,  // 104: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
 	20,  // 105: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
 	24,  // 106: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
 	21,  // 107: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	112, // 108: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	106, // 109: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	160, // 110: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	113, // 108: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	107, // 109: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	161, // 110: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
 	34,  // 111: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
-	161, // 112: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
+	162, // 112: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
 	19,  // 113: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
 	17,  // 114: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
 	22,  // 115: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
@@ -13853,7 +13940,7 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	27,  // 121: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
 	30,  // 122: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
 	32,  // 123: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	121, // 124: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	122, // 124: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
 	44,  // 125: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
 	45,  // 126: sluice.wire.Watched.search:type_name -> sluice.wire.Search
 	25,  // 127: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
@@ -13861,14 +13948,14 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	62,  // 129: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
 	37,  // 130: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
 	40,  // 131: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	110, // 132: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	111, // 132: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
 	2,   // 133: sluice.wire.PendingCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
 	44,  // 134: sluice.wire.Seal.records:type_name -> sluice.wire.Access
 	33,  // 135: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
 	45,  // 136: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
 	47,  // 137: sluice.wire.Seal.held:type_name -> sluice.wire.Held
 	54,  // 138: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	143, // 139: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	144, // 139: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
 	43,  // 140: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
 	60,  // 141: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
 	58,  // 142: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
@@ -13877,112 +13964,113 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	25,  // 145: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
 	33,  // 146: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
 	40,  // 147: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	118, // 148: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	162, // 149: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	119, // 148: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	163, // 149: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
 	27,  // 150: sluice.wire.Access.base:type_name -> sluice.wire.Base
 	46,  // 151: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	163, // 152: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	164, // 152: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
 	3,   // 153: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	68,  // 154: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	69,  // 154: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
 	49,  // 155: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	96,  // 156: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
-	143, // 157: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	96,  // 158: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	143, // 159: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	97,  // 156: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
+	144, // 157: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	97,  // 158: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	144, // 159: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
 	58,  // 160: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	164, // 161: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	165, // 161: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
 	16,  // 162: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
-	96,  // 163: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
-	122, // 164: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	97,  // 163: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
+	123, // 164: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
 	58,  // 165: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
 	33,  // 166: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	110, // 167: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	165, // 168: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	111, // 167: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	166, // 168: sluice.wire.Take.request:type_name -> sluice.v1.Take
 	4,   // 169: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
 	63,  // 170: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
 	62,  // 171: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	166, // 172: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
-	161, // 173: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
-	167, // 174: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	68,  // 175: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	167, // 172: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
+	162, // 173: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
+	168, // 174: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	69,  // 175: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
 	62,  // 176: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
 	62,  // 177: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
 	67,  // 178: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
 	0,   // 179: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
 	46,  // 180: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	163, // 181: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	110, // 182: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	164, // 181: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	111, // 182: sluice.wire.Step.result:type_name -> sluice.wire.Result
 	5,   // 183: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	69,  // 184: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	85,  // 185: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	84,  // 186: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	168, // 187: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	85,  // 188: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	72,  // 189: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	82,  // 190: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	80,  // 191: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	73,  // 192: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	88,  // 193: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	169, // 194: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	81,  // 195: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	82,  // 196: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	80,  // 197: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	72,  // 198: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	74,  // 199: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	170, // 200: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	76,  // 201: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
-	78,  // 202: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
-	77,  // 203: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
-	170, // 204: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	85,  // 205: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	80,  // 206: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	80,  // 207: sluice.wire.Declare.newly_ordered:type_name -> sluice.wire.DroppedTool
-	89,  // 208: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	88,  // 209: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	87,  // 210: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	70,  // 184: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	86,  // 185: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	85,  // 186: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	169, // 187: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	86,  // 188: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	73,  // 189: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	83,  // 190: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	81,  // 191: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	74,  // 192: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	89,  // 193: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	170, // 194: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	82,  // 195: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	83,  // 196: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	81,  // 197: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	73,  // 198: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	75,  // 199: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	171, // 200: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	77,  // 201: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
+	79,  // 202: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
+	78,  // 203: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
+	171, // 204: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	86,  // 205: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	81,  // 206: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	81,  // 207: sluice.wire.Declare.newly_ordered:type_name -> sluice.wire.DroppedTool
+	90,  // 208: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	89,  // 209: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	88,  // 210: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
 	53,  // 211: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	171, // 212: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	86,  // 213: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
-	91,  // 214: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	112, // 215: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	113, // 216: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	92,  // 217: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	172, // 218: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	173, // 219: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	107, // 220: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	103, // 221: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	172, // 212: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	87,  // 213: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
+	92,  // 214: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	113, // 215: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	114, // 216: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	93,  // 217: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	173, // 218: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	174, // 219: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	108, // 220: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	104, // 221: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
 	6,   // 222: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
 	0,   // 223: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	99,  // 224: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	100, // 225: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	110, // 226: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	109, // 227: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	98,  // 228: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	100, // 224: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	101, // 225: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	111, // 226: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	110, // 227: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	99,  // 228: sluice.wire.Effect.links:type_name -> sluice.wire.Links
 	46,  // 229: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	126, // 230: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	126, // 231: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
+	127, // 230: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	127, // 231: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
 	37,  // 232: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
 	7,   // 233: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	97,  // 234: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	98,  // 234: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
 	61,  // 235: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	93,  // 236: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	94,  // 236: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
 	8,   // 237: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	105, // 238: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	110, // 239: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	108, // 240: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	109, // 241: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	110, // 242: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	99,  // 243: sluice.wire.Failing.stored:type_name -> sluice.wire.Write
+	106, // 238: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	111, // 239: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	109, // 240: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	110, // 241: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	111, // 242: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	100, // 243: sluice.wire.Failing.stored:type_name -> sluice.wire.Write
 	9,   // 244: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	68,  // 245: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	27,  // 246: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	33,  // 247: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	110, // 248: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	249, // [249:249] is the sub-list for method output_type
-	249, // [249:249] is the sub-list for method input_type
-	249, // [249:249] is the sub-list for extension type_name
-	249, // [249:249] is the sub-list for extension extendee
-	0,   // [0:249] is the sub-list for field type_name
+	69,  // 245: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	68,  // 246: sluice.wire.Result.tables:type_name -> sluice.wire.TableNames
+	27,  // 247: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	33,  // 248: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	111, // 249: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	250, // [250:250] is the sub-list for method output_type
+	250, // [250:250] is the sub-list for method input_type
+	250, // [250:250] is the sub-list for extension type_name
+	250, // [250:250] is the sub-list for extension extendee
+	0,   // [0:250] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -14080,17 +14168,17 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[27].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[29].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[36].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[87].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[88].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[97].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[100].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[89].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[98].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[101].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      10,
-			NumMessages:   109,
+			NumMessages:   110,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

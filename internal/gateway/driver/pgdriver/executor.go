@@ -15,9 +15,11 @@ type executor interface {
 	// readRowsApart uses another session, which sees only what has been committed.
 	readRowsApart(ctx context.Context, reads ...rowRead) error
 	// writeRow also reads the row, as the write and its triggers have left it.
-	writeRow(ctx context.Context, w rowWrite, into *stored) error
-	runCall(ctx context.Context, call *driver.Call) error
-	checkConstraints(ctx context.Context) error
+	// It and the next two fill in an observation, unless that is nil. No script is given one.
+	writeRow(ctx context.Context, w rowWrite, into *stored, o *observation) error
+	// runCall returns the number of rows that the statement has affected, if it is observed.
+	runCall(ctx context.Context, call *driver.Call, o *observation) (int64, error)
+	checkConstraints(ctx context.Context, plain bool, o *observation) error
 	// send is for any other request, which no script can hold.
 	send(ctx context.Context, queries ...query) (int, error)
 }
@@ -63,7 +65,7 @@ func (t *transaction) readRowsApart(ctx context.Context, reads ...rowRead) error
 	})
 }
 
-func (t *transaction) writeRow(ctx context.Context, w rowWrite, into *stored) error {
+func (t *transaction) writeRow(ctx context.Context, w rowWrite, into *stored, o *observation) error {
 	hidden, err := t.driver.hiddenTargetsOf(ctx, t.send, w)
 	if err != nil {
 		return err
@@ -72,29 +74,41 @@ func (t *transaction) writeRow(ctx context.Context, w rowWrite, into *stored) er
 	q := b.query(w.sql(b))
 	var bound query
 	if hidden != nil {
-		bound.params = w.arguments()
+		q.count = new(int64)
+		bound.params, bound.count = w.arguments(), q.count
 		t.subtransactions++
 	}
-	return hidden.write(ctx, t.send, bound, func() query { return q }, w.u.read(noLock, into))
+	return hidden.write(ctx, t.send, bound, func() []query { return o.around(q) }, w.u.read(noLock, into))
 }
 
-func (t *transaction) runCall(ctx context.Context, call *driver.Call) error {
+func (t *transaction) runCall(ctx context.Context, call *driver.Call, o *observation) (count int64, _ error) {
 	q, err := t.callQuery(ctx, call)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	var count int64
 	q.count = &count
-	if err := t.driver.writeTargets(ctx, t.send, call.Request().Statement, func() query { return q }); err != nil {
-		return err
+	if err := t.driver.writeTargets(ctx, t.send, call.Request().Statement, q, func() []query { return o.around(q) }); err != nil {
+		return 0, err
 	}
 	if known := t.driver.knownTargets(call.Request().Statement.SQL); known == nil || known.hidden != nil {
 		t.subtransactions++
 	}
-	return checkCount(call, count)
+	return count, checkCount(call, count)
 }
 
-func (t *transaction) checkConstraints(ctx context.Context) error {
-	_, err := t.send(ctx, query{sql: checkConstraintsSQL})
-	return err
+// checkConstraints is told whether the intent has used only plain tables, which have no deferred triggers.
+func (t *transaction) checkConstraints(ctx context.Context, plain bool, o *observation) (err error) {
+	var hidden *hiddenTargets
+	if !plain {
+		hidden, err = t.driver.deferredTargets(ctx, t.send)
+	}
+	if err != nil {
+		return err
+	}
+	if hidden == nil {
+		o = nil
+	} else {
+		t.subtransactions++
+	}
+	return hidden.write(ctx, t.send, query{}, func() []query { return o.around(query{sql: checkConstraintsSQL}) })
 }

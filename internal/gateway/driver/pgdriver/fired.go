@@ -8,7 +8,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"sluice/internal/catalog/sqltext"
-	"sluice/internal/gateway/driver"
 )
 
 // This file lists the writes that a step may make: its own, those of its functions, and all that these fire.
@@ -17,12 +16,11 @@ import (
 type write struct {
 	sqltext.Write
 	table   *relation // nil if no text shows it
-	cause   driver.Cause
 	site    site
 	adds    bool             // it is an insert or an add, and so overwrites nothing
 	stored  bool             // its row is in the table by the time that the code which it fires runs
 	columns []string         // that it may set
-	fixed   map[string][]int // as in driver.Cells
+	fixed   map[string][]int // the columns whose values its condition dictates
 }
 
 // These are the bits of pg_trigger.tgtype.
@@ -32,12 +30,12 @@ const beforeBit = 2
 
 // eachWrite visits the writes of some code, which an earlier write may have fired.
 func (s *sources) eachWrite(c code, after write, visit func(write)) {
-	if !s.isNew(c.Text, c.arguments, after.Write, after.cause, after.stored) {
+	if !s.isNew(c.Text, c.arguments, after.Write, after.stored) {
 		return
 	}
 	statements, known := s.called(c)
 	if !known {
-		visit(write{cause: after.causeOfNext()})
+		visit(write{})
 	}
 	for _, statement := range append(statements, c) {
 		for _, w := range statement.Writes() {
@@ -46,29 +44,17 @@ func (s *sources) eachWrite(c code, after write, visit func(write)) {
 	}
 }
 
-func (w write) causeOfNext() driver.Cause {
-	switch {
-	case w.table == nil || w.table.View != "":
-		return w.cause
-	case w.Verb == sqltext.Delete:
-		return driver.Swept
-	}
-	return max(w.cause, driver.Fired)
-}
-
 func (s *sources) follow(text sqltext.Write, in code, after write, visit func(write)) {
 	for _, r := range s.relations(text.Table) {
 		rewritten := s.setBeforeWrites(r)
 		w := write{
-			Write: text, table: r, site: in.site, cause: after.causeOfNext(), adds: text.Verb == sqltext.Insert || text.Text.OnlyAdds(),
+			Write: text, table: r, site: in.site, adds: text.Verb == sqltext.Insert || text.Text.OnlyAdds(),
 			columns: r.columnsAmong(text.Assigned()), fixed: text.Fixed(r.columnsInOrder(), in.arguments),
 		}
 		if w.amends(after) {
-			w.site, w.cause, w.adds, w.fixed = underLock, after.cause, w.adds || after.adds, maps.Clone(after.fixed)
+			w.site, w.adds, w.fixed = underLock, w.adds || after.adds, maps.Clone(after.fixed)
 		}
-		if w.cause != driver.Direct {
-			w.columns = slices.Concat(w.columns, slices.DeleteFunc(r.columnsInOrder(), func(column string) bool { return !rewritten(column) }))
-		}
+		w.columns = slices.Concat(w.columns, slices.DeleteFunc(r.columnsInOrder(), func(column string) bool { return !rewritten(column) }))
 		if text.IsUpsert() {
 			maps.DeleteFunc(w.fixed, func(column string, _ []int) bool { return rewritten(column) })
 		}
@@ -77,7 +63,7 @@ func (s *sources) follow(text sqltext.Write, in code, after write, visit func(wr
 			column, isNew := strings.CutPrefix(name, "new.")
 			return (isNew || text.IsUpsert()) && rewritten(strings.TrimPrefix(column, "old."))
 		})
-		if s.isNew(r.OID, text, w.site, w.cause, w.adds, w.fixed, row) {
+		if s.isNew(r.OID, text, w.site, w.adds, w.fixed, row) {
 			visit(w)
 			s.fire(w, row, visit)
 		}
@@ -98,6 +84,15 @@ func (w write) amends(first write) bool {
 // fixesKey reports whether a write's arguments give the whole key of its rows.
 func (w write) fixesKey() bool {
 	return len(w.table.Key) > 0 && !slices.ContainsFunc(w.table.Key, func(column string) bool { return len(w.fixed[column]) == 0 })
+}
+
+// columnsAmong returns all the columns, unless there are names and each is a column's.
+func (r *relation) columnsAmong(names []string) []string {
+	all := slices.Sorted(maps.Values(r.Columns))
+	if names == nil || slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(all, name) }) {
+		return all
+	}
+	return names
 }
 
 // setBeforeWrites tells which columns of a new row a table's BEFORE triggers may set.
@@ -123,7 +118,12 @@ func (s *sources) setBeforeWrites(r *relation) func(column string) bool {
 func (s *sources) fire(w write, row sqltext.Arguments, visit func(write)) {
 	r := w.table
 	if r.Opaque && !w.adds {
-		visit(write{cause: w.cause})
+		visit(write{})
+	}
+	for _, expression := range r.Expressions {
+		if w.Verb != sqltext.Delete {
+			s.eachWrite(code{Text: sqltext.Scan(expression)}, write{}, visit)
+		}
 	}
 	if view := sqltext.Scan(r.View); view != nil {
 		for _, base := range s.relations(view.Words()...) {

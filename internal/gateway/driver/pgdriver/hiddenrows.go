@@ -2,6 +2,7 @@ package pgdriver
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"regexp"
@@ -17,14 +18,18 @@ import (
 // This file finds a write's hidden targets (hiddentargets.go). Where its code fixes an indexed column, they are only the rows with that value.
 
 const (
-	// hiddenTableSQL returns a hiddenTable for the OID in $1, or null if the role may not lock it. Of a name that many schemas have, only the search path's counts.
-	hiddenTableSQL = `SELECT coalesce((SELECT json_build_object('Name', format('%s.%I', relnamespace::regnamespace, relname),
-		'MayScan', NOT row_security_active(oid) AND (SELECT bool_and(has_table_privilege(part, 'SELECT')) FROM unnest(family) part),
+	// hiddenTableSQL returns a hiddenTable for the OID in $1.
+	hiddenTableSQL = `SELECT json_build_object('OID', oid::int8, 'Name', format('%s.%I', relnamespace::regnamespace, relname),
+		'MayLock', has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(oid, 'UPDATE, DELETE'),
+		'MayScan', has_schema_privilege(relnamespace, 'USAGE') AND NOT row_security_active(oid)
+			AND (SELECT bool_and(has_table_privilege(part, 'SELECT')) FROM unnest(family) part),
+		'Ambiguous', NOT pg_table_is_visible(oid) AND (SELECT count(*) FROM pg_class WHERE relname = c.relname) > 4,
 		'Bytes', (SELECT sum(pg_relation_size(part)) FROM unnest(family) part),
 		'Indexed', ARRAY(SELECT attname FROM pg_index JOIN pg_attribute ON (attrelid, attnum) = (indrelid, indkey[0]) WHERE indrelid = c.oid AND indpred IS NULL))
-		FROM pg_class c, LATERAL (SELECT c.oid || ARRAY` + partitionsSQL + `) parts (family)
-		WHERE oid = ($1::json->>0)::oid AND relkind IN ('r', 'p') AND has_schema_privilege(relnamespace, 'USAGE') AND has_table_privilege(oid, 'UPDATE, DELETE')
-			AND (pg_table_is_visible(oid) OR (SELECT count(*) FROM pg_class WHERE relname = c.relname) <= 4)), 'null')`
+		FROM pg_class c, LATERAL (SELECT c.oid || ARRAY` + partitionsSQL + `) parts (family) WHERE oid = $1`
+
+	// defersCodeSQL is true if the check of the deferred constraints may run a trigger of the user's.
+	defersCodeSQL = `SELECT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgdeferrable AND NOT tgisinternal AND NOT ` + ownTriggerSQL + `)`
 
 	// maxScanBytes bounds a table whose rows are all listed.
 	maxScanBytes = 8 << 20
@@ -40,54 +45,97 @@ func mayAlter(body string) bool {
 }
 
 type hiddenTable struct {
-	Name    string
-	MayScan bool
-	Bytes   int64
-	Indexed []string // the columns with which an index starts
+	OID              uint32
+	Name             string
+	MayLock, MayScan bool
+	Ambiguous        bool // many schemas have a table of its name, and a text need not mean this one
+	Bytes            int64
+	Indexed          []string // the columns with which an index starts
+}
+
+// describeHidden returns one that allows no proof if the table has been dropped.
+func describeHidden(ctx context.Context, send sender, oid uint32) (*hiddenTable, error) {
+	text := "{}"
+	if _, err := send(ctx, query{sql: hiddenTableSQL, params: texts(fmt.Sprint(oid)), onRow: scan(&text)}); err != nil {
+		return nil, err
+	}
+	table := &hiddenTable{OID: oid}
+	return table, json.Unmarshal([]byte(text), table)
 }
 
 // findHiddenTargets returns those of the writes that a statement makes at some sites. types are its parameters'.
-func findHiddenTargets(ctx context.Context, send sender, sql string, types []uint32, sites ...site) (hiddenTargets, error) {
+func findHiddenTargets(ctx context.Context, send sender, sql string, types []uint32, sites ...site) (*hiddenTargets, error) {
 	if _, err := send(ctx, query{sql: "SAVEPOINT surveying"}, withoutJIT); err != nil {
 		return nil, err
 	}
-	found, err := newSources(ctx, send).hiddenTargets(sql, types, sites)
+	found, err := newSources(ctx, send).hiddenTargets(codeOf(sql), types, sites)
 	if err == nil {
 		_, err = send(ctx, query{sql: "ROLLBACK TO surveying"}, query{sql: "RELEASE surveying"})
 	}
 	return found, err
 }
 
-func (s *sources) hiddenTargets(sql string, types []uint32, sites []site) (found hiddenTargets, err error) {
-	var writes []write
-	s.eachWrite(codeOf(sql), write{}, func(w write) {
-		if w.table != nil && w.Searches() && slices.Contains(sites, w.site) {
-			writes = append(writes, w)
+func (s *sources) hiddenTargets(statement code, types []uint32, sites []site) (*hiddenTargets, error) {
+	found := &hiddenTargets{}
+	var searches, own []write
+	s.eachWrite(statement, write{}, func(w write) {
+		switch {
+		case w.table == nil:
+			found.unread = true
+		case !w.table.Stored:
+		case w.Searches() && slices.Contains(sites, w.site):
+			searches = append(searches, w)
+		case w.site == inStatement && slices.Equal(w.Text, statement.Text):
+			own = append(own, w)
 		}
 	})
-	alters := slices.ContainsFunc(s.bodies, mayAlter)
-	for _, w := range writes {
-		var table *hiddenTable
-		s.ask(hiddenTableSQL, []string{fmt.Sprint(w.table.OID)}, &table)
-		if table == nil {
-			continue
-		}
-		rows := hiddenRows{table: table.Name}
-		if table.MayScan && !alters {
-			if rows.touched, err = table.touchedRows(s.ctx, s.send, w.fixed, types); err != nil {
-				return nil, err
-			}
-		}
-		if !slices.ContainsFunc(found, rows.equal) {
-			found = append(found, rows)
+	if s.err != nil {
+		return nil, s.err
+	}
+	if len(own) == 1 && len(own[0].table.Rules) == 0 { // which is no upsert, and no name that two schemas have
+		if own[0].Searches() {
+			found.locked = own[0].table.OID
+		} else if own[0].Verb == sqltext.Insert {
+			found.parents = own[0].table.Parents
 		}
 	}
-	slices.SortStableFunc(found, func(a, b hiddenRows) int { return strings.Compare(a.table, b.table) }) // the order of their locks
-	return found, s.err
+	found.alters = slices.ContainsFunc(s.bodies, mayAlter)
+	for _, w := range searches {
+		table, err := describeHidden(s.ctx, s.send, w.table.OID)
+		if err != nil {
+			return nil, err
+		}
+		rows, err := table.rows(s.ctx, s.send, found.alters, w.fixed, types)
+		if err != nil {
+			return nil, err
+		}
+		// The text may mean another table of that name, or have it in a branch that does not run.
+		found.unread = found.unread || table.Ambiguous || !table.MayLock && rows.touched.sql == ""
+		if !slices.ContainsFunc(found.rows, rows.equal) {
+			found.rows = append(found.rows, rows)
+		}
+	}
+	switch {
+	case found.unread:
+		found.rows = nil
+	case found.rows == nil:
+		return nil, nil
+	}
+	inLockOrder(found.rows)
+	return found, nil
+}
+
+// rows returns those of the table that have some fixed values. With alters, they get no cursor.
+func (t *hiddenTable) rows(ctx context.Context, send sender, alters bool, fixed map[string][]int, types []uint32) (rows hiddenRows, err error) {
+	rows = hiddenRows{oid: t.OID, table: t.Name, mayLock: t.MayLock}
+	if t.MayScan && !alters {
+		rows.touched, err = t.touchedRows(ctx, send, fixed, types)
+	}
+	return rows, err
 }
 
 func (r hiddenRows) equal(other hiddenRows) bool {
-	return r.table == other.table && r.touched.sql == other.touched.sql && slices.Equal(r.touched.params, other.touched.params)
+	return r.oid == other.oid && r.touched.sql == other.touched.sql && slices.Equal(r.touched.params, other.touched.params)
 }
 
 // touchedRows returns hiddenRows.touched.
@@ -117,8 +165,9 @@ func (t *hiddenTable) touchedRows(ctx context.Context, send sender, fixed map[st
 }
 
 // hiddenTargetsOf returns those of all that a record's write fires.
-func (d *Driver) hiddenTargetsOf(ctx context.Context, send sender, w rowWrite) (hiddenTargets, error) {
-	if !w.u.Triggers && !w.u.Rules && !w.u.Cascades {
+func (d *Driver) hiddenTargetsOf(ctx context.Context, send sender, w rowWrite) (*hiddenTargets, error) {
+	mayRunCode := w.u.Triggers || w.u.Rules || w.u.Cascades || !w.u.Plain && (w.after == nil || !w.u.SteadyChecks) // by a foreign key or a default
+	if !mayRunCode {
 		return nil, nil
 	}
 	name := func(verb sqltext.Verb) string { return fmt.Sprint(verb, " ", w.u.records.Name, " ", w.u.Fingerprint) }
@@ -129,7 +178,7 @@ func (d *Driver) hiddenTargetsOf(ctx context.Context, send sender, w rowWrite) (
 	for _, c := range slices.Concat(w.u.key, w.u.columns, w.u.columns) {
 		types = append(types, c.OID)
 	}
-	hidden := map[sqltext.Verb]hiddenTargets{}
+	hidden := map[sqltext.Verb]*hiddenTargets{}
 	for verb, sql := range w.u.writesInGeneral() {
 		var err error
 		if hidden[verb], err = findHiddenTargets(ctx, send, sql, types, inCode); err != nil {
@@ -138,6 +187,23 @@ func (d *Driver) hiddenTargetsOf(ctx context.Context, send sender, w rowWrite) (
 		d.targets.Store(name(verb), &targets{hidden: hidden[verb], described: time.Now()})
 	}
 	return hidden[w.verb()], nil
+}
+
+// deferredTargets returns those of the deferred triggers, which any earlier write of the transaction may have fired.
+func (d *Driver) deferredTargets(ctx context.Context, send sender) (*hiddenTargets, error) {
+	if known := d.knownTargets(checkConstraintsSQL); known != nil {
+		return known.hidden, nil
+	}
+	var defers string
+	if _, err := send(ctx, query{sql: defersCodeSQL, onRow: scan(&defers)}); err != nil {
+		return nil, err
+	}
+	known := &targets{described: time.Now()}
+	if defers == "t" {
+		known.hidden = &hiddenTargets{unread: true}
+	}
+	d.targets.Store(checkConstraintsSQL, known)
+	return known.hidden, nil
 }
 
 func (w rowWrite) verb() sqltext.Verb {

@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 )
 
 // No query can lock the targets (targets.go) of a function, a trigger, a view or a MERGE. Such a write stands only if it is
@@ -13,6 +16,8 @@ import (
 //  1. No transaction at all has ended while the write ran.
 //  2. A cursor that was opened before the write shows that each row is still there, has been updated, or was deleted by the write.
 //  3. The write is rolled back, and is made again under a lock that keeps other writers out of their tables.
+//
+// The last two need the tables. Where the code's text does not show them all, the server reports them (observed.go), and the write is made again.
 
 const (
 	// touchedRowsSQL runs at its FETCH, on the rows as they were at its DECLARE. It lists those that anybody has locked, updated or deleted by then.
@@ -33,11 +38,22 @@ const (
 
 // hiddenRows are a write's hidden targets in one table, and maybe more of its rows.
 type hiddenRows struct {
+	oid     uint32
 	table   string
+	mayLock bool
 	touched targetLock // touchedRowsSQL for these rows. It is empty if they cannot be listed quickly
 }
 
-type hiddenTargets []hiddenRows
+// hiddenTargets are those of one write. It is nil if the write has none.
+type hiddenTargets struct {
+	rows   []hiddenRows
+	alters bool // its code may do what no open cursor allows
+
+	// unread says that the server must report the tables, and rows is then empty. Two kinds of scan need no proof:
+	unread  bool
+	locked  uint32   // the table that the write itself scans, for rows that were locked before
+	parents []uint32 // the tables in which a foreign key looks up each row that the write itself inserts
+}
 
 // quiet is the first proof.
 type quiet struct{ before, after string }
@@ -48,55 +64,147 @@ func readSnapshot(into *string) query {
 
 func (q *quiet) holds() bool { return q == nil || q.before == q.after }
 
-// write makes a write until it stands, and then some reads. next returns the write for each try, and bound has the parameters that pick out its targets.
-func (h hiddenTargets) write(ctx context.Context, send sender, bound query, next func() query, reads ...query) error {
+// write makes a write until it stands, and then some reads. next returns the queries of each try.
+// bound has the parameters that pick out the write's targets, and the count of its rows.
+func (h *hiddenTargets) write(ctx context.Context, send sender, bound query, next func() []query, reads ...query) error {
 	if h == nil {
-		_, err := send(ctx, append([]query{next()}, reads...)...)
+		_, err := send(ctx, append(next(), reads...)...)
 		return err
 	}
-	var declare, last, locks []query
-	for i, rows := range h {
-		locks = append(locks, query{sql: "LOCK TABLE " + rows.table + " IN SHARE ROW EXCLUSIVE MODE"})
-		if q := rows.touched.query(bound); q.sql != "" {
-			q.sql = "DECLARE " + cursorName(i) + " NO SCROLL CURSOR FOR " + q.sql
-			declare, last = append(declare, q), append(last, query{sql: "CLOSE " + cursorName(i)})
+	t := try{hiddenTargets: h, send: send, bound: bound, start: query{sql: "SAVEPOINT hoping"}, covered: h.rows}
+	for began := time.Now(); ; t.start, t.locks = (query{sql: "ROLLBACK TO hoping"}), time.Since(began) >= hopeFor {
+		targets, err := t.make(ctx, next())
+		if err != nil {
+			return err
+		}
+		if uncovered := slices.DeleteFunc(slices.Clone(targets), t.covers); len(uncovered) > 0 {
+			t.covered = inLockOrder(slices.Concat(t.covered, uncovered))
+			continue
+		}
+		unproven, err := t.firstUnproven(ctx, targets)
+		switch {
+		case err != nil:
+			return err
+		case unproven == nil:
+			_, err = send(ctx, slices.Concat(t.closeCursors(), []query{{sql: "RELEASE hoping"}}, reads)...)
+			return err
+		case t.locks:
+			return unproven.unlockable()
 		}
 	}
-	began, back := time.Now(), []query{{sql: "ROLLBACK TO hoping"}}
-	stands, err := h.try(ctx, send, slices.Concat([]query{{sql: "SAVEPOINT hoping"}}, declare), next())
-	for err == nil && !stands && time.Since(began) < hopeFor {
-		stands, err = h.try(ctx, send, slices.Concat(back, declare), next())
-	}
-	if err != nil {
-		return err
-	}
-	if !stands {
-		last = slices.Concat(back, locks, []query{next()})
-	}
-	_, err = send(ctx, slices.Concat(last, []query{{sql: "RELEASE hoping"}}, reads)...)
-	return err
 }
+
+// try is one making of a write with hidden targets.
+type try struct {
+	*hiddenTargets
+	send    sender
+	bound   query
+	start   query
+	covered []hiddenRows // each by a cursor or a lock, if it can have one
+	locks   bool         // the tables that the role may lock
+}
+
+func (t *try) covers(rows hiddenRows) bool { return slices.ContainsFunc(t.covered, rows.equal) }
+
+func (t *try) isLocked(rows hiddenRows) bool { return t.locks && rows.mayLock }
+
+func (t *try) hasCursor(rows hiddenRows) bool { return !t.isLocked(rows) && rows.touched.sql != "" }
 
 func cursorName(rows int) string { return fmt.Sprint("sluice_touched_", rows) }
 
-// try reports whether one of the first two proofs holds.
-func (h hiddenTargets) try(ctx context.Context, send sender, start []query, write query) (bool, error) {
+// make returns the targets that need more than the first proof.
+func (t *try) make(ctx context.Context, write []query) ([]hiddenRows, error) {
+	queries := []query{t.start}
+	for i, rows := range t.covered {
+		if t.isLocked(rows) {
+			queries = append(queries, query{sql: "LOCK TABLE " + rows.table + " IN SHARE ROW EXCLUSIVE MODE"})
+		} else if t.hasCursor(rows) {
+			q := rows.touched.query(t.bound)
+			q.sql = "DECLARE " + cursorName(i) + " NO SCROLL CURSOR FOR " + q.sql
+			queries = append(queries, q)
+		}
+	}
+	var observed observation
+	if t.unread {
+		queries = append(queries, observed.begin())
+	}
 	var q quiet
-	if _, err := send(ctx, append(start, readSnapshot(&q.before), write, readSnapshot(&q.after))...); err != nil || q.holds() {
-		return err == nil, err
+	if _, err := t.send(ctx, slices.Concat(queries, []query{readSnapshot(&q.before)}, write, []query{readSnapshot(&q.after)})...); err != nil || q.holds() {
+		return nil, err
 	}
-	if slices.ContainsFunc(h, func(rows hiddenRows) bool { return rows.touched.sql == "" }) {
-		return false, nil
+	if !t.unread {
+		return t.rows, nil
 	}
-	for i, rows := range h {
+	if _, err := t.send(ctx, observed.end()...); err != nil {
+		return nil, err
+	}
+	return t.observedRows(ctx, &observed)
+}
+
+// observedRows returns all the rows of each table that the write has searched.
+func (t *try) observedRows(ctx context.Context, observed *observation) (found []hiddenRows, _ error) {
+	harmless := map[uint32]int64{}
+	if count := t.bound.count; count != nil && *count > 0 {
+		harmless[t.locked]++
+		for _, parent := range t.parents {
+			harmless[parent] += *count
+		}
+	}
+	for _, oid := range observed.searched(harmless) {
+		if i := slices.IndexFunc(t.covered, func(rows hiddenRows) bool { return rows.oid == oid }); i >= 0 {
+			found = append(found, t.covered[i])
+			continue
+		}
+		table, err := describeHidden(ctx, t.send, oid)
+		if err != nil {
+			return nil, err
+		}
+		rows, err := table.rows(ctx, t.send, t.alters || observed.tables[oid].replaced, nil, nil)
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, rows)
+	}
+	return found, nil
+}
+
+// firstUnproven returns nil if the second or the third proof holds for each of some covered targets.
+func (t *try) firstUnproven(ctx context.Context, targets []hiddenRows) (*hiddenRows, error) {
+	if i := slices.IndexFunc(targets, func(rows hiddenRows) bool { return !t.isLocked(rows) && !t.hasCursor(rows) }); i >= 0 {
+		return &targets[i], nil
+	}
+	for i, rows := range t.covered {
+		if t.isLocked(rows) || !slices.ContainsFunc(targets, rows.equal) {
+			continue
+		}
 		var parts, addresses, deleters, lost string
-		_, err := send(ctx, query{sql: "FETCH " + cursorName(i), parseAgain: true, onRow: scan(&parts, &addresses, &deleters)})
+		_, err := t.send(ctx, query{sql: "FETCH " + cursorName(i), parseAgain: true, onRow: scan(&parts, &addresses, &deleters)})
 		if err == nil && parts != "" {
-			_, err = send(ctx, query{sql: fmt.Sprintf(deletedByOthersSQL, rows.table), params: texts(parts, addresses, deleters), onRow: scan(&lost)})
+			_, err = t.send(ctx, query{sql: fmt.Sprintf(deletedByOthersSQL, rows.table), params: texts(parts, addresses, deleters), onRow: scan(&lost)})
 		}
 		if err != nil || lost == "t" {
-			return false, err
+			return &rows, err
 		}
 	}
-	return true, nil
+	return nil, nil
+}
+
+func (t *try) closeCursors() (queries []query) {
+	for i, rows := range t.covered {
+		if t.hasCursor(rows) {
+			queries = append(queries, query{sql: "CLOSE " + cursorName(i)})
+		}
+	}
+	return queries
+}
+
+func inLockOrder(rows []hiddenRows) []hiddenRows {
+	slices.SortStableFunc(rows, func(a, b hiddenRows) int { return strings.Compare(a.table, b.table) })
+	return rows
+}
+
+// unlockable has the write wait as it would for a lock. A later try may meet a quiet moment.
+func (r *hiddenRows) unlockable() error {
+	return &pgconn.PgError{Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: lockNotAvailable,
+		Message: fmt.Sprintf("nothing proves that the write has missed no replaced row of %s; GRANT SELECT, UPDATE on that table to Sluice's role", r.table)}
 }

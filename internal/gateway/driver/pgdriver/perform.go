@@ -298,7 +298,7 @@ func (r *replay) readRows(_ context.Context, reads ...rowRead) (int, error) {
 	return len(reads), nil
 }
 
-func (r *replay) writeRow(ctx context.Context, w rowWrite, into *stored) error {
+func (r *replay) writeRow(ctx context.Context, w rowWrite, into *stored, _ *observation) error {
 	made, err := r.next(w.u, true)
 	if errors.Is(err, errUnforeseen) {
 		return err
@@ -315,12 +315,12 @@ func (r *replay) writeRow(ctx context.Context, w rowWrite, into *stored) error {
 
 func sameParameter(a, b []byte) bool { return bytes.Equal(a, b) && (a == nil) == (b == nil) }
 
-func (r *replay) runCall(context.Context, *driver.Call) error {
+func (r *replay) runCall(context.Context, *driver.Call, *observation) (int64, error) {
 	_, err := r.next(nil, true)
-	return err
+	return 0, err
 }
 
-func (r *replay) checkConstraints(context.Context) error {
+func (r *replay) checkConstraints(context.Context, bool, *observation) error {
 	_, err := r.next(nil, false)
 	return err
 }

@@ -79,7 +79,6 @@ type Driver struct {
 	ability ability                 // to prepare (hindrance.go)
 
 	reaches    surveys[driver.Reach]
-	cells      surveys[*[]driver.Cells]
 	tablesUsed surveys[*driver.Tables]
 	silent     surveys[bool] // see neverNotifies
 

@@ -3,6 +3,7 @@
 package pgdriver_test
 
 import (
+	"context"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,7 +12,6 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"sluice/internal/gateway/driver"
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -66,13 +66,26 @@ func TestAReplacedRowIsNotTakenForOneThatAPolicyKeepsFromBeingLocked(t *testing.
 	}})
 }
 
+// deferredTake makes its trigger only for the statement that fires it, since any such trigger has all of a database's writes observed.
+func deferredTake(sql string) string {
+	if !strings.Contains(sql, "later_takes") {
+		return ""
+	}
+	return "CREATE CONSTRAINT TRIGGER later AFTER INSERT ON later_takes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION taken();"
+}
+
 // replaceDuring has another program replace all rows of stock while a statement that takes one from each is held up in its condition.
 func replaceDuring(l *lab, tier, sql string, grants ...string) {
 	l.start(stockSchema+gateSchema+`CREATE FUNCTION passes(text) RETURNS bool STABLE LANGUAGE plpgsql AS $$ BEGIN PERFORM wait(); RETURN true; END $$;
 		CREATE FUNCTION take(int) RETURNS void LANGUAGE sql AS $$ UPDATE stock SET n = n - $1 WHERE passes(k) $$;
 		CREATE FUNCTION take_dynamically(int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT take($1)' USING $1; END $$;
-		CREATE VIEW passing AS SELECT * FROM stock WHERE passes(k); CREATE TABLE takes (n int);`+
-		trigger("taken", "AFTER INSERT ON takes", "PERFORM take(new.n)"),
+		CREATE VIEW passing AS SELECT * FROM stock WHERE passes(k); CREATE TABLE takes (n int);
+		CREATE FUNCTION take_as_owner(int) RETURNS void LANGUAGE sql SECURITY DEFINER AS 'SELECT take($1)';
+		CREATE FUNCTION take_row(takes) RETURNS int LANGUAGE plpgsql AS 'BEGIN PERFORM take($1.n); RETURN 0; END';
+		CREATE FUNCTION take_one() RETURNS int LANGUAGE sql AS 'SELECT take(1); SELECT 0'; CREATE TABLE default_takes (n int, m int DEFAULT take_one());
+		CREATE TABLE dynamic_takes (n int); CREATE TABLE later_takes (n int);`+
+		trigger("taken_dynamically", "AFTER INSERT ON dynamic_takes", "PERFORM take_dynamically(new.n)")+
+		trigger("taken", "AFTER INSERT ON takes", "PERFORM take(new.n)")+deferredTake(sql),
 		statement("take", tier, sql, "params = ['{n}']"))
 	for _, grant := range grants {
 		l.asRole("GRANT SELECT ON gate TO who; GRANT " + grant + " ON stock TO who")
@@ -153,11 +166,84 @@ func TestAFunctionMissesNoRowThatIsDeletedAndInsertedAgain(t *testing.T) {
 	runBothWays(t, cases)
 }
 
-func TestDynamicSQLMissesNoRowThatIsDeletedAndInsertedAgain(t *testing.T) {
-	if knownbug.Sometimes(t, "dynamic-sql-misses-a-replaced-row", `want "99;99"`) { // a first try that runs out of time is made again
-		return
+func TestCodeThatCannotBeReadMissesNoRowThatIsDeletedAndInsertedAgain(t *testing.T) {
+	cases := map[string]func(*lab){}
+	for name, story := range map[string]struct{ sql, grant string }{
+		"EXECUTE":                    {sql: "SELECT take_dynamically($1)"},
+		"EXECUTE in a trigger":       {sql: "INSERT INTO dynamic_takes VALUES ($1)"},
+		"a deferred trigger":         {sql: "INSERT INTO later_takes VALUES ($1)"},
+		"a default":                  {sql: "INSERT INTO default_takes (n) SELECT $1::int WHERE $1 > 0"},
+		"a function as a field":      {sql: "SELECT (ROW($1::int)::takes).take_row"},
+		"SECURITY DEFINER":           {"SELECT take_as_owner($1)", "REFERENCES"},
+		"SECURITY DEFINER, readable": {"SELECT take_as_owner($1)", "SELECT"},
+	} {
+		for _, tier := range []string{"bufferable", "irreversible"} {
+			cases[name+", "+tier] = func(l *lab) { replaceDuring(l, tier, story.sql, strings.Fields(story.grant)...) }
+		}
 	}
-	runAll(t, map[string]func(*lab){"in the lane": func(l *lab) { replaceDuring(l, "bufferable", "SELECT take_dynamically($1)") }})
+	runBothWays(t, cases)
+}
+
+// keepCommitting has another program repeat a statement until the test ends.
+func keepCommitting(l *lab, sql string) {
+	var other sync.WaitGroup
+	var ended atomic.Bool
+	other.Go(func() {
+		for !ended.Load() {
+			if _, err := l.db.Exec(context.Background(), sql); err != nil {
+				l.Error(err)
+				return
+			}
+		}
+	})
+	l.Cleanup(func() {
+		ended.Store(true)
+		other.Wait()
+	})
+}
+
+// Another program keeps a write to each table open, so no lock on one could be had. Row security rules out the cursors too.
+func TestADynamicInsertLocksNoTable(t *testing.T) {
+	runBothWays(t, map[string]func(*lab){"on a busy server": func(l *lab) {
+		l.start(stockSchema+`CREATE TABLE audit (k text); CREATE TABLE noise (n int); CREATE TABLE lines (k text NOT NULL REFERENCES stock);`+
+			trigger("audited", "AFTER INSERT OR UPDATE ON stock", "EXECUTE 'INSERT INTO audit VALUES ($1)' USING new.k; PERFORM pg_sleep(0.03)")+
+			`CREATE TRIGGER audited AFTER INSERT ON lines FOR EACH ROW EXECUTE FUNCTION audited();
+			ALTER TABLE stock ENABLE ROW LEVEL SECURITY; CREATE POLICY open ON stock USING (true);
+			ALTER TABLE audit ENABLE ROW LEVEL SECURITY; CREATE POLICY open ON audit USING (true)`,
+			stockConfig+statement("line", "bufferable", "INSERT INTO lines VALUES ('a')", "")+
+				statement("empty", "bufferable", "UPDATE stock SET n = 0 WHERE k = 'a'", ""))
+		l.asRole("GRANT ALL ON stock, audit, lines TO who")
+		open, err := l.db.Begin(l.Context())
+		if err == nil {
+			_, err = open.Exec(l.Context(), "INSERT INTO stock VALUES ('open', 0)")
+		}
+		if err != nil {
+			l.Fatal(err)
+		}
+		defer open.Rollback(l.Context())
+		keepCommitting(l, "INSERT INTO noise VALUES (1)")
+		for _, k := range []string{"c", "d"} {
+			l.one("accepted", l.put("stock/"+k, `{"n":1}`), l.add("stock/a", 1), l.call("line", "{}"), l.call("empty", "{}"))
+		}
+		l.want("SELECT count(*) FROM audit", "8")
+	}})
+}
+
+func TestAWriteThatNothingCanProveNamesTheGrantThatItNeeds(t *testing.T) {
+	runAll(t, map[string]func(*lab){"on a busy server": func(l *lab) {
+		l.start(stockSchema+`CREATE TABLE noise (n int); CREATE FUNCTION take() RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
+				DECLARE seen int := (SELECT count(*) FROM noise);
+				BEGIN UPDATE stock SET n = n - 1; WHILE (SELECT count(*) FROM noise) = seen LOOP END LOOP; END $$`,
+			statement("take", "bufferable", "SELECT take()", ""))
+		l.asRole("GRANT REFERENCES ON stock TO who")
+		keepCommitting(l, "INSERT INTO noise SELECT 1 FROM pg_sleep(0.001)")
+		if v := l.finish(l.batch(steps{l.call("take", "{}")}))[0]; v.Kind != wire.Verdict_BUSY || !strings.Contains(v.Reason, "GRANT SELECT, UPDATE") {
+			l.Fatalf("got %v", v)
+		}
+		l.db.Run(l, "GRANT SELECT, UPDATE ON stock TO PUBLIC")
+		l.one("accepted", l.call("take", "{}"))
+		l.want("SELECT n FROM stock", "99;99")
+	}})
 }
 
 // Another program keeps a write to the table open, so no lock on that table could be had.

@@ -104,7 +104,7 @@ func (t *transaction) newScript(intentsLeft int) *script {
 // mayScript reports whether an attempt is worth a forecast.
 func (t *transaction) mayScript(a *attempt) bool {
 	return !t.driver.unscripted && a.Replay == nil && !a.Rehearsed && a.foregone == nil && !a.long && a.turn == nil && a.surprises < maxSurprises &&
-		a.userSteps <= maxScriptedCalls && !t.mayCatchCancels(a) &&
+		a.userSteps <= maxScriptedCalls && !t.mayCatchCancels(a) && !a.mustSpareAny() &&
 		!t.mayDefineASetting(a) && // its successor would run before its settings are looked at
 		a.Pass.Kind == wire.Pass_ORDINARY && !t.driver.mindsLostPromises(&a.Intent) && !slices.ContainsFunc(a.distinct, (*usage).mayBeHeld) &&
 		!slices.ContainsFunc(a.Steps, func(step driver.Step) bool { return step.Result != nil })
@@ -258,7 +258,7 @@ func (s *script) follow(r *scriptedRow, next *reading, byWrite bool) {
 	r.last, r.effects, r.reliant = next, s.effects, -1
 }
 
-func (s *script) writeRow(ctx context.Context, w rowWrite, into *stored) error {
+func (s *script) writeRow(ctx context.Context, w rowWrite, into *stored, _ *observation) error {
 	if w.u.Rules { // most rules allow no RETURNING
 		return errUnforeseen
 	}
@@ -293,7 +293,7 @@ func (s *script) writeRow(ctx context.Context, w rowWrite, into *stored) error {
 }
 
 // startQuiet comes just before a write. A script can hold no other proof for hidden targets.
-func (s *script) startQuiet(hidden hiddenTargets) *quiet {
+func (s *script) startQuiet(hidden *hiddenTargets) *quiet {
 	if hidden == nil {
 		return nil
 	}
@@ -373,25 +373,33 @@ func (w rowWrite) onlyAdds(op *wire.Op) bool {
 	return err == nil && c.Name == op.Field && (c.integerBits() > 0 || c.OID == pgtype.NumericOID)
 }
 
-func (s *script) runCall(_ context.Context, call *driver.Call) error {
+func (s *script) runCall(_ context.Context, call *driver.Call, _ *observation) (int64, error) {
 	q, err := s.t.driver.callQuery(call, s.t.driver.knownTypes(call))
 	known := s.t.driver.knownTargets(call.Request().Statement.SQL)
 	if err != nil || known == nil || known.count != nil || call.Request().Statement.MinRows > 0 {
-		return errUnforeseen
+		return 0, errUnforeseen
 	}
 	s.queries = append(s.queries, known.scriptedLocks(q)...)
 	quiet := s.startQuiet(known.hidden)
 	s.last().requests = append(s.last().requests, request{query: len(s.queries), writes: true, quiet: quiet})
 	s.appendWrite(q, quiet, true)
-	return nil
+	return 0, nil
 }
 
 func (s *script) checksConstraints(a *attempt) bool { return !a.isPlain() && !s.t.traits.defersNothing }
 
-func (s *script) checkConstraints(context.Context) error {
+func (s *script) checkConstraints(ctx context.Context, _ bool, _ *observation) error {
 	check := request{query: -1}
 	if s.checksConstraints(s.last().attempt) {
+		hidden, err := s.t.driver.deferredTargets(ctx, s.send)
+		if err != nil {
+			return err
+		}
+		check.quiet = s.startQuiet(hidden)
 		check.query, s.queries = len(s.queries), append(s.queries, query{sql: checkConstraintsSQL})
+		if check.quiet != nil {
+			s.queries = append(s.queries, readSnapshot(&check.quiet.after))
+		}
 		s.effects++
 	}
 	s.last().requests = append(s.last().requests, check)

@@ -14,21 +14,30 @@ import (
 
 // PostgreSQL does not record which tables a function uses. So this file follows a statement through the texts of its
 // functions, views, rules and triggers. A name stands for all that has it in any schema, so no search path matters.
+// That is for what must be known before a statement runs. Afterwards the server reports what it has done (observed.go).
 
 const (
-	// functionsSQL returns a function for each that is named in $1, and for those behind operators and casts.
+	// functionsSQL returns a function for each that is named in $1, and for those behind operators and casts. A name after a dot may be
+	// a call with one argument. A function in C may write if it is volatile, unless it only makes ids, hashes or times.
 	functionsSQL = `SELECT to_json(ARRAY(SELECT json_build_object('Name', proname, 'IsTrigger', prorettype = 'trigger'::regtype,
 		'Body', CASE WHEN lanname IN ('sql', 'plpgsql') THEN coalesce(nullif(prosrc, ''), pg_get_functiondef(p.oid)) END,
 		'Parameters', ARRAY(SELECT CASE WHEN NOT EXISTS (SELECT FROM pg_attribute WHERE attname = proargnames[i]::name
 				AND strpos(lower(prosrc), lower((SELECT relname FROM pg_class WHERE oid = attrelid))) > 0) THEN proargnames[i] END
 			FROM generate_series(1, pronargs) i WHERE coalesce(proargmodes[1:i] <@ '{i,b}', true) ORDER BY i))
-		FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE ` + mayUseTablesSQL + `
+		FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE (` + mayUseTablesSQL + `
+				OR p.oid >= 16384 AND lanname = 'c' AND provolatile = 'v' AND probin !~ '/(uuid-ossp|pgcrypto|moddatetime)$')
 			AND (proname = ANY (ARRAY(SELECT json_array_elements_text($1::json))::name[])
+				OR pronargs > 0 AND '.' || proname IN (SELECT json_array_elements_text($1::json))
 				OR p.oid IN (SELECT oprcode FROM pg_operator WHERE oid >= 16384 UNION ALL SELECT castfunc FROM pg_cast WHERE oid >= 16384))))`
 
 	// namedRelationsSQL returns a relation for each that is named in $1.
 	namedRelationsSQL = `SELECT to_json(ARRAY(SELECT json_build_object('OID', c.oid::int8, 'Name', relname, 'Root', ` + rootNameSQL + `,
-		'Opaque', relkind = 'f' OR relkind = 'r' AND relhassubclass,
+		'Opaque', relkind = 'f' OR relkind = 'r' AND relhassubclass, 'Stored', relkind IN ('r', 'p'),
+		'Parents', ARRAY(SELECT confrelid::int8 FROM pg_constraint WHERE conrelid = c.oid AND contype = 'f' AND conparentid = 0 AND NOT condeferrable
+			AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (conkey) AND NOT attnotnull)
+			AND EXISTS (SELECT FROM pg_trigger WHERE tgconstraint = pg_constraint.oid AND tgrelid = c.oid AND tgtype & 4 <> 0 AND tgenabled = 'O')),
+		'Expressions', ARRAY(SELECT pg_get_expr(tree, c.oid) FROM (SELECT adbin FROM pg_attrdef WHERE adrelid = c.oid
+			UNION ALL SELECT conbin FROM pg_constraint WHERE conrelid = c.oid) expressions (tree) WHERE tree::text ~ 'funcid [0-9]{5}'),
 		'Columns', (SELECT json_object_agg(attnum, attname) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped),
 		'Key', ARRAY(SELECT attname FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey) WHERE indrelid = c.oid AND indisprimary),
 		'View', CASE relkind WHEN 'v' THEN pg_get_viewdef(c.oid) END,
@@ -56,7 +65,10 @@ var withoutJIT = query{sql: "SET LOCAL jit = off"}
 type relation struct {
 	OID             uint32
 	Name, Root      string
-	Opaque          bool // another server or its heirs have its rows
+	Opaque          bool     // another server or its heirs have its rows
+	Stored          bool     // it is a table of this server's
+	Parents         []uint32 // one for each foreign key that looks up every new row at once
+	Expressions     []string // its defaults and checks that call a function of the user's
 	Columns         map[uint16]string
 	Key             []string
 	Generated       map[string]string // the expressions of such columns
@@ -178,7 +190,7 @@ func (s *sources) called(c code) (statements []code, known bool) {
 	for callers := []code{c}; len(callers) > 0; {
 		var names []string
 		for _, caller := range callers {
-			names = append(names, caller.Functions()...)
+			names = slices.Concat(names, caller.Functions(), caller.Fields())
 		}
 		var functions []function
 		s.ask(functionsSQL, names, &functions)
@@ -200,13 +212,13 @@ func (s *sources) called(c code) (statements []code, known bool) {
 	return statements, known
 }
 
-// read returns the relations that a query may use, and all the texts through which it does.
-func (s *sources) read(text sqltext.Text) (used []*relation, through []sqltext.Text, known bool) {
+// read returns the relations that a query may use.
+func (s *sources) read(text sqltext.Text) (used []*relation, known bool) {
 	for pending := []sqltext.Text{text}; len(pending) > 0; pending = pending[1:] {
 		statements, known := s.called(code{Text: pending[0]})
 		var words []string
 		for _, statement := range append(statements, code{Text: pending[0]}) {
-			through, words = append(through, statement.Text), append(words, statement.WithoutInsertTargets().Words()...)
+			words = append(words, statement.WithoutInsertTargets().Words()...)
 		}
 		for _, r := range s.relations(words...) {
 			if slices.ContainsFunc(used, func(other *relation) bool { return other.OID == r.OID }) {
@@ -220,8 +232,8 @@ func (s *sources) read(text sqltext.Text) (used []*relation, through []sqltext.T
 			}
 		}
 		if !known {
-			return nil, nil, false
+			return nil, false
 		}
 	}
-	return used, through, true
+	return used, true
 }

@@ -15,6 +15,7 @@ import (
 	"sluice/internal/catalog"
 	"sluice/internal/catalog/template"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
 )
 
 const (
@@ -109,14 +110,20 @@ func (d *Driver) run(ctx context.Context, conn *pgconn.PgConn, call *driver.Call
 	}
 	result := d.newResult(call)
 	q.onRow, q.count = result.add, &result.count
-	if call.Tool.Tier == catalog.Read {
-		err = q.receive(conn.ExecParams(ctx, q.sql, q.params, types.oids, nil, nil))
-	} else {
-		q.parseAgain, q.types, q.onTypes = true, types.oids, nil
-		err = d.writeTargets(ctx, sendOn(conn), call.Request().Statement, func() query {
-			result.list = nil
-			return q
+	q.parseAgain, q.types, q.onTypes = true, types.oids, nil
+	var tables *wire.TableNames
+	switch {
+	case call.Tool.Tier != catalog.Read:
+		err = d.sparingCollections(ctx, sendOn(conn), call, func() (err error) {
+			tables, err = d.writeListing(ctx, sendOn(conn), call, q, result)
+			return err
 		})
+	case call.ListsTables:
+		var observed observation
+		_, err = exchange(ctx, conn, observed.around(q)...)
+		tables = observed.read()
+	default:
+		err = q.receive(conn.ExecParams(ctx, q.sql, q.params, types.oids, nil, nil))
 	}
 	if err != nil {
 		return driver.Answer{}, err
@@ -124,7 +131,40 @@ func (d *Driver) run(ctx context.Context, conn *pgconn.PgConn, call *driver.Call
 	if err := checkCount(call, result.count); err != nil {
 		return d.failed(driver.Refused, err), nil
 	}
-	return driver.Answer{Kind: driver.Done, Value: result.value()}, nil
+	return driver.Answer{Kind: driver.Done, Value: result.value(), Tables: tables}, nil
+}
+
+// writeListing also returns the tables that the statement has overwritten, if the call asks for them and its text may not show them.
+func (d *Driver) writeListing(ctx context.Context, send sender, call *driver.Call, q query, into *result) (*wire.TableNames, error) {
+	known := d.knownTargets(call.Request().Statement.SQL)
+	if !call.ListsTables || known != nil && (known.hidden == nil || !known.hidden.unread) {
+		return nil, d.writeAlone(ctx, send, call, q, into)
+	}
+	var observed observation
+	_, err := send(ctx, observed.begin())
+	if err == nil {
+		err = d.writeAlone(ctx, send, call, q, into)
+	}
+	if err == nil {
+		_, err = send(ctx, observed.end()...)
+	}
+	return &wire.TableNames{Names: observed.overwritten("", 0)}, err
+}
+
+// writeAlone makes a statement that has a transaction to itself, and runs the deferred triggers that it fires.
+func (d *Driver) writeAlone(ctx context.Context, send sender, call *driver.Call, q query, into *result) error {
+	err := d.writeTargets(ctx, send, call.Request().Statement, q, func() []query {
+		into.list = nil
+		return []query{q}
+	})
+	if err != nil || checkCount(call, into.count) != nil {
+		return err
+	}
+	hidden, err := d.deferredTargets(ctx, send)
+	if err != nil {
+		return err
+	}
+	return hidden.write(ctx, send, query{}, func() []query { return []query{{sql: checkConstraintsSQL}} })
 }
 
 // result collects a statement's rows.
@@ -233,19 +273,20 @@ func isUnformatted(oid uint32, text []byte) bool {
 
 // storedAnswer is an answer as the driver's tables hold it. They outlive any one version of Sluice.
 type storedAnswer struct {
-	Refusal string `json:"refusal,omitempty"`
-	Value   string `json:"value,omitempty"`
+	Refusal string           `json:"refusal,omitempty"`
+	Value   string           `json:"value,omitempty"`
+	Tables  *wire.TableNames `json:"tables,omitempty"`
 }
 
 func encodeAnswer(answer driver.Answer) string {
-	text, _ := json.Marshal(storedAnswer{answer.Reason, string(answer.Value)}) // strings always can be
+	text, _ := json.Marshal(storedAnswer{answer.Reason, string(answer.Value), answer.Tables}) // strings always can be
 	return string(text)
 }
 
 func decodeAnswer(text string) (driver.Answer, error) {
 	var stored storedAnswer
 	err := json.Unmarshal([]byte(text), &stored)
-	answer := driver.Answer{Kind: driver.Done, Reason: stored.Refusal, Value: []byte(stored.Value)}
+	answer := driver.Answer{Kind: driver.Done, Reason: stored.Refusal, Value: []byte(stored.Value), Tables: stored.Tables}
 	if stored.Refusal != "" {
 		answer.Kind = driver.Refused
 	}

@@ -83,7 +83,11 @@ func (s *stepper) decide(ctx context.Context) (verdict *wire.Verdict, step int, 
 	if err != nil && !errors.Is(err, errStale) {
 		return nil, s.step, err
 	}
-	return s.verdict(err == nil), s.step, nil
+	verdict = s.verdict(err == nil)
+	if tables, overwrote := errors.AsType[overwroteError](err); overwrote {
+		verdict.Overwrote, verdict.Reason, verdict.Found = tables, tables.Error(), nil
+	}
+	return verdict, s.step, nil
 }
 
 // readFirst locks and reads all of the intent's records.
@@ -125,7 +129,7 @@ func (s *stepper) applyAll(ctx context.Context) error {
 		return err
 	}
 	s.outdate()
-	err := s.timed(false, func() error { return s.executor.checkConstraints(ctx) })
+	err := s.timed(false, func() error { return s.runDeferred(ctx) })
 	if err == nil && s.readsTwice {
 		err = s.readCommitted(ctx)
 	}
@@ -397,7 +401,12 @@ func (s *stepper) apply(ctx context.Context, step *driver.Step, u *usage) error 
 			clear(s.seen)
 		}
 		s.outdate()
-		return s.executor.runCall(ctx, step.Call)
+		o := s.observer()
+		count, err := s.executor.runCall(ctx, step.Call, o)
+		if err != nil {
+			return err
+		}
+		return o.checkSpared(step, count)
 	}
 	if err := s.refresh(ctx, u); err != nil {
 		return err
@@ -510,7 +519,7 @@ func (s *stepper) write(ctx context.Context, u *usage, after value) error {
 		return err
 	}
 	s.outdate()
-	if err := s.executor.writeRow(ctx, rowWrite{u, before.value, after, changed}, &r.stored); err != nil {
+	if err := s.writeSparing(ctx, rowWrite{u, before.value, after, changed}, &r.stored); err != nil {
 		return err
 	}
 	if err := s.noteRead(ctx, u); err != nil {

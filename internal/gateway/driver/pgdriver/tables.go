@@ -1,10 +1,14 @@
 package pgdriver
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"sluice/internal/catalog"
@@ -18,9 +22,9 @@ func (d *Driver) Tables(ctx context.Context, deadline time.Time, tool *catalog.T
 	if tool.Undo != nil && tool.Undo.Statement != nil {
 		statements = append(statements, tool.Undo.Statement.SQL)
 	}
-	found := d.tablesUsed.get(ctx, deadline, d, jsonList(statements), func(ctx context.Context, conn *pgconn.PgConn) (*driver.Tables, error) {
+	found := d.tablesUsed.get(ctx, deadline, d, fmt.Sprint(tool.Records != nil, jsonList(statements)), func(ctx context.Context, conn *pgconn.PgConn) (*driver.Tables, error) {
 		s := sourcesOn(ctx, conn)
-		return s.tablesOf(statements), s.err
+		return s.tablesOf(statements, tool.Records != nil), s.err
 	})
 	if found == nil {
 		return driver.Tables{}, driver.Answer{Kind: driver.Retry, Reason: "its catalog has not said which tables " + tool.Name + " uses"}
@@ -28,14 +32,46 @@ func (d *Driver) Tables(ctx context.Context, deadline time.Time, tool *catalog.T
 	return *found, driver.Answer{Kind: driver.Done}
 }
 
-// tablesOf takes a trigger whose text does not show its tables to keep a history, which no other tool uses.
-func (s *sources) tablesOf(statements []string) *driver.Tables {
+// statementLike returns a tool's statement, or one that uses the same tables as a tool on records does.
+func statementLike(tool *catalog.Tool) string {
+	records := cmp.Or(tool.Searches, tool.Records)
+	if records == nil {
+		return tool.Request.Statement.SQL
+	}
+	var columns, key, params []string
+	for i, name := range slices.Concat(records.Table.Key, records.Table.Columns) {
+		columns = append(columns, pgx.Identifier{name}.Sanitize())
+		if i < len(records.Table.Key) {
+			key, params = append(key, fmt.Sprintf("%s = $%d", columns[i], i+1)), append(params, fmt.Sprint("$", i+1))
+		}
+	}
+	table, where := pgx.Identifier(records.Table.Name).Sanitize(), " WHERE "+strings.Join(key, " AND ")
+	switch {
+	case tool.Tier == catalog.Read:
+		return "SELECT FROM " + table
+	case tool.Deletes():
+		return "DELETE FROM " + table + where
+	}
+	return fmt.Sprintf("WITH created AS (INSERT INTO %[1]s (%s) VALUES (%s)) UPDATE %[1]s SET (%[4]s) = (NULL)%s",
+		table, strings.Join(columns[:len(key)], ", "), strings.Join(params, ", "), strings.Join(columns[len(key):], ", "), where)
+}
+
+// tablesOf takes a tool's statement, and that of its undo if it has one.
+func (s *sources) tablesOf(statements []string, ofRecords bool) *driver.Tables {
 	tables := &driver.Tables{Known: true}
-	for _, sql := range statements {
-		s.eachWrite(codeOf(sql), write{}, func(w write) {
+	for i, sql := range statements {
+		statement := codeOf(sql)
+		s.eachWrite(statement, write{}, func(w write) {
+			switch {
+			case i > 0, w.table == nil, w.Verb == sqltext.Insert, w.table.View != "":
+			case w.site == inStatement && (ofRecords || statement.OnlyAdds()):
+				tables.Own = w.table.Root
+			case !w.adds:
+				tables.Overwritten = append(tables.Overwritten, w.table.Root)
+			}
 			switch {
 			case w.table == nil:
-				tables.Known = tables.Known && w.cause != driver.Direct
+				tables.Known = false
 			case w.Verb == sqltext.Insert:
 				tables.Inserted = append(tables.Inserted, w.table.Root)
 			case w.Verb == sqltext.Delete || !w.fixesKey():
@@ -47,9 +83,9 @@ func (s *sources) tablesOf(statements []string) *driver.Tables {
 		})
 	}
 	tables.Used = slices.Clone(tables.Changed)
-	for i, text := range slices.Concat(statements, s.bodies) {
-		used, _, known := s.read(sqltext.Scan(text))
-		tables.Known = tables.Known && (known || i >= len(statements))
+	for _, text := range slices.Concat(statements, s.bodies) {
+		used, known := s.read(sqltext.Scan(text))
+		tables.Known = tables.Known && known
 		for _, r := range used {
 			tables.Used = append(tables.Used, r.Root)
 		}

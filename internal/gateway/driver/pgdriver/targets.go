@@ -25,7 +25,7 @@ type targets struct {
 	locks []targetLock
 	// count is for a DELETE whose role may not lock rows. It returns how many the statement must find, or else be tried again.
 	count     *targetLock
-	hidden    hiddenTargets
+	hidden    *hiddenTargets
 	types     []uint32 // of the statement's parameters
 	described time.Time
 }
@@ -94,13 +94,12 @@ func (d *Driver) knownTargets(sql string) *targets {
 	return nil
 }
 
-// writeTargets makes a statement so that it misses none of its targets. next binds it for each try, with a place for its count.
-func (d *Driver) writeTargets(ctx context.Context, send sender, statement *catalog.Statement, next func() query) error {
+// writeTargets makes a statement so that it misses none of its targets. bound has a place for its count, and next returns the queries of each try.
+func (d *Driver) writeTargets(ctx context.Context, send sender, statement *catalog.Statement, bound query, next func() []query) error {
 	known, err := d.describeTargets(ctx, send, statement)
 	if err != nil {
 		return err
 	}
-	bound := next()
 	least, err := known.lock(ctx, send, bound)
 	if err != nil {
 		d.targets.Delete(statement.SQL)
@@ -216,9 +215,11 @@ func parses(ctx context.Context, send sender, lock targetLock, first ...query) (
 	return err == nil && failure == nil, err
 }
 
-func jsonList(names []string) string {
-	list, _ := json.Marshal(names) // strings always can be
-	return string(list)
+func jsonList(names []string) string { return jsonText(names) }
+
+func jsonText[T []string | map[string]string](texts T) string {
+	text, _ := json.Marshal(texts) // strings always can be
+	return string(text)
 }
 
 // scriptedLocks returns a statement's locks as queries that fail if they skip a row, so that the stepper takes over.

@@ -1,5 +1,5 @@
-"""A snapshot counts a customer's orders by their state, and a rival adds one. The caller's put of a new order then fails
-with INVALID, although docs/reports.md lets it commit after a count. --control counts without the states."""
+"""A snapshot counts a customer's orders by their state, and a rival adds one. The caller's put of a new order fails, and says
+to get the row first. It must commit once it does. --control counts without the states."""
 
 import _shop
 import database_lab
@@ -27,17 +27,25 @@ def story(lab, control):
     db, client = _shop.start(lab, SCHEMA, CONFIG)
     order = {"customer": "ann", "state": "new"}
 
-    def rival(tx):
-        tx.call("put_orders", {"key": "2", "value": order})
+    def error_of(key, gets):
+        def rival(tx):
+            tx.call("put_orders", {"key": f"beside-{key}", "value": order})
 
-    def work(tx):
-        tx.snapshot(lambda tx: tx.call("count" if control else "by_state", {"id": "ann"}))
-        assert database_lab.Later(lambda: client.run(rival, id="rival")).get(30)
-        tx.call("put_orders", {"key": "3", "value": order})
+        def work(tx):
+            tx.snapshot(lambda tx: tx.call("count" if control else "by_state", {"id": "ann"}))
+            assert database_lab.Later(lambda: client.run(rival, id=f"rival-{key}")).get(30)
+            if gets:
+                tx.call("get_orders", {"key": key})
+            tx.call("put_orders", {"key": key, "value": order})
 
-    (run := database_lab.Later(lambda: client.run(work, id="work"))).get(60)
-    assert not run.is_alive()
-    return not run.error, "a commit", run.error or "a commit"
+        (run := database_lab.Later(lambda: client.run(work, id=key))).get(60)
+        assert not run.is_alive()
+        return run.error
+
+    refusal, error = error_of("blind", gets=False), error_of("advised", gets=True)
+    stored = db.sql("SELECT id FROM orders WHERE id IN ('blind', 'advised')")
+    right = "get the row" in str(refusal) and not error and stored == [("advised",)]
+    return right, "a refusal, and a commit after the get", (refusal, error, stored)
 
 
 database_lab.main(story)

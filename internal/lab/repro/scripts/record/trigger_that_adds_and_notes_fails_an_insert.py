@@ -1,6 +1,6 @@
 """A trigger adds each new line to its cart's total, and notes that line in the same UPDATE. A snapshot reads only the total,
-and a rival inserts a line. The caller's own INSERT then fails with INVALID, although docs/reports.md lets a trigger add,
-and set a column that the snapshot has not used. --control: the trigger does the two in two statements."""
+and a rival inserts a line. The caller's own INSERT fails, and says to repeat that read. It must commit once it does.
+--control: the trigger does the two in two statements."""
 
 import _shop
 import database_lab
@@ -28,17 +28,28 @@ def story(lab, control):
     apart = SCHEMA.replace(", last =", " WHERE id = NEW.cart; UPDATE carts SET last =")
     db, client = _shop.start(lab, apart if control else SCHEMA, CONFIG)
 
-    def rival(tx):
-        tx.call("line", {"id": "1"})
+    def total(tx):
+        return tx.call("total", {"id": "c"})
 
-    def work(tx):
-        tx.snapshot(lambda tx: tx.call("total", {"id": "c"}))
-        assert database_lab.Later(lambda: client.run(rival, id="rival")).get(30)
-        tx.call("line", {"id": "2"})
+    def error_of(key, repeats):
+        def rival(tx):
+            tx.call("line", {"id": f"beside-{key}"})
 
-    (run := database_lab.Later(lambda: client.run(work, id="work"))).get(60)
-    assert not run.is_alive()
-    return not run.error, "a commit", run.error or "a commit"
+        def work(tx):
+            tx.snapshot(total)
+            assert database_lab.Later(lambda: client.run(rival, id=f"rival-{key}")).get(30)
+            if repeats:
+                total(tx)
+            tx.call("line", {"id": key})
+
+        (run := database_lab.Later(lambda: client.run(work, id=key))).get(60)
+        assert not run.is_alive()
+        return run.error
+
+    refusal, error = error_of("blind", repeats=False), error_of("advised", repeats=True)
+    cart = db.sql("SELECT total, last FROM carts")
+    right = "repeat that very call" in str(refusal) and not error and cart == [(15, "advised")]
+    return right, "a refusal, and a commit after the read", (refusal, error, cart)
 
 
 database_lab.main(story)

@@ -1,5 +1,6 @@
 """A snapshot reads Ann's wallet, and a rival then changes it. The caller sets Eve's wallet, which no snapshot has read.
-That fails if the write is an upsert or a function, or if the read has a join. --control: the rival stays away."""
+That may fail, since they share a table, but must commit once the caller repeats the read, as the error says.
+--control: the rival stays away."""
 
 import _shop
 import database_lab
@@ -26,24 +27,30 @@ CONFIG = "".join(
 
 
 def story(lab, control):
-    _, client = _shop.start(lab, SCHEMA, CONFIG)
+    db, client = _shop.start(lab, SCHEMA, CONFIG)
 
-    def commits(read, write):
+    def commits(read, write, repeats):
+        name = f"{read}-{write}-{repeats}"
+
         def deposit(tx):
             tx.call("deposit", {"key": "ann"})
 
         def caller(tx):
             tx.snapshot(lambda view: view.call(read, {"key": "ann"}))
-            assert control or database_lab.Later(lambda: client.run(deposit, id=f"rival-{read}-{write}")).get(30)
+            assert control or database_lab.Later(lambda: client.run(deposit, id=f"rival-{name}")).get(30)
+            if repeats:
+                tx.call(read, {"key": "ann"})
             tx.call(write, {"key": "eve"})
 
-        (run := database_lab.Later(lambda: client.run(caller, id=f"{read}-{write}"))).get(60)
-        assert run.value or "snapshot" in str(run.error), run.error
+        db.sql("UPDATE wallets SET cents = 100 WHERE id = 'eve' RETURNING id")
+        (run := database_lab.Later(lambda: client.run(caller, id=name))).get(60)
+        assert run.value or "repeat that very call" in str(run.error), run.error
+        assert db.sql("SELECT cents FROM wallets WHERE id = 'eve'") == [(0 if run.value else 100,)]
         return bool(run.value)
 
     pairs = [("select", "update"), ("select", "upsert"), ("select", "function"), ("join", "update")]
-    failed = [pair for pair in pairs if not commits(*pair)]
-    return not failed, "no write to Eve's wallet to fail", failed
+    failed = [pair for pair in pairs if not commits(*pair, repeats=False) and not commits(*pair, repeats=True)]
+    return not failed, "each write to Eve's wallet to commit", failed
 
 
 database_lab.main(story)

@@ -1,0 +1,72 @@
+# PostgreSQL reports the tables
+
+Sluice read the texts of a database's functions, triggers and views, to tell which rows and columns a statement uses. Two rules rested on that:
+[a write after a snapshot](unchanged-since-the-snapshot.md), and [the proofs](bugs/function-misses-a-replaced-row.md) that a write has missed no replaced row.
+
+Of the 465 bugs before 0.4.0, 38 were here. Ten of the 29 about snapshots were needless failures, and each fix for one took more analysis, which then lost an update.
+0.4.0 still had [four lost updates](bugs/snapshot-and-write-share-an-unseen-table.md) and [a missed row](bugs/dynamic-sql-misses-a-replaced-row.md). A real SQL parser would have caught neither of the first two.
+
+## What the server can say
+
+| source | shows | misses |
+| --- | --- | --- |
+| `pg_locks` | each table that was read or may be written, and `TRUNCATE` | an insert from an update; which statement of a batch took the lock; a block whose error was caught |
+| `pg_stat_get_xact_*`, before and after | scans, and inserted, updated and deleted rows | `TRUNCATE`, foreign tables, parallel workers, and everything without `track_counts` |
+
+`pgdriver/observed.go` takes both. Locks alone were the plan for a read. But a function may read a balance, catch an error in the same block, and return that balance with no lock left.
+
+## A write after a snapshot
+
+A snapshot's token lists the tables of its read. Each write of its caller is told to spare them, and the lane sends the seal back if one does not. The gateway then validates the read, as before.
+
+| where the write's tables come from | verdict |
+| --- | --- |
+| its text, down to rows and columns | 0.4.0's rule |
+| nowhere: validate every read whenever the caller writes | weighed only: a report of a busy table could never store its summary |
+| a rehearsal before the seal | weighed only: an upsert that inserts in the rehearsal may overwrite in the lane |
+| **the lane, while it makes the write** | chosen. A write that spares the tables costs no further seal |
+
+A reversible statement is made before its gateway knows of any snapshot. So its result lists what it has overwritten, if its text may not show that.
+Taking such code to overwrite everything was built first. It failed each insert with an `EXECUTE` audit trigger after any snapshot, with no rival.
+
+The counters cannot tell an add from an overwrite, which is why this rule was once rejected. The statement's own count settles the common case: an `UPDATE` that only adds may update that many rows of its own table.
+
+**What users lose.** The table test had 105 stories with a rival. Of those that committed, 35 now fail: another row, another column, a new key, a trigger's add, and an own SQL read of the one row.
+Each commits once it repeats the snapshot's read, and the test checks that. Two that failed now commit, since they overwrite nothing.
+A tool with `isolation = "snapshot"` cannot be repeated, so its rows must be changed as records.
+
+## A replaced row
+
+PostgreSQL's isolation levels cannot replace the proofs. The other program ran at `READ COMMITTED`:
+
+| Sluice runs at | a replaced row | "lock the show, count, sell the last seat" | failures on a busy row |
+| --- | --- | --- | --- |
+| `READ COMMITTED` | missed | 1 sold | 0 of 100 |
+| `REPEATABLE READ` or `SERIALIZABLE` | caught | **2 sold** | 100 of 100 |
+
+Dropping the promise for users' functions would have deleted the walk through their texts, and was rejected. So the proofs stay. Where the text shows all tables, nothing changes.
+Otherwise the write is observed. If another transaction has ended meanwhile, each table that was both written and scanned needs a proof, and the write is made again with it.
+
+A lane's locks add up over its batch, and a foreign key's check is a scan. So an order's line with an audit trigger would have locked the orders. Two kinds of scan are therefore allowed for:
+the statement's own, and one for each inserted row and foreign key that cannot be null. An allowance that a scan might not use would hide another scan, so branches and cascades get none.
+
+A table that the role may neither read nor lock has only the first proof. Such a write used to pass unproved. It now waits for a quiet moment, and names the grant.
+
+## A collection's table
+
+A reversible statement has a transaction to itself, so its locks alone show whether it has written a collection's table. It is then refused before it commits.
+An irreversible statement is owed by then. It goes by its text, in which `EXECUTE` may write any table.
+
+## What still goes by the text
+
+`sources.go`, `fired.go` and `tables.go` stay, for what must be known before a statement runs, and for the keys that spare a large table its lock.
+Three guesses have left them: that an `EXECUTE` trigger only keeps a history, that C writes nothing, and that a function's name is followed by a bracket. Defaults and checks are now followed too.
+
+- A function that is declared `IMMUTABLE`, or one in C that is not `VOLATILE`, is taken to write nothing.
+- What a text shows is believed for up to 5 s, and so is the absence of deferred triggers.
+- A write is not proved in a block that is then rolled back.
+- `dblink` is another session, and so another program.
+
+## Cost
+
+`BenchmarkObserved` measures it.
