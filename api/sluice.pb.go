@@ -10105,14 +10105,17 @@ func (x *JudgeResponse) GetLate() bool {
 }
 
 type ListHistoryRequest struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	Prefix        string                   `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"` // of the id
-	State         ListHistoryRequest_State `protobuf:"varint,2,opt,name=state,proto3,enum=sluice.v1.ListHistoryRequest_State" json:"state,omitempty"`
-	Tool          string                   `protobuf:"bytes,3,opt,name=tool,proto3" json:"tool,omitempty"`                       // its last run called this tool: see Finished.tools
-	SinceMs       int64                    `protobuf:"varint,4,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"` // it was decided at this Unix time or later,
-	UntilMs       int64                    `protobuf:"varint,5,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"` // and, unless this is 0, before this one
-	Limit         uint32                   `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`                    // 0 means 100
-	Cursor        string                   `protobuf:"bytes,7,opt,name=cursor,proto3" json:"cursor,omitempty"`                   // the last response's, to page on
+	state   protoimpl.MessageState   `protogen:"open.v1"`
+	Prefix  string                   `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"` // of the id
+	State   ListHistoryRequest_State `protobuf:"varint,2,opt,name=state,proto3,enum=sluice.v1.ListHistoryRequest_State" json:"state,omitempty"`
+	Tool    string                   `protobuf:"bytes,3,opt,name=tool,proto3" json:"tool,omitempty"`                       // its last run called this tool: see Finished.tools
+	SinceMs int64                    `protobuf:"varint,4,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"` // it was decided at this Unix time or later,
+	UntilMs int64                    `protobuf:"varint,5,opt,name=until_ms,json=untilMs,proto3" json:"until_ms,omitempty"` // and, unless this is 0, before this one
+	Limit   uint32                   `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`                    // 0 means 100
+	Cursor  string                   `protobuf:"bytes,7,opt,name=cursor,proto3" json:"cursor,omitempty"`                   // the last response's, to page on
+	// A parked effect that stands for lost commits which are too old to replay. If it is set, those are listed in no order, with
+	// only their ids and lost_order, and only limit and cursor count. It fails rather than leave out a group.
+	LostEffect    uint64 `protobuf:"varint,10500,opt,name=lost_effect,json=lostEffect,proto3" json:"lost_effect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -10196,6 +10199,13 @@ func (x *ListHistoryRequest) GetCursor() string {
 	return ""
 }
 
+func (x *ListHistoryRequest) GetLostEffect() uint64 {
+	if x != nil {
+		return x.LostEffect
+	}
+	return 0
+}
+
 // ListHistoryResponse may be short or empty and still have a cursor, since one request searches only so far.
 type ListHistoryResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -10275,6 +10285,7 @@ type Finished struct {
 	// The tools that its last run called, other than those that have left the configuration. They are
 	// not known if the cluster aborted it before it was sealed, as when its worker died.
 	Tools         []string `protobuf:"bytes,5,rep,name=tools,proto3" json:"tools,omitempty"`
+	LostOrder     uint64   `protobuf:"varint,10500,opt,name=lost_order,json=lostOrder,proto3" json:"lost_order,omitempty"` // with lost_effect: it rises in the order of the commits
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -10342,6 +10353,13 @@ func (x *Finished) GetTools() []string {
 		return x.Tools
 	}
 	return nil
+}
+
+func (x *Finished) GetLostOrder() uint64 {
+	if x != nil {
+		return x.LostOrder
+	}
+	return 0
 }
 
 type GetHistoryRequest struct {
@@ -11851,7 +11869,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\aAPPROVE\x10\x01\x12\b\n" +
 	"\x04DENY\x10\x02\"$\n" +
 	"\rJudgeResponse\x12\x13\n" +
-	"\x04late\x18\xe8\a \x01(\bR\x04late\"\xa7\x02\n" +
+	"\x04late\x18\xe8\a \x01(\bR\x04late\"\xc9\x02\n" +
 	"\x12ListHistoryRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x129\n" +
 	"\x05state\x18\x02 \x01(\x0e2#.sluice.v1.ListHistoryRequest.StateR\x05state\x12\x12\n" +
@@ -11859,7 +11877,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\bsince_ms\x18\x04 \x01(\x03R\asinceMs\x12\x19\n" +
 	"\buntil_ms\x18\x05 \x01(\x03R\auntilMs\x12\x14\n" +
 	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06cursor\x18\a \x01(\tR\x06cursor\"F\n" +
+	"\x06cursor\x18\a \x01(\tR\x06cursor\x12 \n" +
+	"\vlost_effect\x18\x84R \x01(\x04R\n" +
+	"lostEffect\"F\n" +
 	"\x05State\x12\a\n" +
 	"\x03ANY\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\v\n" +
@@ -11871,13 +11891,15 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\bfinished\x18\x01 \x03(\v2\x13.sluice.v1.FinishedR\bfinished\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12$\n" +
 	"\x0esearched_to_ms\x18\x03 \x01(\x03R\fsearchedToMs\x12\x18\n" +
-	"\amissing\x18\x04 \x03(\tR\amissing\"\x97\x01\n" +
+	"\amissing\x18\x04 \x03(\tR\amissing\"\xb7\x01\n" +
 	"\bFinished\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x17\n" +
 	"\awall_ms\x18\x02 \x01(\x03R\x06wallMs\x12,\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12\x12\n" +
 	"\x04name\x18\x04 \x01(\tR\x04name\x12\x14\n" +
-	"\x05tools\x18\x05 \x03(\tR\x05tools\"/\n" +
+	"\x05tools\x18\x05 \x03(\tR\x05tools\x12\x1e\n" +
+	"\n" +
+	"lost_order\x18\x84R \x01(\x04R\tlostOrder\"/\n" +
 	"\x11GetHistoryRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\xce\x02\n" +
 	"\aHistory\x12,\n" +

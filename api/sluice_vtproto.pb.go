@@ -8544,6 +8544,15 @@ func (m *ListHistoryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LostEffect != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostEffect))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.Cursor) > 0 {
 		i -= len(m.Cursor)
 		copy(dAtA[i:], m.Cursor)
@@ -8683,6 +8692,15 @@ func (m *Finished) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostOrder != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostOrder))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Tools) > 0 {
 		for iNdEx := len(m.Tools) - 1; iNdEx >= 0; iNdEx-- {
@@ -12774,6 +12792,9 @@ func (m *ListHistoryRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LostEffect != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.LostEffect))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12833,6 +12854,9 @@ func (m *Finished) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LostOrder != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.LostOrder))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -33982,6 +34006,25 @@ func (m *ListHistoryRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Cursor = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostEffect", wireType)
+			}
+			m.LostEffect = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostEffect |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -34352,6 +34395,25 @@ func (m *Finished) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tools = append(m.Tools, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 10500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostOrder", wireType)
+			}
+			m.LostOrder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostOrder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

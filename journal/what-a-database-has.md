@@ -28,3 +28,33 @@ The first version recorded a vouched statement as an empty intent, like the othe
 **Cost.** The loss of a database's very first commit needs the flag. Eight tests lost exactly that, and now commit once before. Nothing was added to a commit.
 
 **Out of reach.** Sluice's tables may be put back to an older state by themselves. The database is then, byte for byte, one that was restored whole and to which another program has made the same adds.
+
+## Beyond the tail
+
+The tail has 32 MiB, or about 33 s of Tidewater's load. So [the workflows that a restored backup lacks](bugs/lost-commits-beyond-the-tail.md) were mostly counted, and not named.
+
+| option | cost | verdict |
+| --- | --- | --- |
+| the tail keeps the names of what it drops (00dd6263) | 49 bytes a commit for good, in memory: 12.7 GB a day at 3,000 a second | built earlier, and taken back |
+| a list of ids by time in the homes, like the history's | the id again, so about as much as all tombstones | quick to search, but it doubles the disk for a rare event |
+| search the history by time and tool | nothing | it lasts only `outcome_memory`, and a database shows numbers, not times |
+| **a mark in each tombstone** | see below | Chosen. The search reads every row, but on another goroutine, and only after a disaster |
+
+The mark is three numbers, and allocates nothing. A home's store kept 200,000 decisions and encoded their checkpoint, three times each way, on a busy machine:
+
+| | bytes for each id, before compression | ns for each id |
+| --- | --- | --- |
+| without marks | 122 | 2,951, 2,334, 2,568 |
+| with marks | 139 | 2,621, 2,319, 2,458 |
+
+So it costs 17 bytes, and no time that this could show. It was not measured under a whole day's load.
+
+A derived id has no tombstone, so it pays for a row of its own, as its parent does. So does each statement outside a lane, which already costs a transaction and a command. Marking only the parent would not do: a stage may commit days after a parent that the backup has.
+
+The search reads only the checkpoint, and the newest marks may still be in memory or in a home's feed. To copy them would stop the applying thread. Instead each group reads the orderer's clock in its own checkpoint, and answers only if that is past the loss. That takes up to a checkpoint's 4 s.
+
+The names are listed, and not parked one by one. A day at that load has 260 million, and Sluice has no writes to offer for any.
+
+**What failed.** A mark that no tombstone had taken was first stored at the very end of the entry. Its id was borrowed from the attempt, which is wiped just before that, so the rows had keys of zeros. Only the test's case without tombstones showed it.
+
+**It may name too many.** A commit that has only read its coordinator's database has a number there, and is listed. So is one that an earlier loss had taken, and that was given up.

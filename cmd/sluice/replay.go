@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -37,5 +39,27 @@ Never restore Sluice's tables by themselves. Sluice would believe them, and appl
 	timeout.DefValue = "1h"
 	_ = timeout.Value.Set(timeout.DefValue) // it is a duration
 	byFlag(cmd, &by)
+	return cmd
+}
+
+func lostCommand() *cobra.Command {
+	cmd := adminCommand("lost EFFECT", "Name the lost commits that are too old to replay", 1,
+		func(ctx context.Context, o *admin.Operator, args []string) error {
+			effect, err := strconv.ParseUint(args[0], 10, 64)
+			if err != nil || effect == 0 {
+				return fmt.Errorf("%q is not an effect's id, which `sluice parked` shows", args[0])
+			}
+			return o.Lost(ctx, effect)
+		})
+	cmd.Long = cmd.Short + `.
+Sluice can replay about 32 MiB of commits, of up to a day ago. One parked effect stands for the older ones that a database
+has lost in a lane. This lists their workflows' ids, the oldest first, as far back as id_memory. It reads every id that the
+cluster remembers, so it can take long. Run it before you resolve anything.
+
+Sluice no longer has their writes. Recover the database to a later point and replay, or make the writes from your own
+records unless they are there, and resolve the effect as done.`
+	timeout := cmd.Flags().Lookup("timeout")
+	timeout.DefValue = "24h"
+	_ = timeout.Value.Set(timeout.DefValue) // it is a duration
 	return cmd
 }

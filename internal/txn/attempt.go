@@ -299,6 +299,7 @@ func (m *Machine) remember(t *attempts.Attempt, decision *api.Outcome, tools wir
 	if decision.State == api.Outcome_COMMITTED {
 		row.LastEffect = m.log.Position
 		m.addTombstone(t.Id.Workflow, row)
+		m.markTombstone(t.Id.Workflow, row)
 	}
 	if outcome.Final(decision) {
 		submission := m.submissions.Get(t.Id.Workflow)

@@ -17,6 +17,7 @@ func (m *Machine) rememberCommit(c *wire.Confirmed) {
 	for _, database := range c.Databases {
 		m.tail.Require(database, c)
 	}
+	m.markEntry(c)
 }
 
 // rememberIn is rememberCommit for one of an entry's databases. It changes c.
@@ -47,6 +48,7 @@ func (m *Machine) confirmIntent(t *attempts.Attempt, v *wire.Verdict) {
 		c.Overwritten = v.Overwritten
 	}
 	m.tail.Append(c)
+	var written uint64
 	for _, database := range c.Databases {
 		if database != c.Lane && !slices.Contains(v.Written, database) {
 			continue
@@ -55,7 +57,9 @@ func (m *Machine) confirmIntent(t *attempts.Attempt, v *wire.Verdict) {
 		if contested {
 			m.tail.Contest(database, c)
 		}
+		written |= m.tail.Bit(database)
 	}
+	m.markIntent(c, written)
 }
 
 // ruleOut notes that no database may have an intent which some server may have accepted. issued is as in wire.Confirmed.

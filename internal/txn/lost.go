@@ -11,6 +11,7 @@ import (
 	"sluice/internal/txn/cluster"
 	"sluice/internal/txn/dispatch"
 	"sluice/internal/txn/intents"
+	"sluice/internal/txn/losses"
 )
 
 // This file joins package losses to the lanes and the outbox.
@@ -74,15 +75,31 @@ func (m *Machine) takeLoss(loss *wire.Lacking) {
 		if blank {
 			reason = blankReason(c)
 		}
+		if c.Older != nil {
+			reason += ". `sluice lost` with this effect's id names them"
+		}
 		m.parkLost(database, c, reason)
 	}
-	for _, r := range loss.Behind {
+	behind := slices.Clone(loss.Behind)
+	for _, r := range lacked {
+		if r.Lane != "" && r.In(behind) == nil {
+			behind = append(behind, r)
+		}
+	}
+	for _, r := range behind {
 		news, forgotten := m.tail.Report(r, r.In(lacked) != nil)
 		if news {
 			m.intents.EndLane(r.Lane, r.Incarnation, m.lossTrouble(database))
 		}
-		if forgotten > 0 {
-			park(&wire.Confirmed{Lane: r.Lane, Incarnation: r.Incarnation, Number: r.Number + forgotten}, beyondTail(r, forgotten))
+		if forgotten == 0 {
+			continue
+		}
+		older := &wire.Confirmed{Lane: r.Lane, Incarnation: r.Incarnation, Number: r.Number + forgotten}
+		if losses.KeepsMarks(m.log) {
+			older.Older = m.tail.Older(r, forgotten)
+			park(older, beyondTail(r, forgotten))
+		} else {
+			park(older, beyondTailAtLevel5(r, forgotten))
 		}
 	}
 	for _, c := range append(m.tail.Name(loss), m.tail.NameSurplus(loss)...) {
@@ -120,9 +137,9 @@ func blankReason(c *wire.Confirmed) string {
 
 func beyondTail(r *wire.Reach, forgotten uint64) string {
 	if r.Lane == "" {
-		return "the loss may reach back further than Sluice remembers: earlier statements cannot be named"
+		return "the loss may reach back further than Sluice can replay, to earlier statements"
 	}
-	return fmt.Sprintf("the loss reaches back further than Sluice remembers: up to %d earlier workflows can be neither named nor replayed", forgotten)
+	return fmt.Sprintf("the loss reaches back further than Sluice can replay, by up to %d workflows", forgotten)
 }
 
 func (m *Machine) parkLost(database string, c *wire.Confirmed, reason string) {

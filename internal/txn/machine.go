@@ -75,6 +75,7 @@ type scratch struct {
 	outcome       wire.OutcomeRow
 	name          table.Joiner
 	confirmed     wire.Confirmed
+	mark          pendingMark
 	commands      []sentCommand
 	rows          []*resources.Row
 	reported      []*wire.Effect
@@ -340,6 +341,7 @@ func (m *Machine) passTime() {
 		m.resources.ForgetOld()
 		m.takeDigest()
 	}
+	m.keepPendingMark()
 	m.Set.EndEntry()
 }
 
@@ -350,5 +352,5 @@ func (m *Machine) Sweep() (prefix []byte, expired func(value []byte) bool) {
 
 // SearchHistory implements replica.Historian.
 func (m *Machine) SearchHistory() func(table.Scan, *wire.HistorySearch) *wire.HistoryReply {
-	return m.dispatch.List().Search
+	return m.dispatch.List().Searcher(cluster.SavedClockUs)
 }

@@ -16,6 +16,9 @@ const (
 )
 
 func (a admin) ListHistory(ctx context.Context, r *api.ListHistoryRequest) (*api.ListHistoryResponse, error) {
+	if r.LostEffect != 0 {
+		return typed(a.listLost(ctx, r))
+	}
 	return a.History.List(ctx, r)
 }
 

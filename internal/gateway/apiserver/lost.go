@@ -24,6 +24,27 @@ func (a admin) replay(ctx context.Context, r *api.ResolveRequest) (*api.ResolveR
 	return typed(counts, err)
 }
 
+// listLost names the commits that a parked effect stands for, since they are beyond the tail.
+func (a admin) listLost(ctx context.Context, r *api.ListHistoryRequest) (*api.ListHistoryResponse, error) {
+	e, err := a.gateway.Relay.LostEffect(ctx, r.LostEffect)
+	if err != nil {
+		return nil, err
+	}
+	search := e.GetLinks().GetLost().GetOlder()
+	if search == nil {
+		return nil, api.Errorf(api.Error_NOT_FOUND, "effect %d is not parked for a loss that reaches back further than Sluice can replay", r.LostEffect)
+	}
+	marks, cursor, err := a.History.Marks(ctx, search, r.Limit, r.Cursor)
+	if err == nil {
+		marks, err = a.gateway.Relay.OnlyLacked(ctx, e.Service, marks)
+	}
+	list := &api.ListHistoryResponse{Cursor: cursor}
+	for _, mark := range marks {
+		list.Finished = append(list.Finished, &api.Finished{Workflow: mark.Workflow, LostOrder: mark.Number})
+	}
+	return list, err
+}
+
 // describeLost shows a parked effect that stands for something which a database has lost.
 func describeLost(tools *catalog.Catalog, e *wire.Effect) *api.Parked {
 	lost := e.Links.Lost

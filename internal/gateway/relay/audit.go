@@ -232,8 +232,8 @@ func (a *auditor) compare(ctx context.Context, reply *wire.AuditReply) (lost int
 			return 0, err
 		}
 		if reply.Page == nil {
-			a.checkForgotten(reply.Forgotten)
 			a.checkFloor(floor, answered)
+			a.checkForgotten(reply.Forgotten)
 			if len(a.loss.Behind) > 0 {
 				a.loss.Ids = append(a.loss.Ids, a.unsure...)
 			}
@@ -417,10 +417,12 @@ func (a *auditor) noteBehind(r *wire.Reach) {
 }
 
 // checkForgotten is given the reaches of the dropped pages that the database may be short of. A participant may merely
-// have been read since, and so counts only if it has lost something that the tail still has.
+// have been read since, and so counts only if it has lost something that the tail still has. The log knows better: see losses/older.go.
+// A database that has lost statements, and has none of the tail's, may lack those of any earlier server.
 func (a *auditor) checkForgotten(forgotten []*wire.Reach) {
+	hasNoStatement := len(a.doubted)+len(a.loss.Keys) > 0 && len(a.loss.Has.Statements) == 0
 	for _, r := range forgotten {
-		if r.Lane == a.service.Name || r.In(a.doubted) != nil {
+		if r.Lane == a.service.Name || r.In(a.doubted) != nil || r.Lane == "" && hasNoStatement {
 			a.noteBehind(r)
 		}
 	}

@@ -136,7 +136,7 @@ func (r replayer) replayAll(ctx context.Context, replayer, only uint64, counts *
 		case step.Step == wire.Replay_KEPT:
 			counts.Kept++
 			if next.Ordered {
-				counts.Stopped = fmt.Sprintf("effect %d: %s", next.Effect, cmp.Or(step.Reason, "the loss reaches back further than Sluice remembers"))
+				counts.Stopped = fmt.Sprintf("effect %d: %s", next.Effect, cmp.Or(step.Reason, "the loss reaches back further than Sluice can replay: see `sluice lost --help`"))
 			}
 		}
 	}

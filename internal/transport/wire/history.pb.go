@@ -92,6 +92,9 @@ type HistoryReply struct {
 	Details       [][]byte               `protobuf:"bytes,3,rep,name=details,proto3" json:"details,omitempty"`                      // each an encoded Detail
 	Cut           bool                   `protobuf:"varint,4,opt,name=cut,proto3" json:"cut,omitempty"`                             // there are more details than fit
 	Error         string                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	Marked        []*Confirmed           `protobuf:"bytes,10500,rep,name=marked,proto3" json:"marked,omitempty"`                                  // each has only its workflow, its number and any key
+	MarksFrom     []byte                 `protobuf:"bytes,10501,opt,name=marks_from,json=marksFrom,proto3" json:"marks_from,omitempty"`           // as in MarkSearch, unless the search has reached its end
+	MarksUnsaved  bool                   `protobuf:"varint,10502,opt,name=marks_unsaved,json=marksUnsaved,proto3" json:"marks_unsaved,omitempty"` // no checkpoint has them all yet, so ask again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,10 +164,32 @@ func (x *HistoryReply) GetError() string {
 	return ""
 }
 
+func (x *HistoryReply) GetMarked() []*Confirmed {
+	if x != nil {
+		return x.Marked
+	}
+	return nil
+}
+
+func (x *HistoryReply) GetMarksFrom() []byte {
+	if x != nil {
+		return x.MarksFrom
+	}
+	return nil
+}
+
+func (x *HistoryReply) GetMarksUnsaved() bool {
+	if x != nil {
+		return x.MarksUnsaved
+	}
+	return false
+}
+
 type HistorySearch struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
 	Filter        *api.ListHistoryRequest `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"` // whose limit is set, and whose cursor is replaced by
 	Before        *HistoryCursor          `protobuf:"bytes,2,opt,name=before,proto3" json:"before,omitempty"`
+	Marks         *MarkSearch             `protobuf:"bytes,10500,opt,name=marks,proto3" json:"marks,omitempty"` // if set, only the filter's limit counts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +234,13 @@ func (x *HistorySearch) GetFilter() *api.ListHistoryRequest {
 func (x *HistorySearch) GetBefore() *HistoryCursor {
 	if x != nil {
 		return x.Before
+	}
+	return nil
+}
+
+func (x *HistorySearch) GetMarks() *MarkSearch {
+	if x != nil {
+		return x.Marks
 	}
 	return nil
 }
@@ -516,22 +548,27 @@ var File_internal_transport_wire_history_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_history_proto_rawDesc = "" +
 	"\n" +
-	"%internal/transport/wire/history.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\"\x91\x01\n" +
+	"%internal/transport/wire/history.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a\"internal/transport/wire/lost.proto\"\x91\x01\n" +
 	"\x0eHistoryRequest\x122\n" +
 	"\x06search\x18\x01 \x01(\v2\x1a.sluice.wire.HistorySearchR\x06search\x12\x1d\n" +
 	"\n" +
 	"details_of\x18\x02 \x01(\tR\tdetailsOf\x12,\n" +
-	"\x04keep\x18\x03 \x01(\v2\x18.sluice.wire.DetailBatchR\x04keep\"\xb8\x01\n" +
+	"\x04keep\x18\x03 \x01(\v2\x18.sluice.wire.DetailBatchR\x04keep\"\xaf\x02\n" +
 	"\fHistoryReply\x12+\n" +
 	"\x06listed\x18\x01 \x03(\v2\x13.sluice.wire.ListedR\x06listed\x129\n" +
 	"\n" +
 	"stopped_at\x18\x02 \x01(\v2\x1a.sluice.wire.HistoryCursorR\tstoppedAt\x12\x18\n" +
 	"\adetails\x18\x03 \x03(\fR\adetails\x12\x10\n" +
 	"\x03cut\x18\x04 \x01(\bR\x03cut\x12\x14\n" +
-	"\x05error\x18\x05 \x01(\tR\x05error\"z\n" +
+	"\x05error\x18\x05 \x01(\tR\x05error\x12/\n" +
+	"\x06marked\x18\x84R \x03(\v2\x16.sluice.wire.ConfirmedR\x06marked\x12\x1e\n" +
+	"\n" +
+	"marks_from\x18\x85R \x01(\fR\tmarksFrom\x12$\n" +
+	"\rmarks_unsaved\x18\x86R \x01(\bR\fmarksUnsaved\"\xaa\x01\n" +
 	"\rHistorySearch\x125\n" +
 	"\x06filter\x18\x01 \x01(\v2\x1d.sluice.v1.ListHistoryRequestR\x06filter\x122\n" +
-	"\x06before\x18\x02 \x01(\v2\x1a.sluice.wire.HistoryCursorR\x06before\"]\n" +
+	"\x06before\x18\x02 \x01(\v2\x1a.sluice.wire.HistoryCursorR\x06before\x12.\n" +
+	"\x05marks\x18\x84R \x01(\v2\x17.sluice.wire.MarkSearchR\x05marks\"]\n" +
 	"\rHistoryCursor\x12\x17\n" +
 	"\awall_ms\x18\x01 \x01(\x03R\x06wallMs\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x15\n" +
@@ -579,26 +616,30 @@ var file_internal_transport_wire_history_proto_goTypes = []any{
 	(*Listed)(nil),                 // 4: sluice.wire.Listed
 	(*DetailBatch)(nil),            // 5: sluice.wire.DetailBatch
 	(*Detail)(nil),                 // 6: sluice.wire.Detail
-	(*api.ListHistoryRequest)(nil), // 7: sluice.v1.ListHistoryRequest
-	(api.Error_Code)(0),            // 8: sluice.v1.Error.Code
-	(*api.HistoryRun)(nil),         // 9: sluice.v1.HistoryRun
-	(*api.HistoryDelivery)(nil),    // 10: sluice.v1.HistoryDelivery
+	(*Confirmed)(nil),              // 7: sluice.wire.Confirmed
+	(*api.ListHistoryRequest)(nil), // 8: sluice.v1.ListHistoryRequest
+	(*MarkSearch)(nil),             // 9: sluice.wire.MarkSearch
+	(api.Error_Code)(0),            // 10: sluice.v1.Error.Code
+	(*api.HistoryRun)(nil),         // 11: sluice.v1.HistoryRun
+	(*api.HistoryDelivery)(nil),    // 12: sluice.v1.HistoryDelivery
 }
 var file_internal_transport_wire_history_proto_depIdxs = []int32{
 	2,  // 0: sluice.wire.HistoryRequest.search:type_name -> sluice.wire.HistorySearch
 	5,  // 1: sluice.wire.HistoryRequest.keep:type_name -> sluice.wire.DetailBatch
 	4,  // 2: sluice.wire.HistoryReply.listed:type_name -> sluice.wire.Listed
 	3,  // 3: sluice.wire.HistoryReply.stopped_at:type_name -> sluice.wire.HistoryCursor
-	7,  // 4: sluice.wire.HistorySearch.filter:type_name -> sluice.v1.ListHistoryRequest
-	3,  // 5: sluice.wire.HistorySearch.before:type_name -> sluice.wire.HistoryCursor
-	8,  // 6: sluice.wire.Listed.code:type_name -> sluice.v1.Error.Code
-	9,  // 7: sluice.wire.Detail.run:type_name -> sluice.v1.HistoryRun
-	10, // 8: sluice.wire.Detail.delivery:type_name -> sluice.v1.HistoryDelivery
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	7,  // 4: sluice.wire.HistoryReply.marked:type_name -> sluice.wire.Confirmed
+	8,  // 5: sluice.wire.HistorySearch.filter:type_name -> sluice.v1.ListHistoryRequest
+	3,  // 6: sluice.wire.HistorySearch.before:type_name -> sluice.wire.HistoryCursor
+	9,  // 7: sluice.wire.HistorySearch.marks:type_name -> sluice.wire.MarkSearch
+	10, // 8: sluice.wire.Listed.code:type_name -> sluice.v1.Error.Code
+	11, // 9: sluice.wire.Detail.run:type_name -> sluice.v1.HistoryRun
+	12, // 10: sluice.wire.Detail.delivery:type_name -> sluice.v1.HistoryDelivery
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_history_proto_init() }
@@ -606,6 +647,7 @@ func file_internal_transport_wire_history_proto_init() {
 	if File_internal_transport_wire_history_proto != nil {
 		return
 	}
+	file_internal_transport_wire_lost_proto_init()
 	file_internal_transport_wire_history_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -90,7 +90,7 @@ func (x Replay_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replay_Step.Descriptor instead.
 func (Replay_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Lag is how much of the tail its listed standbys may lack.
@@ -143,7 +143,7 @@ func (x Floor_Lag) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Floor_Lag.Descriptor instead.
 func (Floor_Lag) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // Confirmed is an intent that its databases have accepted, or a statement that one has committed outside its lane.
@@ -171,6 +171,7 @@ type Confirmed struct {
 	Issued        uint64       `protobuf:"varint,7900,opt,name=issued,proto3" json:"issued,omitempty"`                          // of a surplus in a stopped lane: the last number that the log gave out there
 	Others        []string     `protobuf:"bytes,7104,rep,name=others,proto3" json:"others,omitempty"`                           // the intent's other databases, if this entry is only about one
 	FormerName    string       `protobuf:"bytes,8600,opt,name=former_name,json=formerName,proto3" json:"former_name,omitempty"` // of a lost entry: that under which its database committed it, if that has been renamed
+	Older         *MarkSearch  `protobuf:"bytes,10500,opt,name=older,proto3" json:"older,omitempty"`                            // of the entry that stands for all that is beyond the tail: finds those commits
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +346,106 @@ func (x *Confirmed) GetFormerName() string {
 	return ""
 }
 
+func (x *Confirmed) GetOlder() *MarkSearch {
+	if x != nil {
+		return x.Older
+	}
+	return nil
+}
+
+// MarkSearch selects the commits of one lane or one server that a database has lost, and that the tail had dropped.
+type MarkSearch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Database      uint64                 `protobuf:"varint,1,opt,name=database,proto3" json:"database,omitempty"`       // its bit: see Tail.Bit
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // of the lane, or 0
+	Server        string                 `protobuf:"bytes,3,opt,name=server,proto3" json:"server,omitempty"`            // of the statements, or ""
+	After         uint64                 `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`             // their numbers are above this, and at most the next
+	Through       uint64                 `protobuf:"varint,5,opt,name=through,proto3" json:"through,omitempty"`
+	ClockUs       int64                  `protobuf:"varint,6,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"` // the orderer's, by which all their marks were on the way to their homes
+	From          []byte                 `protobuf:"bytes,7,opt,name=from,proto3" json:"from,omitempty"`                       // in a request: the key at which to go on
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkSearch) Reset() {
+	*x = MarkSearch{}
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkSearch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkSearch) ProtoMessage() {}
+
+func (x *MarkSearch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkSearch.ProtoReflect.Descriptor instead.
+func (*MarkSearch) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MarkSearch) GetDatabase() uint64 {
+	if x != nil {
+		return x.Database
+	}
+	return 0
+}
+
+func (x *MarkSearch) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *MarkSearch) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
+func (x *MarkSearch) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *MarkSearch) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *MarkSearch) GetClockUs() int64 {
+	if x != nil {
+		return x.ClockUs
+	}
+	return 0
+}
+
+func (x *MarkSearch) GetFrom() []byte {
+	if x != nil {
+		return x.From
+	}
+	return nil
+}
+
 type ConfirmedList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       []*Confirmed           `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -354,7 +455,7 @@ type ConfirmedList struct {
 
 func (x *ConfirmedList) Reset() {
 	*x = ConfirmedList{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[1]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +467,7 @@ func (x *ConfirmedList) String() string {
 func (*ConfirmedList) ProtoMessage() {}
 
 func (x *ConfirmedList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[1]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +480,7 @@ func (x *ConfirmedList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmedList.ProtoReflect.Descriptor instead.
 func (*ConfirmedList) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{1}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ConfirmedList) GetEntries() []*Confirmed {
@@ -403,7 +504,7 @@ type Reach struct {
 
 func (x *Reach) Reset() {
 	*x = Reach{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[2]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +516,7 @@ func (x *Reach) String() string {
 func (*Reach) ProtoMessage() {}
 
 func (x *Reach) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[2]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +529,7 @@ func (x *Reach) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reach.ProtoReflect.Descriptor instead.
 func (*Reach) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{2}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Reach) GetDatabase() string {
@@ -480,7 +581,7 @@ type TailPage struct {
 
 func (x *TailPage) Reset() {
 	*x = TailPage{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[3]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +593,7 @@ func (x *TailPage) String() string {
 func (*TailPage) ProtoMessage() {}
 
 func (x *TailPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[3]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +606,7 @@ func (x *TailPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailPage.ProtoReflect.Descriptor instead.
 func (*TailPage) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{3}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TailPage) GetFirst() uint64 {
@@ -560,7 +661,7 @@ type TailRow struct {
 
 func (x *TailRow) Reset() {
 	*x = TailRow{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[4]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +673,7 @@ func (x *TailRow) String() string {
 func (*TailRow) ProtoMessage() {}
 
 func (x *TailRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[4]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +686,7 @@ func (x *TailRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TailRow.ProtoReflect.Descriptor instead.
 func (*TailRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{4}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TailRow) GetLast() uint64 {
@@ -658,7 +759,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[5]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +771,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[5]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +784,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{5}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Audit) GetDatabase() string {
@@ -736,7 +837,7 @@ type AuditReply struct {
 
 func (x *AuditReply) Reset() {
 	*x = AuditReply{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[6]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +849,7 @@ func (x *AuditReply) String() string {
 func (*AuditReply) ProtoMessage() {}
 
 func (x *AuditReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[6]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +862,7 @@ func (x *AuditReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditReply.ProtoReflect.Descriptor instead.
 func (*AuditReply) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{6}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AuditReply) GetLast() uint64 {
@@ -830,7 +931,7 @@ type Lacking struct {
 
 func (x *Lacking) Reset() {
 	*x = Lacking{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[7]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -842,7 +943,7 @@ func (x *Lacking) String() string {
 func (*Lacking) ProtoMessage() {}
 
 func (x *Lacking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[7]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -855,7 +956,7 @@ func (x *Lacking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacking.ProtoReflect.Descriptor instead.
 func (*Lacking) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{7}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lacking) GetDatabase() string {
@@ -924,7 +1025,7 @@ type NamedRow struct {
 
 func (x *NamedRow) Reset() {
 	*x = NamedRow{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[8]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1037,7 @@ func (x *NamedRow) String() string {
 func (*NamedRow) ProtoMessage() {}
 
 func (x *NamedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[8]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1050,7 @@ func (x *NamedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedRow.ProtoReflect.Descriptor instead.
 func (*NamedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{8}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NamedRow) GetLosses() []*Lacking {
@@ -983,7 +1084,7 @@ type LossRow struct {
 
 func (x *LossRow) Reset() {
 	*x = LossRow{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[9]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +1096,7 @@ func (x *LossRow) String() string {
 func (*LossRow) ProtoMessage() {}
 
 func (x *LossRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[9]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +1109,7 @@ func (x *LossRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRow.ProtoReflect.Descriptor instead.
 func (*LossRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{9}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LossRow) GetDatabase() string {
@@ -1131,7 +1232,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[10]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1244,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[10]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1257,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{10}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Replay) GetDatabase() string {
@@ -1269,7 +1370,7 @@ type ReplayReply struct {
 
 func (x *ReplayReply) Reset() {
 	*x = ReplayReply{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[11]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1382,7 @@ func (x *ReplayReply) String() string {
 func (*ReplayReply) ProtoMessage() {}
 
 func (x *ReplayReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[11]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1395,7 @@ func (x *ReplayReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplayReply.ProtoReflect.Descriptor instead.
 func (*ReplayReply) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{11}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplayReply) GetLanes() []*EndedLane {
@@ -1389,7 +1490,7 @@ type EndedLane struct {
 
 func (x *EndedLane) Reset() {
 	*x = EndedLane{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[12]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1502,7 @@ func (x *EndedLane) String() string {
 func (*EndedLane) ProtoMessage() {}
 
 func (x *EndedLane) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[12]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1515,7 @@ func (x *EndedLane) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedLane.ProtoReflect.Descriptor instead.
 func (*EndedLane) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{12}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EndedLane) GetService() string {
@@ -1475,7 +1576,7 @@ type Timeline struct {
 
 func (x *Timeline) Reset() {
 	*x = Timeline{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[13]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1588,7 @@ func (x *Timeline) String() string {
 func (*Timeline) ProtoMessage() {}
 
 func (x *Timeline) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[13]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1601,7 @@ func (x *Timeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
 func (*Timeline) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{13}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Timeline) GetSystem() string {
@@ -1568,7 +1669,7 @@ type Reached struct {
 
 func (x *Reached) Reset() {
 	*x = Reached{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[14]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1681,7 @@ func (x *Reached) String() string {
 func (*Reached) ProtoMessage() {}
 
 func (x *Reached) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[14]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1694,7 @@ func (x *Reached) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reached.ProtoReflect.Descriptor instead.
 func (*Reached) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{14}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reached) GetDatabase() string {
@@ -1658,7 +1759,7 @@ type TimelineRow struct {
 
 func (x *TimelineRow) Reset() {
 	*x = TimelineRow{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[15]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1771,7 @@ func (x *TimelineRow) String() string {
 func (*TimelineRow) ProtoMessage() {}
 
 func (x *TimelineRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[15]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1784,7 @@ func (x *TimelineRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineRow.ProtoReflect.Descriptor instead.
 func (*TimelineRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{15}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TimelineRow) GetNewest() []*Timeline {
@@ -1730,7 +1831,7 @@ type Floor struct {
 
 func (x *Floor) Reset() {
 	*x = Floor{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[16]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1843,7 @@ func (x *Floor) String() string {
 func (*Floor) ProtoMessage() {}
 
 func (x *Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[16]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1856,7 @@ func (x *Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floor.ProtoReflect.Descriptor instead.
 func (*Floor) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{16}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Floor) GetDatabase() string {
@@ -1816,13 +1917,14 @@ type HistoryRow struct {
 	Url           uint64                 `protobuf:"fixed64,8600,opt,name=url,proto3" json:"url,omitempty"`                            // as in ServiceLimits, once its name has left the configuration
 	RenamedTo     string                 `protobuf:"bytes,8601,opt,name=renamed_to,json=renamedTo,proto3" json:"renamed_to,omitempty"` // the service that answers for it now
 	Routes        []string               `protobuf:"bytes,8602,rep,name=routes,proto3" json:"routes,omitempty"`                        // that its own service had last
+	Earlier       []*Reach               `protobuf:"bytes,10500,rep,name=earlier,proto3" json:"earlier,omitempty"`                     // the last floor in each other lane that has written to it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryRow) Reset() {
 	*x = HistoryRow{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[17]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1936,7 @@ func (x *HistoryRow) String() string {
 func (*HistoryRow) ProtoMessage() {}
 
 func (x *HistoryRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[17]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +1949,7 @@ func (x *HistoryRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRow.ProtoReflect.Descriptor instead.
 func (*HistoryRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{17}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HistoryRow) GetFloor() *Floor {
@@ -1892,6 +1994,13 @@ func (x *HistoryRow) GetRoutes() []string {
 	return nil
 }
 
+func (x *HistoryRow) GetEarlier() []*Reach {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
 // Gap is a part of its own history that the log has lost in a restore or a recovery.
 type Gap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1904,7 +2013,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +2025,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2038,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{18}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Gap) GetLast() uint64 {
@@ -1964,7 +2073,7 @@ type Replicated struct {
 
 func (x *Replicated) Reset() {
 	*x = Replicated{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2085,7 @@ func (x *Replicated) String() string {
 func (*Replicated) ProtoMessage() {}
 
 func (x *Replicated) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2098,7 @@ func (x *Replicated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replicated.ProtoReflect.Descriptor instead.
 func (*Replicated) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{19}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Replicated) GetDatabase() string {
@@ -2017,7 +2126,7 @@ type EndedLane_Intent struct {
 
 func (x *EndedLane_Intent) Reset() {
 	*x = EndedLane_Intent{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2138,7 @@ func (x *EndedLane_Intent) String() string {
 func (*EndedLane_Intent) ProtoMessage() {}
 
 func (x *EndedLane_Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2151,7 @@ func (x *EndedLane_Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedLane_Intent.ProtoReflect.Descriptor instead.
 func (*EndedLane_Intent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *EndedLane_Intent) GetEffect() uint64 {
@@ -2070,7 +2179,7 @@ var File_internal_transport_wire_lost_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/transport/wire/lost.proto\x12\vsluice.wire\x1a%internal/transport/wire/promise.proto\"\xe1\x04\n" +
+	"\"internal/transport/wire/lost.proto\x12\vsluice.wire\x1a%internal/transport/wire/promise.proto\"\x91\x05\n" +
 	"\tConfirmed\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1c\n" +
 	"\tdatabases\x18\x02 \x03(\tR\tdatabases\x123\n" +
@@ -2094,7 +2203,17 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x06issued\x18\xdc= \x01(\x04R\x06issued\x12\x17\n" +
 	"\x06others\x18\xc07 \x03(\tR\x06others\x12 \n" +
 	"\vformer_name\x18\x98C \x01(\tR\n" +
-	"formerName\"A\n" +
+	"formerName\x12.\n" +
+	"\x05older\x18\x84R \x01(\v2\x17.sluice.wire.MarkSearchR\x05older\"\xc1\x01\n" +
+	"\n" +
+	"MarkSearch\x12\x1a\n" +
+	"\bdatabase\x18\x01 \x01(\x04R\bdatabase\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x16\n" +
+	"\x06server\x18\x03 \x01(\tR\x06server\x12\x14\n" +
+	"\x05after\x18\x04 \x01(\x04R\x05after\x12\x18\n" +
+	"\athrough\x18\x05 \x01(\x04R\athrough\x12\x19\n" +
+	"\bclock_us\x18\x06 \x01(\x03R\aclockUs\x12\x12\n" +
+	"\x04from\x18\a \x01(\fR\x04from\"A\n" +
 	"\rConfirmedList\x120\n" +
 	"\aentries\x18\x01 \x03(\v2\x16.sluice.wire.ConfirmedR\aentries\"\x89\x01\n" +
 	"\x05Reach\x12\x1a\n" +
@@ -2258,7 +2377,7 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\tCAUGHT_UP\x10\x01\x12\n" +
 	"\n" +
 	"\x06BEHIND\x10\x02\x12\x12\n" +
-	"\x0eTOO_FAR_BEHIND\x10\x03\"\xed\x01\n" +
+	"\x0eTOO_FAR_BEHIND\x10\x03\"\x9c\x02\n" +
 	"\n" +
 	"HistoryRow\x12(\n" +
 	"\x05floor\x18\x01 \x01(\v2\x12.sluice.wire.FloorR\x05floor\x124\n" +
@@ -2269,7 +2388,8 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x03url\x18\x98C \x01(\x06R\x03url\x12\x1e\n" +
 	"\n" +
 	"renamed_to\x18\x99C \x01(\tR\trenamedTo\x12\x17\n" +
-	"\x06routes\x18\x9aC \x03(\tR\x06routesB\r\n" +
+	"\x06routes\x18\x9aC \x03(\tR\x06routes\x12-\n" +
+	"\aearlier\x18\x84R \x03(\v2\x12.sluice.wire.ReachR\aearlierB\r\n" +
 	"\v_replicated\"=\n" +
 	"\x03Gap\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x12\n" +
@@ -2294,74 +2414,77 @@ func file_internal_transport_wire_lost_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_lost_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_transport_wire_lost_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_transport_wire_lost_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_transport_wire_lost_proto_goTypes = []any{
 	(Replay_Step)(0),         // 0: sluice.wire.Replay.Step
 	(Floor_Lag)(0),           // 1: sluice.wire.Floor.Lag
 	(*Confirmed)(nil),        // 2: sluice.wire.Confirmed
-	(*ConfirmedList)(nil),    // 3: sluice.wire.ConfirmedList
-	(*Reach)(nil),            // 4: sluice.wire.Reach
-	(*TailPage)(nil),         // 5: sluice.wire.TailPage
-	(*TailRow)(nil),          // 6: sluice.wire.TailRow
-	(*Audit)(nil),            // 7: sluice.wire.Audit
-	(*AuditReply)(nil),       // 8: sluice.wire.AuditReply
-	(*Lacking)(nil),          // 9: sluice.wire.Lacking
-	(*NamedRow)(nil),         // 10: sluice.wire.NamedRow
-	(*LossRow)(nil),          // 11: sluice.wire.LossRow
-	(*Replay)(nil),           // 12: sluice.wire.Replay
-	(*ReplayReply)(nil),      // 13: sluice.wire.ReplayReply
-	(*EndedLane)(nil),        // 14: sluice.wire.EndedLane
-	(*Timeline)(nil),         // 15: sluice.wire.Timeline
-	(*Reached)(nil),          // 16: sluice.wire.Reached
-	(*TimelineRow)(nil),      // 17: sluice.wire.TimelineRow
-	(*Floor)(nil),            // 18: sluice.wire.Floor
-	(*HistoryRow)(nil),       // 19: sluice.wire.HistoryRow
-	(*Gap)(nil),              // 20: sluice.wire.Gap
-	(*Replicated)(nil),       // 21: sluice.wire.Replicated
-	(*EndedLane_Intent)(nil), // 22: sluice.wire.EndedLane.Intent
-	(*Pass)(nil),             // 23: sluice.wire.Pass
+	(*MarkSearch)(nil),       // 3: sluice.wire.MarkSearch
+	(*ConfirmedList)(nil),    // 4: sluice.wire.ConfirmedList
+	(*Reach)(nil),            // 5: sluice.wire.Reach
+	(*TailPage)(nil),         // 6: sluice.wire.TailPage
+	(*TailRow)(nil),          // 7: sluice.wire.TailRow
+	(*Audit)(nil),            // 8: sluice.wire.Audit
+	(*AuditReply)(nil),       // 9: sluice.wire.AuditReply
+	(*Lacking)(nil),          // 10: sluice.wire.Lacking
+	(*NamedRow)(nil),         // 11: sluice.wire.NamedRow
+	(*LossRow)(nil),          // 12: sluice.wire.LossRow
+	(*Replay)(nil),           // 13: sluice.wire.Replay
+	(*ReplayReply)(nil),      // 14: sluice.wire.ReplayReply
+	(*EndedLane)(nil),        // 15: sluice.wire.EndedLane
+	(*Timeline)(nil),         // 16: sluice.wire.Timeline
+	(*Reached)(nil),          // 17: sluice.wire.Reached
+	(*TimelineRow)(nil),      // 18: sluice.wire.TimelineRow
+	(*Floor)(nil),            // 19: sluice.wire.Floor
+	(*HistoryRow)(nil),       // 20: sluice.wire.HistoryRow
+	(*Gap)(nil),              // 21: sluice.wire.Gap
+	(*Replicated)(nil),       // 22: sluice.wire.Replicated
+	(*EndedLane_Intent)(nil), // 23: sluice.wire.EndedLane.Intent
+	(*Pass)(nil),             // 24: sluice.wire.Pass
 }
 var file_internal_transport_wire_lost_proto_depIdxs = []int32{
-	23, // 0: sluice.wire.Confirmed.pass:type_name -> sluice.wire.Pass
+	24, // 0: sluice.wire.Confirmed.pass:type_name -> sluice.wire.Pass
 	2,  // 1: sluice.wire.Confirmed.copies:type_name -> sluice.wire.Confirmed
-	2,  // 2: sluice.wire.ConfirmedList.entries:type_name -> sluice.wire.Confirmed
-	4,  // 3: sluice.wire.TailPage.reaches:type_name -> sluice.wire.Reach
-	4,  // 4: sluice.wire.TailRow.forgotten:type_name -> sluice.wire.Reach
-	4,  // 5: sluice.wire.TailRow.reported:type_name -> sluice.wire.Reach
-	4,  // 6: sluice.wire.TailRow.statements:type_name -> sluice.wire.Reach
-	19, // 7: sluice.wire.TailRow.histories:type_name -> sluice.wire.HistoryRow
-	20, // 8: sluice.wire.TailRow.gaps:type_name -> sluice.wire.Gap
-	4,  // 9: sluice.wire.Audit.reaches:type_name -> sluice.wire.Reach
-	5,  // 10: sluice.wire.AuditReply.page:type_name -> sluice.wire.TailPage
-	4,  // 11: sluice.wire.AuditReply.forgotten:type_name -> sluice.wire.Reach
-	18, // 12: sluice.wire.AuditReply.floor:type_name -> sluice.wire.Floor
-	2,  // 13: sluice.wire.AuditReply.contested:type_name -> sluice.wire.Confirmed
-	14, // 14: sluice.wire.AuditReply.holding_up:type_name -> sluice.wire.EndedLane
-	4,  // 15: sluice.wire.Lacking.behind:type_name -> sluice.wire.Reach
-	4,  // 16: sluice.wire.Lacking.surplus:type_name -> sluice.wire.Reach
-	18, // 17: sluice.wire.Lacking.has:type_name -> sluice.wire.Floor
-	9,  // 18: sluice.wire.NamedRow.losses:type_name -> sluice.wire.Lacking
-	4,  // 19: sluice.wire.LossRow.behind:type_name -> sluice.wire.Reach
-	0,  // 20: sluice.wire.Replay.step:type_name -> sluice.wire.Replay.Step
-	2,  // 21: sluice.wire.Replay.found:type_name -> sluice.wire.Confirmed
-	2,  // 22: sluice.wire.Replay.receipts:type_name -> sluice.wire.Confirmed
-	14, // 23: sluice.wire.ReplayReply.lanes:type_name -> sluice.wire.EndedLane
-	2,  // 24: sluice.wire.ReplayReply.intent:type_name -> sluice.wire.Confirmed
-	20, // 25: sluice.wire.ReplayReply.gaps:type_name -> sluice.wire.Gap
-	22, // 26: sluice.wire.EndedLane.intents:type_name -> sluice.wire.EndedLane.Intent
-	15, // 27: sluice.wire.Reached.timeline:type_name -> sluice.wire.Timeline
-	15, // 28: sluice.wire.TimelineRow.newest:type_name -> sluice.wire.Timeline
-	4,  // 29: sluice.wire.Floor.reaches:type_name -> sluice.wire.Reach
-	2,  // 30: sluice.wire.Floor.statements:type_name -> sluice.wire.Confirmed
-	1,  // 31: sluice.wire.Floor.lag:type_name -> sluice.wire.Floor.Lag
-	18, // 32: sluice.wire.Floor.former:type_name -> sluice.wire.Floor
-	18, // 33: sluice.wire.HistoryRow.floor:type_name -> sluice.wire.Floor
-	2,  // 34: sluice.wire.HistoryRow.contested:type_name -> sluice.wire.Confirmed
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	3,  // 2: sluice.wire.Confirmed.older:type_name -> sluice.wire.MarkSearch
+	2,  // 3: sluice.wire.ConfirmedList.entries:type_name -> sluice.wire.Confirmed
+	5,  // 4: sluice.wire.TailPage.reaches:type_name -> sluice.wire.Reach
+	5,  // 5: sluice.wire.TailRow.forgotten:type_name -> sluice.wire.Reach
+	5,  // 6: sluice.wire.TailRow.reported:type_name -> sluice.wire.Reach
+	5,  // 7: sluice.wire.TailRow.statements:type_name -> sluice.wire.Reach
+	20, // 8: sluice.wire.TailRow.histories:type_name -> sluice.wire.HistoryRow
+	21, // 9: sluice.wire.TailRow.gaps:type_name -> sluice.wire.Gap
+	5,  // 10: sluice.wire.Audit.reaches:type_name -> sluice.wire.Reach
+	6,  // 11: sluice.wire.AuditReply.page:type_name -> sluice.wire.TailPage
+	5,  // 12: sluice.wire.AuditReply.forgotten:type_name -> sluice.wire.Reach
+	19, // 13: sluice.wire.AuditReply.floor:type_name -> sluice.wire.Floor
+	2,  // 14: sluice.wire.AuditReply.contested:type_name -> sluice.wire.Confirmed
+	15, // 15: sluice.wire.AuditReply.holding_up:type_name -> sluice.wire.EndedLane
+	5,  // 16: sluice.wire.Lacking.behind:type_name -> sluice.wire.Reach
+	5,  // 17: sluice.wire.Lacking.surplus:type_name -> sluice.wire.Reach
+	19, // 18: sluice.wire.Lacking.has:type_name -> sluice.wire.Floor
+	10, // 19: sluice.wire.NamedRow.losses:type_name -> sluice.wire.Lacking
+	5,  // 20: sluice.wire.LossRow.behind:type_name -> sluice.wire.Reach
+	0,  // 21: sluice.wire.Replay.step:type_name -> sluice.wire.Replay.Step
+	2,  // 22: sluice.wire.Replay.found:type_name -> sluice.wire.Confirmed
+	2,  // 23: sluice.wire.Replay.receipts:type_name -> sluice.wire.Confirmed
+	15, // 24: sluice.wire.ReplayReply.lanes:type_name -> sluice.wire.EndedLane
+	2,  // 25: sluice.wire.ReplayReply.intent:type_name -> sluice.wire.Confirmed
+	21, // 26: sluice.wire.ReplayReply.gaps:type_name -> sluice.wire.Gap
+	23, // 27: sluice.wire.EndedLane.intents:type_name -> sluice.wire.EndedLane.Intent
+	16, // 28: sluice.wire.Reached.timeline:type_name -> sluice.wire.Timeline
+	16, // 29: sluice.wire.TimelineRow.newest:type_name -> sluice.wire.Timeline
+	5,  // 30: sluice.wire.Floor.reaches:type_name -> sluice.wire.Reach
+	2,  // 31: sluice.wire.Floor.statements:type_name -> sluice.wire.Confirmed
+	1,  // 32: sluice.wire.Floor.lag:type_name -> sluice.wire.Floor.Lag
+	19, // 33: sluice.wire.Floor.former:type_name -> sluice.wire.Floor
+	19, // 34: sluice.wire.HistoryRow.floor:type_name -> sluice.wire.Floor
+	2,  // 35: sluice.wire.HistoryRow.contested:type_name -> sluice.wire.Confirmed
+	5,  // 36: sluice.wire.HistoryRow.earlier:type_name -> sluice.wire.Reach
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_lost_proto_init() }
@@ -2370,16 +2493,16 @@ func file_internal_transport_wire_lost_proto_init() {
 		return
 	}
 	file_internal_transport_wire_promise_proto_init()
-	file_internal_transport_wire_lost_proto_msgTypes[4].OneofWrappers = []any{}
-	file_internal_transport_wire_lost_proto_msgTypes[17].OneofWrappers = []any{}
-	file_internal_transport_wire_lost_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_transport_wire_lost_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_transport_wire_lost_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_transport_wire_lost_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_lost_proto_rawDesc), len(file_internal_transport_wire_lost_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5394,16 +5394,21 @@ type OutcomeRow struct {
 	RetryState *RetryState            `protobuf:"bytes,4,opt,name=retry_state,json=retryState,proto3" json:"retry_state,omitempty"`
 	LastEffect uint64                 `protobuf:"varint,90,opt,name=last_effect,json=lastEffect,proto3" json:"last_effect,omitempty"` // of a commit, whose effects have the ids from its epoch to this. It is kept while one is owed
 	// Only on the way to the row's home, which lists the decision with these:
-	WallMs             int64     `protobuf:"varint,5,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
-	Era                uint32    `protobuf:"varint,860,opt,name=era,proto3" json:"era,omitempty"`                                                            // as in Listed
-	Tools              []byte    `protobuf:"bytes,6,opt,name=tools,proto3" json:"tools,omitempty"`                                                           // as in Seal
-	Name               string    `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`                                                             // of a submitted workflow
-	Trace              *TraceRow `protobuf:"bytes,1000,opt,name=trace,proto3" json:"trace,omitempty"`                                                        // in place of an outcome, what the undos of an id have left
-	Page               []byte    `protobuf:"bytes,8,opt,name=page,proto3" json:"page,omitempty"`                                                             // in place of an outcome, a part of that list: see txn/outcome/list.go
-	ExactDigest        uint64    `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"`                       // as in Attempt
-	TombstoneExpiresUs int64     `protobuf:"varint,8900,opt,name=tombstone_expires_us,json=tombstoneExpiresUs,proto3" json:"tombstone_expires_us,omitempty"` // of a commit on the way to its home, as is the next: see txn/outcome/tombstone.go
-	TombstoneIsCounted bool      `protobuf:"varint,8901,opt,name=tombstone_is_counted,json=tombstoneIsCounted,proto3" json:"tombstone_is_counted,omitempty"`
-	TombstoneNumber    uint64    `protobuf:"varint,8902,opt,name=tombstone_number,json=tombstoneNumber,proto3" json:"tombstone_number,omitempty"` // of a tombstone that is counted
+	WallMs int64  `protobuf:"varint,5,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`
+	Era    uint32 `protobuf:"varint,860,opt,name=era,proto3" json:"era,omitempty"`  // as in Listed
+	Tools  []byte `protobuf:"bytes,6,opt,name=tools,proto3" json:"tools,omitempty"` // as in Seal
+	Name   string `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`   // of a submitted workflow
+	// A commit's mark: see txn/outcome/marks.go. It is in a tombstone, on the way to one, or in a row of its own.
+	MarkDatabases      uint64     `protobuf:"varint,10500,opt,name=mark_databases,json=markDatabases,proto3" json:"mark_databases,omitempty"`                 // a bit for each that it wrote to, as in MarkSearch
+	MarkIncarnation    uint64     `protobuf:"varint,10501,opt,name=mark_incarnation,json=markIncarnation,proto3" json:"mark_incarnation,omitempty"`           // of its lane
+	MarkNumber         uint64     `protobuf:"varint,10502,opt,name=mark_number,json=markNumber,proto3" json:"mark_number,omitempty"`                          // in that lane, or a statement's id in the tail
+	MarkStatement      *Confirmed `protobuf:"bytes,10503,opt,name=mark_statement,json=markStatement,proto3" json:"mark_statement,omitempty"`                  // its server and its key
+	Trace              *TraceRow  `protobuf:"bytes,1000,opt,name=trace,proto3" json:"trace,omitempty"`                                                        // in place of an outcome, what the undos of an id have left
+	Page               []byte     `protobuf:"bytes,8,opt,name=page,proto3" json:"page,omitempty"`                                                             // in place of an outcome, a part of that list: see txn/outcome/list.go
+	ExactDigest        uint64     `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"`                       // as in Attempt
+	TombstoneExpiresUs int64      `protobuf:"varint,8900,opt,name=tombstone_expires_us,json=tombstoneExpiresUs,proto3" json:"tombstone_expires_us,omitempty"` // of a commit on the way to its home, as is the next: see txn/outcome/tombstone.go
+	TombstoneIsCounted bool       `protobuf:"varint,8901,opt,name=tombstone_is_counted,json=tombstoneIsCounted,proto3" json:"tombstone_is_counted,omitempty"`
+	TombstoneNumber    uint64     `protobuf:"varint,8902,opt,name=tombstone_number,json=tombstoneNumber,proto3" json:"tombstone_number,omitempty"` // of a tombstone that is counted
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -5499,6 +5504,34 @@ func (x *OutcomeRow) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *OutcomeRow) GetMarkDatabases() uint64 {
+	if x != nil {
+		return x.MarkDatabases
+	}
+	return 0
+}
+
+func (x *OutcomeRow) GetMarkIncarnation() uint64 {
+	if x != nil {
+		return x.MarkIncarnation
+	}
+	return 0
+}
+
+func (x *OutcomeRow) GetMarkNumber() uint64 {
+	if x != nil {
+		return x.MarkNumber
+	}
+	return 0
+}
+
+func (x *OutcomeRow) GetMarkStatement() *Confirmed {
+	if x != nil {
+		return x.MarkStatement
+	}
+	return nil
 }
 
 func (x *OutcomeRow) GetTrace() *TraceRow {
@@ -6836,7 +6869,7 @@ var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a%internal/transport/wire/promise.proto\"\xf4\b\n" +
+	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a\"internal/transport/wire/lost.proto\x1a%internal/transport/wire/promise.proto\"\xf4\b\n" +
 	"\n" +
 	"ClusterRow\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12!\n" +
@@ -7413,7 +7446,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1f\n" +
 	"\vanswered_at\x18\x02 \x01(\x04R\n" +
 	"answeredAt\x12\x1a\n" +
-	"\basked_at\x18\xe8\a \x01(\x04R\aaskedAt\"\x9a\x04\n" +
+	"\basked_at\x18\xe8\a \x01(\x04R\aaskedAt\"\xd0\x05\n" +
 	"\n" +
 	"OutcomeRow\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12\x16\n" +
@@ -7427,7 +7460,12 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\awall_ms\x18\x05 \x01(\x03R\x06wallMs\x12\x11\n" +
 	"\x03era\x18\xdc\x06 \x01(\rR\x03era\x12\x14\n" +
 	"\x05tools\x18\x06 \x01(\fR\x05tools\x12\x12\n" +
-	"\x04name\x18\a \x01(\tR\x04name\x12,\n" +
+	"\x04name\x18\a \x01(\tR\x04name\x12&\n" +
+	"\x0emark_databases\x18\x84R \x01(\x04R\rmarkDatabases\x12*\n" +
+	"\x10mark_incarnation\x18\x85R \x01(\x04R\x0fmarkIncarnation\x12 \n" +
+	"\vmark_number\x18\x86R \x01(\x04R\n" +
+	"markNumber\x12>\n" +
+	"\x0emark_statement\x18\x87R \x01(\v2\x16.sluice.wire.ConfirmedR\rmarkStatement\x12,\n" +
 	"\x05trace\x18\xe8\a \x01(\v2\x15.sluice.wire.TraceRowR\x05trace\x12\x12\n" +
 	"\x04page\x18\b \x01(\fR\x04page\x12\"\n" +
 	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\x121\n" +
@@ -7660,9 +7698,10 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*Op)(nil),                   // 100: sluice.wire.Op
 	(*Command)(nil),              // 101: sluice.wire.Command
 	(*api.Outcome)(nil),          // 102: sluice.v1.Outcome
-	(*Effect)(nil),               // 103: sluice.wire.Effect
-	(Result_Kind)(0),             // 104: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 105: sluice.wire.Offers
+	(*Confirmed)(nil),            // 103: sluice.wire.Confirmed
+	(*Effect)(nil),               // 104: sluice.wire.Effect
+	(Result_Kind)(0),             // 105: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 106: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	73,  // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
@@ -7729,20 +7768,21 @@ var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	52,  // 61: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
 	102, // 62: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
 	42,  // 63: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	18,  // 64: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	55,  // 65: sluice.wire.UnconfirmedRow.commit:type_name -> sluice.wire.OutcomeRow
-	71,  // 66: sluice.wire.UnconfirmedRow.writes:type_name -> sluice.wire.UnconfirmedRow.Write
-	14,  // 67: sluice.wire.UnconfirmedRow.joins:type_name -> sluice.wire.Listener
-	72,  // 68: sluice.wire.UnconfirmedRow.children:type_name -> sluice.wire.UnconfirmedRow.Child
-	103, // 69: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	104, // 70: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	105, // 71: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	64,  // 72: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	73,  // [73:73] is the sub-list for method output_type
-	73,  // [73:73] is the sub-list for method input_type
-	73,  // [73:73] is the sub-list for extension type_name
-	73,  // [73:73] is the sub-list for extension extendee
-	0,   // [0:73] is the sub-list for field type_name
+	103, // 64: sluice.wire.OutcomeRow.mark_statement:type_name -> sluice.wire.Confirmed
+	18,  // 65: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
+	55,  // 66: sluice.wire.UnconfirmedRow.commit:type_name -> sluice.wire.OutcomeRow
+	71,  // 67: sluice.wire.UnconfirmedRow.writes:type_name -> sluice.wire.UnconfirmedRow.Write
+	14,  // 68: sluice.wire.UnconfirmedRow.joins:type_name -> sluice.wire.Listener
+	72,  // 69: sluice.wire.UnconfirmedRow.children:type_name -> sluice.wire.UnconfirmedRow.Child
+	104, // 70: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	105, // 71: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	106, // 72: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	64,  // 73: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	74,  // [74:74] is the sub-list for method output_type
+	74,  // [74:74] is the sub-list for method input_type
+	74,  // [74:74] is the sub-list for extension type_name
+	74,  // [74:74] is the sub-list for extension extendee
+	0,   // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }
@@ -7751,6 +7791,7 @@ func file_internal_transport_wire_state_proto_init() {
 		return
 	}
 	file_internal_transport_wire_log_proto_init()
+	file_internal_transport_wire_lost_proto_init()
 	file_internal_transport_wire_promise_proto_init()
 	file_internal_transport_wire_state_proto_msgTypes[43].OneofWrappers = []any{}
 	file_internal_transport_wire_state_proto_msgTypes[49].OneofWrappers = []any{}

@@ -5182,6 +5182,47 @@ func (m *OutcomeRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MarkStatement != nil {
+		size, err := m.MarkStatement.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+		i--
+		dAtA[i] = 0xba
+	}
+	if m.MarkNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarkNumber))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.MarkIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarkIncarnation))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.MarkDatabases != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarkDatabases))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x90
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.TombstoneNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TombstoneNumber))
 		i--
@@ -8514,6 +8555,19 @@ func (m *OutcomeRow) SizeVT() (n int) {
 	}
 	if m.TombstoneNumber != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.TombstoneNumber))
+	}
+	if m.MarkDatabases != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.MarkDatabases))
+	}
+	if m.MarkIncarnation != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.MarkIncarnation))
+	}
+	if m.MarkNumber != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.MarkNumber))
+	}
+	if m.MarkStatement != nil {
+		l = m.MarkStatement.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -22378,6 +22432,99 @@ func (m *OutcomeRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkDatabases", wireType)
+			}
+			m.MarkDatabases = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarkDatabases |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10501:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkIncarnation", wireType)
+			}
+			m.MarkIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarkIncarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10502:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkNumber", wireType)
+			}
+			m.MarkNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarkNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10503:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkStatement", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.MarkStatement == nil {
+				m.MarkStatement = &Confirmed{}
+			}
+			if err := m.MarkStatement.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -32,6 +32,11 @@ func Load(set *table.Set) *State {
 	return &State{ClusterRow: row.Row, row: row, kept: kept{all: tally{owners: wire.Shares{}}, logged: tally{owners: wire.Shares{}}}}
 }
 
+// SavedClockUs returns the clock of the last checkpoint. Any goroutine may call it.
+func SavedClockUs(scan table.Scan) int64 {
+	return table.SavedSingle[wire.ClusterRow](scan, 'c').GetClockUs()
+}
+
 // StartEntry must be called before anything changes during an entry of the log.
 func (s *State) StartEntry(wallMs int64) {
 	s.row.Edit()

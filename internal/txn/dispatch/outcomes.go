@@ -30,6 +30,18 @@ func (d *Dispatcher) Remember(workflow string, row *wire.OutcomeRow) {
 	d.send(home, &d.item)
 }
 
+// KeepMark has a workflow's home keep a row that is only a mark. It takes the row over.
+func (d *Dispatcher) KeepMark(workflow string, mark *wire.OutcomeRow) {
+	home, key := d.HomeOf(workflow), outcome.MarkKey(workflow, mark)
+	if home == BuiltIn {
+		d.outcomes.Keep(key, mark)
+		return
+	}
+	encoded, _ := mark.MarshalVT() // it has no field that could fail
+	d.item = wire.Item{Kind: wire.Item_OUTCOME, Workflow: key, Outcome: encoded, After: d.item.After[:0], Awaited: d.item.Awaited[:0]}
+	d.send(home, &d.item)
+}
+
 // maxTimeHeldMs is how far two leaders' times of day may differ.
 const maxTimeHeldMs = 1000
 

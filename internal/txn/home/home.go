@@ -325,7 +325,9 @@ func (m *Machine) Sweep() (prefix []byte, expired func(value []byte) bool) {
 
 // SearchHistory implements replica.Historian.
 func (m *Machine) SearchHistory() func(table.Scan, *wire.HistorySearch) *wire.HistoryReply {
-	return m.outcomes.List().Search
+	return m.outcomes.List().Searcher(func(scan table.Scan) int64 {
+		return table.SavedSingle[wire.HomeStateRow](scan, 'h').GetOrdererClockUs()
+	})
 }
 
 // blank returns an empty reply, which must be sent before it is called again.

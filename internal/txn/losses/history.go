@@ -50,13 +50,15 @@ func (t *Tail) Require(database string, c *wire.Confirmed) {
 	if !ProvesHistories(t.log) {
 		return
 	}
-	floor := t.editHistory(database).Floor
+	h := t.editHistory(database)
+	floor := h.Floor
 	if !c.IsIntent() {
 		floor.Statements = cluster.KeepLast(floor.Statements, c.Mark(), wire.FloorStatements)
 		return
 	}
 	r := c.ReachIn(database)
 	if r.In(floor.Reaches) == nil {
+		t.keepEarlier(h)
 		floor.Reaches = nil
 	}
 	floor.Reaches = raise(floor.Reaches, r)
@@ -76,6 +78,7 @@ func (t *Tail) Lower(loss *wire.Lacking) (lacked []*wire.Reach) {
 	}
 	if len(lacked) > 0 && loss.Has != nil {
 		floor.Reaches = wire.Copy(loss.Has).Reaches
+		lacked = append(lacked, lowerEarlier(t.history(loss.Database), loss.Has.Reaches)...)
 	}
 	isLacked := func(c *wire.Confirmed) bool { return slices.Contains(loss.Keys, c.Key) }
 	for _, c := range floor.Statements {

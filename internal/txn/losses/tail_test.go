@@ -4,7 +4,6 @@ import (
 	"maps"
 	"testing"
 
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/cluster"
 	"sluice/internal/txn/table"
@@ -77,19 +76,6 @@ func BenchmarkAppend(b *testing.B) {
 	_, tail := open(table.Memory{})
 	for c := intent(1, 200); b.Loop(); c.Number++ {
 		tail.Append(c)
-	}
-}
-
-func TestEveryLostCommitIsNamed(t *testing.T) {
-	if knownbug.Open(t, "lost-commits-beyond-the-tail", "lost commits are named") {
-		return
-	}
-	_, tail := open(table.Memory{})
-	for number := range uint64(5) {
-		tail.Append(intent(number+1, TailBytes/4))
-	}
-	if named := tail.Name(&wire.Lacking{Database: "db", Ids: []uint64{1, 2, 3, 4, 5}}); len(named) != 5 {
-		t.Fatalf("only %d of 5 lost commits are named", len(named))
 	}
 }
 

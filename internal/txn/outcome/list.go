@@ -133,6 +133,16 @@ func (s *Store) List() List {
 	return l
 }
 
+// Searcher returns a function that is Search or SearchMarks. savedUs reads the orderer's clock in the last checkpoint.
+func (l List) Searcher(savedUs func(table.Scan) int64) func(table.Scan, *wire.HistorySearch) *wire.HistoryReply {
+	return func(scan table.Scan, q *wire.HistorySearch) *wire.HistoryReply {
+		if q.Marks != nil {
+			return SearchMarks(scan, savedUs(scan), q)
+		}
+		return l.Search(scan, q)
+	}
+}
+
 // Search finds the newest decisions that pass a filter. scan reads the last checkpoint.
 func (l List) Search(scan table.Scan, q *wire.HistorySearch) *wire.HistoryReply {
 	reply, limit := &wire.HistoryReply{}, int(q.Filter.Limit)

@@ -39,8 +39,12 @@ func LoadStore(set *table.Set, nowUs func() int64, owed Owed, settings func() *w
 	}
 }
 
-// Keep remembers a decision, and lists it.
+// Keep remembers a decision, and lists it. It also takes a row that is only a mark, under its MarkKey.
 func (s *Store) Keep(workflow string, row *wire.OutcomeRow) {
+	if row.Outcome == nil {
+		s.keepMark(workflow, row)
+		return
+	}
 	Remember(s, workflow, row)
 	s.keepTombstone(workflow, row)
 	s.addToList(workflow, row)

@@ -38,6 +38,7 @@ func (s *Store) keepTombstone(workflow string, commit *wire.OutcomeRow) {
 	}
 	row := s.rows.Insert(tombstoneKey(workflow))
 	*row = wire.OutcomeRow{ExpiresUs: commit.TombstoneExpiresUs}
+	CopyMark(row, commit)
 	if commit.TombstoneIsCounted {
 		*s.tombstones++
 		row.TombstoneNumber = *s.tombstones

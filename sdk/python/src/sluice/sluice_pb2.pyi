@@ -1831,7 +1831,7 @@ class JudgeResponse(_message.Message):
     def __init__(self, late: bool = ...) -> None: ...
 
 class ListHistoryRequest(_message.Message):
-    __slots__ = ("prefix", "state", "tool", "since_ms", "until_ms", "limit", "cursor")
+    __slots__ = ("prefix", "state", "tool", "since_ms", "until_ms", "limit", "cursor", "lost_effect")
     class State(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         ANY: _ClassVar[ListHistoryRequest.State]
@@ -1851,6 +1851,7 @@ class ListHistoryRequest(_message.Message):
     UNTIL_MS_FIELD_NUMBER: _ClassVar[int]
     LIMIT_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
+    LOST_EFFECT_FIELD_NUMBER: _ClassVar[int]
     prefix: str
     state: ListHistoryRequest.State
     tool: str
@@ -1858,7 +1859,8 @@ class ListHistoryRequest(_message.Message):
     until_ms: int
     limit: int
     cursor: str
-    def __init__(self, prefix: _Optional[str] = ..., state: _Optional[_Union[ListHistoryRequest.State, str]] = ..., tool: _Optional[str] = ..., since_ms: _Optional[int] = ..., until_ms: _Optional[int] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ...) -> None: ...
+    lost_effect: int
+    def __init__(self, prefix: _Optional[str] = ..., state: _Optional[_Union[ListHistoryRequest.State, str]] = ..., tool: _Optional[str] = ..., since_ms: _Optional[int] = ..., until_ms: _Optional[int] = ..., limit: _Optional[int] = ..., cursor: _Optional[str] = ..., lost_effect: _Optional[int] = ...) -> None: ...
 
 class ListHistoryResponse(_message.Message):
     __slots__ = ("finished", "cursor", "searched_to_ms", "missing")
@@ -1873,18 +1875,20 @@ class ListHistoryResponse(_message.Message):
     def __init__(self, finished: _Optional[_Iterable[_Union[Finished, _Mapping]]] = ..., cursor: _Optional[str] = ..., searched_to_ms: _Optional[int] = ..., missing: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Finished(_message.Message):
-    __slots__ = ("workflow", "wall_ms", "outcome", "name", "tools")
+    __slots__ = ("workflow", "wall_ms", "outcome", "name", "tools", "lost_order")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     WALL_MS_FIELD_NUMBER: _ClassVar[int]
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     TOOLS_FIELD_NUMBER: _ClassVar[int]
+    LOST_ORDER_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     wall_ms: int
     outcome: Outcome
     name: str
     tools: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, workflow: _Optional[str] = ..., wall_ms: _Optional[int] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., name: _Optional[str] = ..., tools: _Optional[_Iterable[str]] = ...) -> None: ...
+    lost_order: int
+    def __init__(self, workflow: _Optional[str] = ..., wall_ms: _Optional[int] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ..., name: _Optional[str] = ..., tools: _Optional[_Iterable[str]] = ..., lost_order: _Optional[int] = ...) -> None: ...
 
 class GetHistoryRequest(_message.Message):
     __slots__ = ("workflow",)
