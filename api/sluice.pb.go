@@ -2144,7 +2144,8 @@ type Heartbeat struct {
 	Lease   uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`                    // 0 takes a new lease
 	Worker  string                 `protobuf:"bytes,2,opt,name=worker,proto3" json:"worker,omitempty"`                   // a name for operators, needed when lease is 0
 	ClockUs int64                  `protobuf:"varint,3,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"` // the newest Lease.clock_us seen, which dates this heartbeat
-	// The first Lease.cluster seen. A gateway of a cluster with another name ends the stream,
+	// The cluster that the worker means, in quotes, or else the first Lease.cluster seen. Outside `sluice dev`, every request is
+	// INVALID until this, the token or the header Sluice-Cluster has named the cluster. Another cluster's gateway ends the stream,
 	// since a workflow that has committed in one cluster would commit again in the other.
 	Cluster string `protobuf:"bytes,240,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Level   uint32 `protobuf:"varint,1040,opt,name=level,proto3" json:"level,omitempty"` // the protocol level that the worker was written for, which is 5. With 4 it is served as one of 0.3.0, and with 0 as one of 0.2.0
@@ -4299,7 +4300,9 @@ type AbortRequest struct {
 	Grant    uint64                 `protobuf:"varint,400,opt,name=grant,proto3" json:"grant,omitempty"` // as in BeginRequest. Without it, the abort of a submitted workflow's attempt fails that workflow for good
 	// The attempt has begun no model step. Otherwise a step may have named a secret that the run quotes,
 	// so while the history has `redact` set, it withholds a stream's run that ends with no commit.
-	Stepless      bool `protobuf:"varint,700,opt,name=stepless,proto3" json:"stepless,omitempty"`
+	Stepless bool `protobuf:"varint,700,opt,name=stepless,proto3" json:"stepless,omitempty"`
+	// For an operator, in place of attempt: no attempt of the id that the log has not heard of may commit, as after a denial.
+	ForGood       bool `protobuf:"varint,10000,opt,name=for_good,json=forGood,proto3" json:"for_good,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4365,6 +4368,13 @@ func (x *AbortRequest) GetGrant() uint64 {
 func (x *AbortRequest) GetStepless() bool {
 	if x != nil {
 		return x.Stepless
+	}
+	return false
+}
+
+func (x *AbortRequest) GetForGood() bool {
+	if x != nil {
+		return x.ForGood
 	}
 	return false
 }
@@ -11249,13 +11259,14 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04tool\x18\x02 \x01(\tR\x04tool\x12%\n" +
 	"\x0earguments_json\x18\x03 \x01(\tR\rargumentsJson\x12 \n" +
-	"\vdescription\x18\x04 \x01(\tR\vdescription\"\x90\x01\n" +
+	"\vdescription\x18\x04 \x01(\tR\vdescription\"\xac\x01\n" +
 	"\fAbortRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x15\n" +
 	"\x05grant\x18\x90\x03 \x01(\x04R\x05grant\x12\x1b\n" +
-	"\bstepless\x18\xbc\x05 \x01(\bR\bstepless\"\xc6\x01\n" +
+	"\bstepless\x18\xbc\x05 \x01(\bR\bstepless\x12\x1a\n" +
+	"\bfor_good\x18\x90N \x01(\bR\aforGood\"\xc6\x01\n" +
 	"\rSkippedRepeat\x12\x13\n" +
 	"\x04tool\x18\xccS \x01(\tR\x04tool\x12\x1c\n" +
 	"\tfrom_call\x18\xfdC \x01(\rR\bfromCall\x12\x1f\n" +

@@ -3138,6 +3138,20 @@ func (m *AbortRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForGood {
+		i--
+		if m.ForGood {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xf1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Stepless {
 		i--
 		if m.Stepless {
@@ -10653,6 +10667,9 @@ func (m *AbortRequest) SizeVT() (n int) {
 	}
 	if m.Stepless {
 		n += 3
+	}
+	if m.ForGood {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -20620,6 +20637,26 @@ func (m *AbortRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Stepless = bool(v != 0)
+		case 10000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForGood", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForGood = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

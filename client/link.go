@@ -102,13 +102,14 @@ func (c *Client) leave(address string, reason error) {
 	if c.ctx.Err() != nil {
 		return
 	}
-	refusal, refused := errors.AsType[*HandshakeError](reason)
+	handshake, refused := errors.AsType[*HandshakeError](reason)
+	_, isUnwelcome := errors.AsType[unwelcome](reason)
 	reason = fmt.Errorf("gateway %s: %w", address, reason)
 	c.config.Logger.Warn("leaving a gateway", "worker", c.config.Name, "reason", reason)
 	c.mu.Lock()
 	c.lastError = reason
 	c.mu.Unlock()
-	if refused && refusal.Denied() {
+	if isUnwelcome || refused && handshake.Denied() {
 		c.refused(address, reason)
 	} else {
 		delete(c.refusing, address)
@@ -126,7 +127,7 @@ func (c *Client) refused(address string, reason error) {
 	if mayAccept(c.config.LocalGateway) || slices.ContainsFunc(c.config.Gateways, mayAccept) {
 		return
 	}
-	reason = fmt.Errorf("every gateway refuses this worker's token: %w", reason)
+	reason = fmt.Errorf("every gateway refuses this worker or its token: %w", reason)
 	if !connected {
 		c.cancel(reason) // fails Dial at once
 	}
@@ -149,6 +150,9 @@ func (c *Client) visit(s *stream, maxWait int, away, choosy bool) error {
 		case <-s.ctx.Done():
 			return context.Cause(s.ctx)
 		case beat := <-s.beats:
+			if refusal := beat.resp.GetError(); refusal.GetCode() == api.Error_INVALID {
+				return unwelcome{refusal}
+			}
 			move := beat.resp.GetLease().GetMove() && (choosy || stay <= 0)
 			if present := c.link.Load().stream; move && present != s && present.alive() {
 				return errSlow
@@ -208,6 +212,9 @@ func (c *Client) uses(s *stream) bool {
 		return t.stream == s
 	})
 }
+
+// unwelcome is the answer to a heartbeat that will never be taken, such as one that names no cluster.
+type unwelcome struct{ error }
 
 // A beat is the answer to a heartbeat that renewed lease.
 type beat struct {

@@ -24,7 +24,6 @@ Models that tested e5696c85 saw these, most of them once, and had no time for a 
 | --- | --- |
 | a statement on a collection's table | A reversible or irreversible one, which may not declare the collection's resources, runs out of order with its workflow's own put. A repaired `get` shows the workflow's later statement |
 | the guard | `CREATE OR REPLACE VIEW` passes while a promise has read through that view. A user's table whose name begins with `sluice_` is never kept |
-| a client with two clusters' gateways | A Python client with `SLUICE_CLUSTER=lab` was given that cluster's gateway and one of `sluice dev`. It ran four ids that `lab` did not know, and another client moved between the two. Two named clusters held, and the harness may be at fault |
 | a withheld commit | If it is withheld for longer than `outcome_memory` and then said to be `done`, nobody can ever read its result |
 | a service's name that was dropped under 0.2.0 | If it is given to an empty database after the upgrade, that is barred for "lost" commits. It was not compared with a cluster that began at level 5 |
 | a rule on a held table | With `DO ALSO UPDATE`, every promise fails with "WITH cannot be used in a query that is rewritten by rules", though `tools check` finds no mistake |
@@ -39,7 +38,6 @@ Models that tested e5696c85 saw these, most of them once, and had no time for a 
 | an old primary that has rejoined | If both Sluice and a base backup are restored to before it rejoined, that host is exempt until it answers |
 | a recovery | A read-only commit in a survivor's tail gets no notice if it has only searched where an unconfirmed commit deleted a record |
 | [renamed-field-of-a-step-is-zero](bugs/renamed-field-of-a-step-is-zero.md) | A TypeScript step has no schema for its result, so new code gets the old shape |
-| [abort-misses-a-submission](bugs/abort-misses-a-submission.md) | `sluice abort` cannot reach an attempt that is run directly and of which the log has not heard. It fails, and says that the attempt can still commit |
 | [overdue-workflows-exceed-their-slots](bugs/overdue-workflows-exceed-their-slots.md) | A Go or TypeScript function that ignores its cancellation still frees its slot |
 | [function-reorders-its-writes](bugs/function-reorders-its-writes.md) | In a function with over 32 writes, a constraint can refuse the commit for want of a put that was left out |
 | [go-schema-is-not-its-json](bugs/go-schema-is-not-its-json.md) | A call with a nil embedded pointer still fails its schema |

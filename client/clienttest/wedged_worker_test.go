@@ -13,6 +13,7 @@ import (
 
 	"sluice/client"
 	"sluice/internal/catalog"
+	"sluice/internal/gateway/apiserver"
 	"sluice/internal/node"
 	"sluice/internal/replica"
 )
@@ -62,7 +63,7 @@ func testWedgedWorker(t *testing.T, tier catalog.Tier) {
 	var caller *client.Client
 	for i := range int32(2) {
 		serve(func(ctx context.Context) error {
-			return node.RunGateway(ctx, node.GatewayConfig{Catalog: tools, Replicas: replicas, Listener: listeners[i]})
+			return node.RunGateway(ctx, node.GatewayConfig{Catalog: tools, Replicas: replicas, Listener: listeners[i], Config: apiserver.Config{Dev: true}})
 		})
 		app := new(client.App)
 		send := func(context.Context, letter) (bool, error) {

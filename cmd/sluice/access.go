@@ -33,9 +33,9 @@ func certsCommand() *cobra.Command {
 func tokenCommand() *cobra.Command {
 	var caller auth.Caller
 	cmd := &cobra.Command{
-		Use:     "token FILE NAME worker|signaller|viewer|operator",
+		Use:     "token FILE NAME worker|signaller|monitor|viewer|operator",
 		Short:   "Print a new bearer token, and add its hash to the file for `serve --tokens`",
-		Example: "  sluice token tokens.toml billing worker --tools 'charge,email_*'",
+		Example: "  sluice token tokens.toml billing worker --cluster prod --tools 'charge,email_*'",
 		Args:    cobra.ExactArgs(3),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			caller.Name, caller.Role = args[1], auth.Role(args[2])
@@ -46,6 +46,7 @@ func tokenCommand() *cobra.Command {
 			return err
 		},
 	}
+	cmd.Flags().StringVar(&caller.Cluster, "cluster", "", "the cluster's `name`. No other then takes the token, and its holder need not set SLUICE_CLUSTER")
 	cmd.Flags().StringSliceVar(&caller.Tools, "tools", nil, "the tools that a worker may call; * stands for any text")
 	cmd.Flags().StringSliceVar(&caller.Offers, "offers", nil, "the functions that a worker may declare and run, likewise")
 	cmd.Flags().Func("owner", "the former `name` whose workflow ids the token keeps, or '' for the ids from before tokens", func(owner string) error {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"sluice/api"
@@ -219,6 +220,9 @@ func adminCommand(use, short string, args int, run func(context.Context, *admin.
 		defer conn.Close()
 		ctx, cancel := context.WithTimeout(cmd.Context(), *timeout)
 		defer cancel()
+		if name := os.Getenv("SLUICE_CLUSTER"); name != "" {
+			ctx = metadata.AppendToOutgoingContext(ctx, "sluice-cluster", name)
+		}
 		return explain(*gateway, run(ctx, admin.New(conn, cmd.OutOrStdout(), *asJSON), args))
 	}
 	return cmd

@@ -58,7 +58,7 @@ func TestARunInPartsLosesAZoneAndAPrimary(t *testing.T) {
 	config, err := exec.Command(m.binary, strings.Fields("stub-config "+file+" "+services)...).Output()
 	m.must(err)
 	m.must(os.WriteFile(filepath.Join(m.dir, "sluice.toml"), config, 0o644))
-	serve := fmt.Sprintf("%s serve --cluster parts --replicas 1=%s,2=%s,3=%s", m.binary, replicas[0], replicas[1], replicas[2])
+	serve := fmt.Sprintf("%s serve --cluster bench --replicas 1=%s,2=%s,3=%s", m.binary, replicas[0], replicas[1], replicas[2])
 	for i, addr := range replicas {
 		m.start(ctx, "%s --if-leader %s -- %s monitor replica %s --name r%d -- %s --data %s/r%[5]d --id %[5]d --found", inZone, addr, m.binary, to, i+1, serve, m.dir)
 	}

@@ -74,7 +74,7 @@ func TestARunInPartsIsCollectedAndChecked(t *testing.T) {
 		start(ctx, "stub %s %s %s --seed 1 --listen %s --out %s/s", service, on("s"), file, addr, dir)
 	}
 	start(ctx, "stub-frontend %s --stubs %s --listen %s", on("f"), strings.Join(stubs, ","), strings.Join(frontends, ","))
-	serve := fmt.Sprintf("%s serve --cluster parts --replicas 1=%s,2=%s,3=%s", binary, free(), free(), free())
+	serve := fmt.Sprintf("%s serve --cluster bench --replicas 1=%s,2=%s,3=%s", binary, free(), free(), free())
 	for id := 1; id <= 3; id++ {
 		start(ctx, "monitor replica %s -- %s --id %d --data %s/r%[3]d --found", on(fmt.Sprint("r", id)), serve, id, dir)
 	}

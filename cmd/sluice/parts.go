@@ -7,6 +7,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"os"
 	"os/exec"
 	"strconv"
 	"strings"
@@ -114,7 +115,7 @@ func workerCommand() *cobra.Command {
 	var options load.Options
 	var setup bench.Setup
 	var p part
-	var share string
+	var share, clusterName string
 	var start float64
 	var uplink time.Duration
 	cmd := &cobra.Command{
@@ -151,6 +152,9 @@ func workerCommand() *cobra.Command {
 					}
 					go bench.AwaitDismissal(cmd.Context(), &p.Monitor, options.Dir)
 				}
+				if err := os.Setenv("SLUICE_CLUSTER", clusterName); err != nil { // which every SDK reads
+					return err
+				}
 				return load.Run(cmd.Context(), options)
 			})
 		},
@@ -169,6 +173,7 @@ func workerCommand() *cobra.Command {
 	flags.StringVar(&options.Name, "name", "", "the name of its log (default: workers-i)")
 	flags.DurationVar(&options.Born, "born", 0, "for a worker that a fault killed: when it is dealt arrivals again")
 	flags.StringVar(&options.LocalGateway, "local-gateway", "", "the `address` of a gateway on this machine, which the workers prefer to --gateways")
+	flags.StringVar(&clusterName, "cluster", cmp.Or(os.Getenv("SLUICE_CLUSTER"), "bench"), "the cluster's `name`; also read from SLUICE_CLUSTER")
 	flags.StringVar(&options.CA, "ca", "", "reach the gateways over TLS, trusting the certificates in this PEM `file`")
 	flags.StringVar(&options.Dir, "out", "", "the run `directory`")
 	flags.DurationVar(&uplink, "uplink", 0, "add this round trip to the Go SDK's connections")

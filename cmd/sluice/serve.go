@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	_ "net/http/pprof"
+	"os"
 	"strings"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"sluice/internal/catalog"
 	"sluice/internal/gateway"
 	"sluice/internal/gotune/threads"
+	"sluice/internal/lab/cluster"
 	"sluice/internal/node"
 	"sluice/internal/replica"
 	"sluice/internal/transport/auth"
@@ -211,5 +213,6 @@ func (f *serveFlags) openGateway() (err error) {
 		return fmt.Errorf("--tokens: %w", err)
 	}
 	f.gateway.Listener, err = listen("--listen", f.listen, f.insecure || f.certs != "" && f.tokens != "", "give --certs and --tokens")
+	f.gateway.Dev = err == nil && os.Getenv(cluster.DevVariable) != "" && auth.Loopback(f.gateway.Listener)
 	return err
 }

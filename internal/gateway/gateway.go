@@ -55,6 +55,8 @@ type Gateway struct {
 	View   view.View
 	Runner *run.Runner
 	Relay  *relay.Relay
+	// WantsCallers is as in the reply to its latest heartbeat batch.
+	WantsCallers atomic.Bool
 
 	hosting  hosting
 	steps    gatheredSteps
@@ -165,6 +167,7 @@ func (g *Gateway) pulsed(heartbeatBatch *wire.HeartbeatBatch, reply *wire.Reply,
 		g.Relay.HearLastStatements(reply.LastStatements)
 		g.Relay.HearFloors(reply.Floors)
 		g.digest.Store(reply.Digest)
+		g.WantsCallers.Store(reply.WantsCallers)
 	}
 	backlogged := g.anyBacklogged()
 	verdict, now := g.verdict()

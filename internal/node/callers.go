@@ -3,19 +3,21 @@ package node
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"sluice/internal/gateway"
-	"sluice/internal/gateway/view"
 	"sluice/internal/transport/auth"
 	"sluice/internal/transport/wire"
 )
 
+// vouchEvery is how often a gateway looks whether the log wants to hear of its callers again.
+const vouchEvery = 250 * time.Millisecond
+
 // registerCallers asks the log whether a gateway may serve the holders of its tokens, or anyone if tokens is nil: see txn/callers.go.
-// Before level 5 the log keeps no such thing, so the gateway then serves, and tells the log after the upgrade.
+// It asks again whenever the log has forgotten the answer: see txn/tokens.go.
 func registerCallers(ctx context.Context, g *gateway.Gateway, tokens *auth.Tokens) error {
-	serving := !g.View.AtLevel(5)
 	ask := func(entries []auth.Entry) (known []string, _ error) {
-		callers := &wire.Callers{Anyone: tokens == nil, Serving: serving, File: tokens.File()}
+		callers := &wire.Callers{Anyone: tokens == nil, File: tokens.File()}
 		for _, e := range entries {
 			callers.Owners = append(callers.Owners, &wire.TokenOwner{Fingerprint: e.Fingerprint, Name: e.Name, Owner: e.Owner})
 		}
@@ -27,23 +29,25 @@ func registerCallers(ctx context.Context, g *gateway.Gateway, tokens *auth.Token
 	}
 	register := func() error {
 		if tokens != nil {
-			tokens.OnRemoval(ctx, func(c *auth.Caller) { logRemoval(ctx, g, c) })
 			return tokens.RegisterWith(ask)
 		}
 		_, err := ask(nil)
 		return err
 	}
-	if !serving {
-		return register()
+	if tokens != nil {
+		tokens.OnRemoval(ctx, func(c *auth.Caller) { logRemoval(ctx, g, c) })
+	}
+	if err := register(); err != nil {
+		return err
 	}
 	go func() {
-		for !g.View.AtLevel(5) {
-			if g.Relay.Sleep(ctx, view.ConfigureEvery) != nil {
-				return
+		for g.Relay.Sleep(ctx, vouchEvery) == nil {
+			if !g.WantsCallers.Swap(false) {
+				continue
 			}
-		}
-		if err := register(); err != nil && ctx.Err() == nil {
-			slog.Error("this gateway's tokens contradict another's", "error", err)
+			if err := register(); err != nil && ctx.Err() == nil {
+				slog.Error("this gateway's tokens contradict another's", "error", err)
+			}
 		}
 	}()
 	return nil

@@ -5,9 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway"
+	"sluice/internal/gateway/apiserver"
 	"sluice/internal/gateway/driver/drivers"
 )
 
@@ -19,18 +22,29 @@ const emptyConfiguration = "# This cluster was started without a configuration f
 
 // join gives a new cluster an empty configuration if the gateway has no other. A local
 // gateway does not, since it may have started before the central ones that have the file.
-func join(ctx context.Context, local bool, config gateway.Config) (*gateway.Gateway, error) {
+func (c GatewayConfig) join(ctx context.Context, config gateway.Config) (*gateway.Gateway, error) {
 	if config.Catalog != nil {
-		config.CannotFound = cmp.Or(config.Catalog.CheckStated("the configuration"), config.Catalog.CheckOwners(config.IsOwner))
+		config.CannotFound = cmp.Or(config.Catalog.CheckStated("the configuration"), config.Catalog.CheckOwners(config.IsOwner),
+			c.checkApprovers(config.Catalog))
 	}
 	g, err := gateway.Join(ctx, config)
-	if local || !errors.Is(err, gateway.ErrUnconfigured) {
+	if c.Local || !errors.Is(err, gateway.ErrUnconfigured) {
 		return g, err
 	}
 	if config.Catalog, err = catalog.Parse("the empty configuration", []byte(emptyConfiguration)); err != nil {
 		return nil, err
 	}
 	return gateway.Join(ctx, config)
+}
+
+// checkApprovers refuses a tool with approval, unless this gateway can tell who may say yes.
+func (c GatewayConfig) checkApprovers(tools *catalog.Catalog) error {
+	for _, name := range slices.Sorted(maps.Keys(tools.Tools)) {
+		if tool := tools.Tools[name]; tool.Approval > 0 && !tool.Retired && c.Tokens == nil && !c.Dev {
+			return fmt.Errorf("%s needs approval, but %s", name, apiserver.ApprovalNeedsTokens)
+		}
+	}
+	return nil
 }
 
 // checkCatalog refuses a configuration before the cluster stores it. Once that has happened

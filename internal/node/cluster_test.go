@@ -61,6 +61,7 @@ func prepare(t testing.TB, runtime ...string) *cluster {
 	server.Start()
 	t.Cleanup(server.Close)
 	c.text = "[runtime]\nclaims = 'lazy'\nlease = '1m'\nrelay_lease = '5s'\n" + strings.Join(runtime, "\n") + "\n" + strings.ReplaceAll(tools, "SHOP", server.URL)
+	c.config.Dev = true
 	c.configure()
 	return c
 }

@@ -11,14 +11,15 @@ import (
 
 	"sluice/client"
 	"sluice/internal/replica"
+	"sluice/internal/transport/auth"
 )
 
 func TestANewCallerThatNamesItsClusterIsServedByNoOther(t *testing.T) {
 	c := prepare(t)
-	c.config.Cluster = "staging"
+	c.config.Cluster, c.config.Dev = "staging", false
 	c.launch(replica.Config{Found: true, Cluster: "staging"}, vfs.NewMem())
 	c.status()
-	for name, served := range map[string]bool{"staging": true, "prod": false} {
+	for name, served := range map[string]bool{"staging": true, "prod": false, "": false} {
 		request, err := http.NewRequest(http.MethodPost, "http://"+c.gateways[0]+"/v1/Begin", strings.NewReader(`{"workflow":"w","attempt":1}`))
 		must(t, err)
 		request.Header.Set("Sluice-Cluster", name)
@@ -31,7 +32,7 @@ func TestANewCallerThatNamesItsClusterIsServedByNoOther(t *testing.T) {
 
 		t.Setenv("SLUICE_CLUSTER", name)
 		patience := 2 * time.Second
-		if served {
+		if served || name == "" {
 			patience = maxWait
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
@@ -41,6 +42,33 @@ func TestANewCallerThatNamesItsClusterIsServedByNoOther(t *testing.T) {
 		}
 		if (err == nil) != served {
 			t.Errorf("a worker of %s gets %v", name, err)
+		}
+		if name == "" {
+			wantError(t, err, "set SLUICE_CLUSTER")
+		}
+	}
+}
+
+func TestATokenServesOnlyTheClusterThatItNames(t *testing.T) {
+	t.Parallel()
+	file, tokens := newTokenFile(t), map[string]string{}
+	for _, name := range []string{"staging", "prod", ""} {
+		var err error
+		tokens[name], err = auth.AddToken(file.path, auth.Caller{Name: "agent", Role: auth.Worker, Tools: []string{"*"}, MaxOpen: 9, MaxStreams: 9, Cluster: name})
+		must(t, err)
+	}
+	c := prepare(t).with(file, "")
+	c.config.Cluster, c.config.Dev = "staging", false
+	c.launch(replica.Config{Found: true, Cluster: "staging"}, vfs.NewMem())
+	for name, token := range tokens {
+		c.token = token
+		begun := c.curl("Begin", "{'workflow':'w','attempt':1}")
+		worker, err := client.Dial(t.Context(), client.Config{Gateways: c.gateways, Token: token})
+		if err == nil {
+			worker.Close()
+		}
+		if served := name == "staging"; begun.Get("outcome").Exists() != served || (err == nil) != served {
+			t.Errorf("a token for %q gets %s over HTTP, and %v as a worker", name, begun.Raw, err)
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"strconv"
 	"time"
 
 	"sluice/api"
@@ -72,7 +71,6 @@ func Restore(config replica.Config, backup io.Reader) error {
 
 // GatewayConfig describes a gateway.
 type GatewayConfig struct {
-	Cluster  string           // its name, as in replica.Config
 	Catalog  *catalog.Catalog // as in gateway.Config
 	Replicas map[uint64]string
 	Locate   func(id uint64) string // see leaderclient.Config
@@ -101,7 +99,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 			return err
 		}
 	}
-	config.CheckCatalog, config.Identity = checkCatalog, strconv.Quote(config.Cluster)
+	config.CheckCatalog = func(c *catalog.Catalog) error { return errors.Join(checkCatalog(c), config.checkApprovers(c)) }
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, heap.Limit())
 	workers := workerdriver.New()
 	config.Workers = workers
@@ -118,7 +116,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	})
 	defer slow.Stop()
 	identity := &wire.Identity{Cluster: "sluice-" + rand.Text()[:12], Secret: random(32), Throwaway: config.Throwaway != nil}
-	g, err := join(ctx, config.Local, gateway.Config{
+	g, err := config.join(ctx, gateway.Config{
 		ID: groups.gateway, Catalog: config.Catalog, Open: config.Throwaway.wrapping(services.Open), LeaderClient: groups.router, Identity: identity,
 		Offers: workers.Offers, Health: groups.orderer.Health, DetailsByDefault: config.DetailsByDefault, HasTokens: config.Tokens != nil,
 		ClusterName: config.Cluster, IsOwner: config.Tokens.Owners(),

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"sluice/internal/lab/knownbug"
 	"sluice/internal/replica"
 )
 
@@ -66,40 +65,33 @@ func TestARemovedTokenEndsJustItsOwnWorkflowsOnAnyGateway(t *testing.T) {
 	moved.commit().has("outcome.state", "COMMITTED")
 }
 
-// stateAfterRestart opens a workflow, and stops every gateway. It then starts one with a file that lacks the workflow's token.
-func stateAfterRestart(t *testing.T, place func(old tokenFile) tokenFile) string {
-	file := newTokenFile(t)
-	stays := file.addWorker("agent")
-	without, err := os.ReadFile(file.path)
-	must(t, err)
-	c := prepare(t).with(file, file.addWorker("agent"))
-	c.launch(replica.Config{Found: true}, vfs.NewMem())
-	open := c.named("w")
-	open.send("Begin", "'timeout_ms':3000000").has("outcome.state", "OPEN")
-	open.call("sit", "{'key':'1'}")
-	stopAll(c.stops)
-
-	file = place(file)
-	must(t, os.WriteFile(file.path, without, 0o600))
-	c = c.with(file, stays)
-	c.restartGateways()
-	c.status()
-	return c.curl("GetOutcome", "{'workflow':'w'}").Get("state").Str
-}
-
-func TestATokenThatIsRemovedWhileNoGatewayRunsEndsItsWorkflows(t *testing.T) {
+func TestATokenThatNoLiveGatewayHasEndsItsWorkflows(t *testing.T) {
 	t.Parallel()
-	if state := stateAfterRestart(t, func(old tokenFile) tokenFile { return old }); state != "ABORTED" {
-		t.Fatalf("its workflow is %s", state)
-	}
-}
+	for name, place := range map[string]func(old tokenFile) tokenFile{
+		"its file stays": func(old tokenFile) tokenFile { return old },
+		"its file moves": func(tokenFile) tokenFile { return newTokenFile(t) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			file := newTokenFile(t)
+			stays := file.addWorker("agent")
+			without, err := os.ReadFile(file.path)
+			must(t, err)
+			c := prepare(t).with(file, file.addWorker("agent"))
+			c.launch(replica.Config{Found: true}, vfs.NewMem())
+			open := c.named("w")
+			open.send("Begin", "'timeout_ms':3000000").has("outcome.state", "OPEN")
+			open.call("sit", "{'key':'1'}")
+			stopAll(c.stops)
 
-func TestATokenThatIsRemovedAsItsFileMovesEndsItsWorkflows(t *testing.T) {
-	if knownbug.Open(t, "token-removed-as-its-file-moves", "its workflow is OPEN") {
-		return
-	}
-	if state := stateAfterRestart(t, func(tokenFile) tokenFile { return newTokenFile(t) }); state != "ABORTED" {
-		t.Fatalf("its workflow is %s", state)
+			file = place(file)
+			must(t, os.WriteFile(file.path, without, 0o600))
+			c = c.with(file, stays)
+			c.restartGateways()
+			c.await("its token's removal aborts it", func() bool {
+				return c.curl("GetOutcome", "{'workflow':'w'}").Get("error.message").Str == "its token was removed"
+			})
+		})
 	}
 }
 

@@ -23,11 +23,14 @@ func (m *Machine) hasTokens() bool {
 }
 
 // admitCallers takes a gateway's word on whom it is about to serve.
-func (m *Machine) admitCallers(callers *wire.Callers) *wire.Reply {
+func (m *Machine) admitCallers(gateway uint64, callers *wire.Callers) *wire.Reply {
 	if m.configuration() == nil {
 		return cluster.Failure(api.Error_INVALID, "no gateway has joined yet")
 	}
 	if err := m.checkCallers(callers); err != nil {
+		if !m.outbox.HasVouched(gateway) { // otherwise it goes on with the tokens that it had
+			m.vouch(gateway, nil)
+		}
 		return &wire.Reply{Error: err}
 	}
 	row, announced := m.configurations.Edit(0), ownersByToken(callers)
@@ -38,6 +41,7 @@ func (m *Machine) admitCallers(callers *wire.Callers) *wire.Reply {
 	})
 	former = former[max(0, len(former)-keptFormerTokens):]
 	row.Callers = &wire.Callers{Anyone: callers.Anyone, Owners: append(former, owners...)}
+	m.vouch(gateway, owners)
 	return &wire.Reply{Configuration: row}
 }
 

@@ -48,6 +48,7 @@ func (m *Machine) heartbeatBatch(gateway uint64, batch *wire.HeartbeatBatch) *wi
 	}
 	reply.ClosedLanes, reply.Promotions = m.closedLanes(), m.timelines.Promotions()
 	reply.LastStatements, reply.Floors = m.tail.LastStatements(), m.floors()
+	reply.WantsCallers = m.wantsCallers(gateway)
 	m.schedules.NoteHeartbeat()
 	m.noteErrors(batch.Errors)
 	m.noteOutdated(batch.OutdatedLeases)

@@ -241,8 +241,9 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 	case *wire.Command_RaiseLevel:
 		return m.raiseLevel(body.RaiseLevel)
 	case *wire.Command_Callers:
-		return m.admitCallers(body.Callers)
+		return m.admitCallers(gateway, body.Callers)
 	case *wire.Command_TokenRemoved:
+		m.outbox.Disown(gateway, body.TokenRemoved)
 		m.removeToken(body.TokenRemoved)
 		return m.blank()
 	case *wire.Command_AddHome:
@@ -298,6 +299,7 @@ func (m *Machine) passTime() {
 			m.tail.Trim()
 			m.unconfirmed.Sweep(m.log.ClockUs)
 			m.expireGrants()
+			m.dropUnvouchedTokens()
 			m.rates.Sweep(m.log.ClockUs)
 			m.submissions.WakeRefused(m.hasEased)
 			m.wakeThoseThatWaitedEnough()

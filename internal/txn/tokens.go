@@ -7,54 +7,68 @@ import (
 	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
-	"sluice/internal/txn/cluster"
 )
 
 // An attempt of unary calls has no lease to lose when its token is removed, and may outlive its gateway or move to another token.
-// So the log keeps the tokens that have used it, and aborts it with the last. Otherwise:
+// So the log keeps the tokens that have used it, and aborts it once no live gateway vouches for any of them. Otherwise:
 //
-//	a workflow asks for approval, and its gateway restarts     its token is removed     a yes makes it pay
-
-// keptFiles bounds those that are remembered of one token.
-const keptFiles = 8
+//	a workflow asks for approval, and every gateway stops     new ones start without its token     a yes makes it pay
 
 func lacksToken(t *attempts.Attempt, token uint64) bool {
 	return t != nil && token != 0 && !slices.Contains(t.Tokens, token)
 }
 
-func (m *Machine) removeToken(token uint64) {
-	for _, t := range slices.SortedFunc(m.attempts.All(), attempts.ByBirth) {
-		i := slices.Index(t.Tokens, token)
-		if i < 0 {
-			continue
+// vouch notes the tokens that a gateway serves, for as long as it has its relay's lease.
+func (m *Machine) vouch(gateway uint64, owners []*wire.TokenOwner) {
+	if !m.gatewaysVouch() {
+		return
+	}
+	var tokens []uint64
+	for _, t := range owners {
+		if token, err := strconv.ParseUint(t.Fingerprint, 16, 64); err == nil {
+			tokens = append(tokens, token)
 		}
-		t.Edit()
-		t.Tokens = slices.Delete(t.Tokens, i, i+1)
-		if len(t.Tokens) == 0 {
-			m.abort(t, api.Errorf(api.Error_REQUESTED, "its token was removed"))
-		}
+	}
+	m.renewRelay(gateway)
+	m.outbox.Vouch(gateway, tokens)
+	m.dropUnvouchedTokens()
+}
+
+// wantsCallers is true of a gateway that has lost its relay's lease since it vouched, or that started at level 5.
+func (m *Machine) wantsCallers(gateway uint64) bool {
+	return m.gatewaysVouch() && m.hasTokens() && !m.outbox.HasVouched(gateway)
+}
+
+// dropUnvouchedTokens does nothing while no gateway is live, so an outage by itself aborts nothing.
+func (m *Machine) dropUnvouchedTokens() {
+	if !m.hasTokens() {
+		return
+	}
+	if vouched, known := m.outbox.Vouched(); known {
+		m.dropTokens(func(token uint64) bool { return !vouched[token] })
 	}
 }
 
-// followFile removes the known tokens that have left a gateway's file, perhaps while no gateway ran. One that only
-// other files have had stays, since files may differ. It returns the gateway's tokens as the log keeps them.
-func (m *Machine) followFile(known []*wire.TokenOwner, callers *wire.Callers) []*wire.TokenOwner {
-	announced, otherFiles := ownersByToken(callers), map[string][]uint64{}
-	for _, t := range known {
-		_, stays := announced[t.Fingerprint]
-		if i := slices.Index(t.Files, callers.File); i >= 0 {
-			t.Files = slices.Delete(t.Files, i, i+1)
-			if token, err := strconv.ParseUint(t.Fingerprint, 16, 64); err == nil && !stays {
-				m.removeToken(token)
-			}
-		}
-		otherFiles[t.Fingerprint] = t.Files
-	}
-	owners := wire.Copy(callers).Owners
-	for _, t := range owners {
-		if t.Files = otherFiles[t.Fingerprint]; callers.File != 0 {
-			t.Files = cluster.KeepLast(slices.Clone(t.Files), callers.File, keptFiles)
+// removeToken takes a gateway's word that a token has left its file.
+func (m *Machine) removeToken(token uint64) {
+	m.dropTokens(func(other uint64) bool { return other == token })
+}
+
+func (m *Machine) dropTokens(gone func(token uint64) bool) {
+	var users []*attempts.Attempt
+	for t := range m.attempts.All() {
+		if slices.ContainsFunc(t.Tokens, gone) {
+			users = append(users, t)
 		}
 	}
-	return owners
+	slices.SortFunc(users, attempts.ByBirth)
+	for _, t := range users {
+		if !slices.ContainsFunc(t.Tokens, gone) {
+			continue // an earlier abort has ended it
+		}
+		t.Edit()
+		if t.Tokens = slices.DeleteFunc(t.Tokens, gone); len(t.Tokens) == 0 {
+			m.abort(t, api.Errorf(api.Error_REQUESTED, "its token was removed"))
+		}
+	}
 }

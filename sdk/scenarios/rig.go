@@ -68,6 +68,7 @@ func startWith(t testing.TB, binary, config string, options cluster.Options) *Ri
 	})
 	r := &Rig{Group: group, binary: binary}
 	options.Dir, options.Config, options.Gateways = dir, file, 2
+	options.Dev = true
 	r.Cluster, err = cluster.Start(ctx, group, options)
 	must(t, err)
 	r.Admin, err = cluster.DialAdmin(r.GatewayAddrs(), nil)

@@ -46,7 +46,7 @@ gateway:
 monitoring:
   # A ConfigMap with the label grafana_dashboard, for Grafana's sidecar.
   dashboard: true
-  # A Secret with a viewer's token under the key "token". If it is set, the chart has a ServiceMonitor for the Prometheus Operator.
+  # A Secret with a monitor's token under the key "token". If it is set, the chart has a ServiceMonitor for the Prometheus Operator.
   # That has Prometheus collect the metrics. It is off because it needs the Operator and a token, so set it if you run
   # the Operator. No gain was measured, and it has no journal entry.
   tokenSecret: ""

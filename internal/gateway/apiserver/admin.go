@@ -21,6 +21,7 @@ type admin struct {
 	Watch
 	gateway      *gateway.Gateway
 	checkCatalog func(*catalog.Catalog) error
+	dev          bool // as in Config
 }
 
 func (a admin) GetStatus(ctx context.Context, r *api.GetStatusRequest) (*api.Status, error) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"net/http"
 	"path"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -63,7 +62,7 @@ func (s *server) callerWith(token *auth.Caller) *caller {
 }
 
 // admit is the one way in: every request passes it before its body is read. Its error is a gRPC status.
-func (s *server) admit(ctx context.Context, method, authorization string) (context.Context, error) {
+func (s *server) admit(ctx context.Context, method, authorization, cluster string) (context.Context, error) {
 	token := anyone
 	if s.Tokens != nil {
 		token = s.Tokens.Find(authorization)
@@ -78,6 +77,11 @@ func (s *server) admit(ctx context.Context, method, authorization string) (conte
 		return nil, status.Error(codes.Unauthenticated, "this gateway needs a bearer token that it knows")
 	case !token.May(method):
 		return nil, status.Errorf(codes.PermissionDenied, "token %s is a %s's, and may not call %.40q", token.Name, token.Role, method)
+	}
+	if named, err := s.checkCluster(cluster, authorization); err != nil {
+		return nil, err
+	} else if !named && startsWork[method] {
+		return nil, status.Error(codes.PermissionDenied, s.errUnnamed().Message)
 	}
 	if why := s.gateway.Inert(); why != nil && !suitsACopy(method) {
 		return nil, status.Error(codes.PermissionDenied, why.Error())
@@ -94,33 +98,19 @@ func suitsACopy(method string) bool {
 	return viewer.May(method) || method == "Work" || method == "Configure" || method == "AddHome" || method == "Upgrade"
 }
 
-// clusterHeader lets a caller without a stream name its cluster. If its list of gateways had another's, an id could commit in both.
-const clusterHeader = "Sluice-Cluster"
-
-func (s *server) checkCluster(named string) error {
-	if named != "" && strconv.Quote(named) != s.Identity {
-		return status.Errorf(codes.PermissionDenied, "this gateway is not of the cluster %.40q: check the list of gateways", named)
-	}
-	return nil
-}
-
 func (s *server) admitRPC(ctx context.Context, call *tap.Info) (context.Context, error) {
-	if err := s.checkCluster(strings.Join(call.Header.Get(clusterHeader), ",")); err != nil {
-		return nil, err
-	}
-	return s.admit(ctx, path.Base(call.FullMethodName), strings.Join(call.Header.Get("authorization"), ","))
+	header := func(name string) string { return strings.Join(call.Header.Get(name), ",") }
+	return s.admit(ctx, path.Base(call.FullMethodName), header("authorization"), header(clusterHeader))
 }
 
 func (s *server) admitHTTP(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		ctx, err := s.admit(r.Context(), path.Base(r.URL.Path), r.Header.Get("Authorization"))
-		if err == nil {
-			err = s.checkCluster(r.Header.Get(clusterHeader))
-		}
+		ctx, err := s.admit(r.Context(), path.Base(r.URL.Path), r.Header.Get("Authorization"), r.Header.Get(clusterHeader))
 		if err != nil {
 			httpjson.WriteError(w, err)
 			return
 		}
+		w.Header().Set(clusterHeader, s.Cluster) // for the console, which means the cluster that it has shown
 		body := &chargedBody{ReadCloser: r.Body, charge: charge{caller: callerOf(ctx)}}
 		defer body.release()
 		r = r.WithContext(context.WithValue(ctx, bodyKey{}, body))

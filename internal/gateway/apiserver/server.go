@@ -45,8 +45,12 @@ type Config struct {
 	Drivers *drivers.Set
 	// Workers is the gateway's driver for hosted functions.
 	Workers *workerdriver.Workers
-	// Identity is the value of api.Lease.Cluster.
-	Identity string
+	// Cluster is its name, as in replica.Config.
+	Cluster string
+	// Dev is for one person's cluster on loopback. Its callers need not name it, and may approve without a token. That saves a first
+	// user two steps, and gains no speed. It is off because an id could commit in two clusters, and an agent approve its own payment.
+	// `sluice dev` and the test fixtures turn it on. See journal/callers.md.
+	Dev bool
 	// MemoryBytes is how much the process may have, of which no token may take more than a part. 0 means that it is not known.
 	MemoryBytes int64
 	// Busy, unless nil, returns the CPU time that the process has used since the last call, divided by its cores.
@@ -121,7 +125,7 @@ func Serve(stop context.Context, g *gateway.Gateway, sched *scheduler.Scheduler,
 
 func (s *server) register(registrar grpc.ServiceRegistrar) {
 	api.RegisterSluiceServer(registrar, s)
-	api.RegisterAdminServer(registrar, admin{gateway: s.gateway, checkCatalog: s.CheckCatalog, Watch: s.Watch})
+	api.RegisterAdminServer(registrar, admin{gateway: s.gateway, checkCatalog: s.CheckCatalog, dev: s.Dev, Watch: s.Watch})
 }
 
 func (s *server) routes() http.Handler {

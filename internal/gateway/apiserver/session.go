@@ -356,10 +356,13 @@ func (d *session) commit(r *api.CommitRequest) (*api.CommitResponse, error) {
 }
 
 func (d *session) abort(r *api.AbortRequest) (*api.Outcome, error) {
+	if r.ForGood && !d.caller.May("Judge") {
+		return nil, api.Errorf(api.Error_INVALID, "only an operator may abort an id for good")
+	}
 	r.Workflow = d.caller.Workflow(r.Workflow)
 	key := attemptKey{r.Workflow, r.Attempt}
 	t := d.find(key)
-	if t == nil || r.Grant != t.grant { // to lend it the attempt's grant would pass an operator's abort off as the worker's
+	if t == nil || r.ForGood || r.Grant != t.grant { // to lend it the attempt's grant would pass an operator's abort off as the worker's
 		return d.gateway.Runner.Abort(d.ctx, r)
 	}
 	defer d.remove(key, t)

@@ -2,7 +2,6 @@ package apiserver
 
 import (
 	"context"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +41,7 @@ type stream struct {
 	hangUp    context.CancelFunc
 	room      chan struct{} // a token for each request whose response is not written yet
 
+	named   bool // see named.go. Only read uses it
 	hosting hosting
 	old     oldWorker
 	// These count requests that are not answered yet.
@@ -125,11 +125,6 @@ func (st *stream) write(message workstream.Message) {
 }
 
 func (st *stream) heartbeat(id uint64, h *api.Heartbeat) {
-	if h.Cluster != "" && h.Cluster != st.Identity {
-		slog.Warn("refusing a worker of another cluster: check its list of gateways", "its", h.Cluster, "this", st.Identity)
-		st.hangUp()
-		return
-	}
 	if st.evicts(h) || st.lacksTokens() {
 		st.hangUp()
 		return
@@ -144,7 +139,7 @@ func (st *stream) heartbeat(id uint64, h *api.Heartbeat) {
 	st.heartbeatBatcher.add(st.connected, h, st.caller.leaseOwner(), func(lease *api.Lease, err error) {
 		st.heartbeats.Add(-1)
 		if isNew && err == nil {
-			lease.Cluster = st.Identity
+			lease.Cluster = st.quotedCluster()
 		}
 		if err == nil {
 			st.hosting.lease.Store(lease.Id)
@@ -159,7 +154,7 @@ func (st *stream) serve(request *api.Request) {
 		st.hangUp()
 		return
 	}
-	if st.turnsAway(request) {
+	if st.turnsAwayForCluster(request) || st.turnsAway(request) {
 		return
 	}
 	if err := st.caller.checkRole(request); err != nil {

@@ -56,6 +56,7 @@ func (s *server) serveStream(w http.ResponseWriter, r *http.Request) {
 		session: s.newSession(ctx, caller), conn: screened, connected: connected, hangUp: hangUp,
 		maxWait: 2 * s.gateway.Catalog().Runtime.Lease, room: make(chan struct{}, streamRoom),
 	}
+	st.named, _ = s.checkCluster(r.Header.Get(clusterHeader), r.Header.Get("Authorization")) // admit has refused another's name
 	if !caller.Anyone() {
 		st.unwritten.caller = caller
 	}

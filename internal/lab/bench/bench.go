@@ -216,6 +216,9 @@ func (r *run) startServers(ctx context.Context) (err error) {
 	if options.GatewayEnv, err = r.startFrontends(options.Gateways + options.LocalGateways); err != nil {
 		return err
 	}
+	if err = os.Setenv("SLUICE_CLUSTER", cluster.Name); err != nil { // for the workers, in this process and in others
+		return err
+	}
 	if r.cluster, err = cluster.Start(ctx, r.group, options); err != nil {
 		return err
 	}

@@ -139,7 +139,7 @@ func (r *run) serve(ctx context.Context, options DevOptions) (err error) {
 			return err
 		}
 	}
-	r.cluster, err = cluster.Start(ctx, r.group, cluster.Options{Dir: filepath.Join(dir, "disks"), Config: config, Gateways: 2, GatewayAddr: options.Listen, Details: true})
+	r.cluster, err = cluster.Start(ctx, r.group, cluster.Options{Dir: filepath.Join(dir, "disks"), Config: config, Gateways: 2, GatewayAddr: options.Listen, Details: true, Dev: true})
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}

@@ -35,12 +35,17 @@ type Options struct {
 	TLS     bool
 	// Details has the gateways record every workflow's details.
 	Details bool
+	// Dev is as in apiserver.Config. Without it, callers must have Name in SLUICE_CLUSTER.
+	Dev bool
 	// Aged, if set, is a disk from age.Fill. Every replica starts on a copy of it.
 	Aged string
 }
 
 // Name is that of every Cluster.
 const Name = "lab"
+
+// DevVariable, in the environment of a gateway on loopback, is Options.Dev. The gateway of an earlier release would refuse a flag.
+const DevVariable = "SLUICE_DEV"
 
 // Cluster is three replicas and their gateways. The [Group] that it was started in ends it.
 type Cluster struct {
@@ -170,6 +175,9 @@ func (c *Cluster) startGateway(i int) (err error) {
 	}
 	if c.options.GatewayEnv != nil {
 		p.Env = c.options.GatewayEnv[i]
+	}
+	if c.options.Dev {
+		p.Env = append(slices.Clip(p.Env), DevVariable+"=1")
 	}
 	*list = append(*list, p)
 	return p.Start()

@@ -63,7 +63,7 @@ func (r *run) newGroup(name string, serve func(context.Context, replica.Config) 
 func (r *run) newGateway(name string) *server {
 	return &server{name: name, program: func(ctx context.Context, _ *process, l net.Listener) error {
 		return node.RunGateway(ctx, node.GatewayConfig{
-			Catalog: r.catalog(), Replicas: r.groups[0].peers, Listener: l, Config: apiserver.Config{Drain: drainTime},
+			Catalog: r.catalog(), Replicas: r.groups[0].peers, Listener: l, Config: apiserver.Config{Drain: drainTime, Dev: true},
 		})
 	}}
 }

@@ -35,6 +35,7 @@ type runner func(kind string, lines, n int) error
 func BenchmarkInterfaces(b *testing.B) {
 	dir, sluice, gateway, mcp := b.TempDir(), testbuild.Sluice(b), freeAddress(b), freeAddress(b)
 	must(b, os.WriteFile(filepath.Join(dir, "sluice.toml"), []byte(config), 0o644))
+	b.Setenv("SLUICE_DEV", "1") // so that no caller needs to name the cluster
 	serve := []string{"serve", "--cluster", "bench", "--replicas", "1=" + freeAddress(b)}
 	replicaID := start(b, exec.Command(sluice, append(serve, "--id", "1", "--found", "--data", filepath.Join(dir, "data"))...))
 	gatewayID := start(b, exec.Command(sluice, append(serve, "--config", filepath.Join(dir, "sluice.toml"), "--listen", gateway)...))

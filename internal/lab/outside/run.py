@@ -52,6 +52,7 @@ def prepare(args, out):
     subprocess.run(["go", "build", "-o", out / "lab", "./lab"], cwd=HERE, check=True)
     shutil.copy(args.binary, out / "sluice")
     python = CHECKOUT / "sdk/python/.venv/bin/python"
+    os.environ["SLUICE_DEV"] = "1"  # most trials approve without a token
     os.environ["PYTHONPATH"] = str(CHECKOUT / "sdk/python/src")
     if not python.exists() or not (CHECKOUT / "sdk/typescript/dist/src/index.js").exists():
         sys.exit("the SDKs are not set up: run `make outside`")

@@ -37,6 +37,7 @@ func TestMain(m *testing.M) {
 	check(err)
 	check(os.Setenv("PYTHON", sdk+"/.venv/bin/python")) // for the scripts that use the SDK
 	check(os.Setenv("PYTHONPATH", sdk+"/src"))
+	check(os.Setenv("SLUICE_DEV", "1")) // as in launch.py
 	check(os.Setenv("PYTHONDONTWRITEBYTECODE", "1"))
 	m.Run()
 }

@@ -14,6 +14,7 @@ import (
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway"
+	"sluice/internal/gateway/apiserver"
 	"sluice/internal/node"
 	"sluice/internal/replica"
 	"sluice/internal/transport/wire"
@@ -61,7 +62,7 @@ func Start(ctx context.Context, name string, configuration []byte, real Real) (*
 	})
 	c.run(failed, func(ctx context.Context) error {
 		hooks := &node.Throwaway{Wrap: c.wrap, Joined: joined}
-		return node.RunGateway(ctx, node.GatewayConfig{Catalog: tools, Replicas: replicas, Listener: workers, Throwaway: hooks})
+		return node.RunGateway(ctx, node.GatewayConfig{Catalog: tools, Replicas: replicas, Listener: workers, Throwaway: hooks, Config: apiserver.Config{Dev: true}})
 	})
 	select {
 	case c.gateway = <-joined:

@@ -147,14 +147,32 @@ func (o *Operator) Abort(ctx context.Context, id, reason string) error {
 	s, err := o.sluice.Steer(ctx, &api.SteerRequest{Workflow: id, Action: api.SteerRequest_CANCEL, Reason: reason, InBulk: true})
 	switch {
 	case status.Code(err) == codes.NotFound && len(list.Workflows) == 0:
-		return errors.Join(o.Outcome(ctx, id), fmt.Errorf("%q is not submitted, and the log has no open attempt of it to abort. "+
-			"One that has only read or held calls is not in the log, and can still commit: stop it in its caller", id))
+		return o.abortForGood(ctx, id, reason)
 	case status.Code(err) == codes.NotFound:
 		return missed
 	case s.GetState() == api.Submission_COMMITTED:
 		return fmt.Errorf("%q committed before it could be aborted", id)
 	case len(list.Workflows) == 0:
 		return o.showSubmission(s, err)
+	}
+	return err
+}
+
+// abortForGood takes an id of which the log has nothing open. An attempt that has only read or held calls is known only to its gateway.
+func (o *Operator) abortForGood(ctx context.Context, id, reason string) error {
+	outcome, err := o.sluice.Abort(ctx, &api.AbortRequest{Workflow: id, Reason: reason, ForGood: true})
+	if err != nil {
+		return err
+	}
+	if err := o.show(outcome, func(p *page) { p.outcome(id, outcome) }); err != nil {
+		return err
+	}
+	if outcome.State == api.Outcome_COMMITTED {
+		return fmt.Errorf("%q committed before it could be aborted", id)
+	}
+	list, err := o.openAttempts(ctx, id)
+	if err == nil && len(list.Workflows) > 0 {
+		err = fmt.Errorf("an attempt of %q has reached the log meanwhile: repeat this command", id)
 	}
 	return err
 }

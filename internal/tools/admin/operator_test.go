@@ -173,10 +173,10 @@ w aborted (attempt 0, LEASE_LOST): it is lost
 			false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
 w has failed: cancelled: r
 [] <nil>`},
-		{"abort finds neither an attempt nor a submission", map[string]string{"Steer": "NOT_FOUND"},
+		{"abort bars an id that has neither an attempt nor a submission", map[string]string{"Steer": "NOT_FOUND", "Abort": `state:ABORTED error{code:DENIED message:"r"}`},
 			false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
-w is unknown: it has not begun, has only read so far, or is older than outcomes are kept.
-[] "w" is not submitted, and the log has no open attempt of it to abort. One that has only read or held calls is not in the log, and can still commit: stop it in its caller`},
+w aborted (attempt 0, DENIED): r
+[{"workflow":"w","reason":"r","for_good":true}]`},
 		{"abort needs an id", map[string]string{"ListWorkflows": twoAttempts}, false, func(o op) error { return o.Abort(ctx, "", "") }, `
 [] the workflow id is empty`},
 		{"tools", map[string]string{"ListTools": `tools{name:"get" tier:"read" description:"Read." schema_json:'{"properties":{"key":{},"at":{}},"required":["key"]}'}`},

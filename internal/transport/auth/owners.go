@@ -105,6 +105,8 @@ func (t *Tokens) register(callers map[string]*Caller) error {
 		for _, owner := range known {
 			t.owners.add(owner)
 		}
+	}
+	if t.registrar != nil { // so that a token which is put back is news
 		t.registered = present
 	}
 	for _, entry := range entries {

@@ -32,6 +32,7 @@ const (
 	Operator Role = "operator" // also aborts workflows, resolves parked effects and changes the configuration
 	// Signaller is for a webhook. It only signals some ids of the workers that share its name.
 	Signaller Role = "signaller"
+	Monitor   Role = "monitor" // reads only the metrics, which have no workflow's data
 )
 
 // methods lists what each role may call. A method that is added to the API is nobody's until it is here.
@@ -42,6 +43,7 @@ var methods = func() map[Role][]string {
 	return map[Role][]string{
 		Worker:    {"ListTools", "GetOutcome", "Work", "Begin", "Call", "Commit", "Abort", "Submit", "GetSubmission", "Steer", "Signal"},
 		Viewer:    view,
+		Monitor:   {"metrics"},
 		Operator:  slices.Concat(view, []string{"Abort", "Resolve", "Judge", "Configure", "Forget", "AddHome", "Upgrade", "Steer", "Signal"}),
 		Signaller: {"Work", "Signal"}, // its stream takes only signals
 	}
@@ -68,6 +70,9 @@ type Caller struct {
 	// A worker's bounds, on each gateway. The second binds a signaller too.
 	MaxOpen    int `toml:"max_open,omitempty"`
 	MaxStreams int `toml:"max_streams,omitempty"`
+
+	// Cluster is for AddToken, which makes it part of the token. A line in the file could be changed in a copy of that.
+	Cluster string `toml:"-"`
 
 	standing *standing // nil unless it is from a file
 	others   *ownerSet // likewise
@@ -182,8 +187,9 @@ func matchesAny(patterns []string, name string) bool {
 }
 
 var (
-	properName = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._@-]{0,31}$`)
-	properHash = regexp.MustCompile(`^[0-9a-f]{64}$`)
+	properName    = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._@-]{0,31}$`)
+	properCluster = regexp.MustCompile(`^[a-zA-Z0-9._-]+$`)
+	properHash    = regexp.MustCompile(`^[0-9a-f]{64}$`)
 )
 
 func (c *Caller) check() error {
@@ -198,7 +204,7 @@ func (c *Caller) check() error {
 	case c.StatedOwner != nil && (!c.hasIDs() || *c.StatedOwner != "" && !properName.MatchString(*c.StatedOwner)):
 		return errors.New(`owner is only for a worker or a signaller, and must be a token's former name, or "" for the ids from before tokens`)
 	case methods[c.Role] == nil:
-		return errors.New("role must be worker, signaller, viewer or operator")
+		return errors.New("role must be worker, signaller, monitor, viewer or operator")
 	case !properHash.MatchString(c.SHA256):
 		return errors.New("sha256 must be 64 hexadecimal digits")
 	case (c.Role == Worker) != (len(c.Tools)+len(c.Offers) > 0):
@@ -243,6 +249,15 @@ const tokenPrefix = "sluice_"
 // HasToken reports whether an Authorization header has a token that AddToken made, and not one for a proxy.
 func HasToken(authorization string) bool {
 	return strings.HasPrefix(Bearer(authorization), tokenPrefix)
+}
+
+// ClusterOf returns the cluster that the token in an Authorization header was made for, or "" if it does not say.
+func ClusterOf(authorization string) string {
+	if !HasToken(authorization) {
+		return ""
+	}
+	_, cluster, _ := strings.Cut(Bearer(authorization), ".")
+	return cluster
 }
 
 // Bearer returns the token in an Authorization header, or "" if it has none.
@@ -309,7 +324,7 @@ func (t *Tokens) replace(next map[string]*Caller) {
 			old.standing.revoke()
 			slog.Info("a token was removed or narrowed, so its connections are closed", "name", old.Name, "sha256", hash[:8])
 		}
-		if next[hash] == nil {
+		if next[hash] == nil || old.hasIDs() && !next[hash].hasIDs() {
 			t.tellRemoval(old)
 		}
 	}
@@ -341,6 +356,12 @@ func parseTokens(path string, content []byte) (map[string]*Caller, error) {
 // AddToken returns a new token for c, and appends c to a file with only the token's hash.
 func AddToken(path string, c Caller) (token string, err error) {
 	token = tokenPrefix + rand.Text()
+	if c.Cluster != "" {
+		if !properCluster.MatchString(c.Cluster) {
+			return "", errors.New("a token can name only a cluster of letters, digits and ._-")
+		}
+		token += "." + c.Cluster
+	}
 	c.SHA256 = hash(token)
 	if !c.May("Begin") {
 		c.MaxOpen = 0

@@ -2156,8 +2156,9 @@ func (*Query_HasReached) isQuery_Body() {}
 
 type Reply struct {
 	state                protoimpl.MessageState       `protogen:"open.v1"`
-	Id                   uint64                       `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`                         // 0 for jobs that are pushed to a relay
-	WallMs               int64                        `protobuf:"varint,840,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"` // to a Join or a HeartbeatBatch: the time of day in its entry
+	WantsCallers         bool                         `protobuf:"varint,10000,opt,name=wants_callers,json=wantsCallers,proto3" json:"wants_callers,omitempty"` // to a HeartbeatBatch: the log does not know which tokens this gateway has, so send Callers
+	Id                   uint64                       `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`                                             // 0 for jobs that are pushed to a relay
+	WallMs               int64                        `protobuf:"varint,840,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`                     // to a Join or a HeartbeatBatch: the time of day in its entry
 	Error                *api.Error                   `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	Outcome              *api.Outcome                 `protobuf:"bytes,3,opt,name=outcome,proto3" json:"outcome,omitempty"` // the attempt is decided
 	Position             uint64                       `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
@@ -2263,6 +2264,13 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
 	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Reply) GetWantsCallers() bool {
+	if x != nil {
+		return x.WantsCallers
+	}
+	return false
 }
 
 func (x *Reply) GetId() uint64 {
@@ -8273,7 +8281,7 @@ type Callers struct {
 	Anyone        bool                   `protobuf:"varint,1,opt,name=anyone,proto3" json:"anyone,omitempty"`   // it has no tokens
 	Owners        []*TokenOwner          `protobuf:"bytes,2,rep,name=owners,proto3" json:"owners,omitempty"`    // of the workers' and signallers' tokens, the oldest first
 	Serving       bool                   `protobuf:"varint,3,opt,name=serving,proto3" json:"serving,omitempty"` // it has served them since before level 5
-	File          uint64                 `protobuf:"fixed64,8700,opt,name=file,proto3" json:"file,omitempty"`   // a digest of its host's name and the path of its tokens, or 0
+	File          uint64                 `protobuf:"fixed64,8700,opt,name=file,proto3" json:"file,omitempty"`   // at level 5: a digest of its host's name and the path of its tokens, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8341,7 +8349,7 @@ type TokenOwner struct {
 	Fingerprint   string                 `protobuf:"bytes,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"` // the start of the token's hash
 	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`             // as in Grant
 	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Files         []uint64               `protobuf:"fixed64,8700,rep,packed,name=files,proto3" json:"files,omitempty"` // in the log: the last few that have had it, as in Callers
+	Files         []uint64               `protobuf:"fixed64,8700,rep,packed,name=files,proto3" json:"files,omitempty"` // in the log, at level 5: the last few that have had it, as in Callers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -12522,8 +12530,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xc9\x18\n" +
-	"\x05Reply\x12\x0e\n" +
+	"\x04body\"\xef\x18\n" +
+	"\x05Reply\x12$\n" +
+	"\rwants_callers\x18\x90N \x01(\bR\fwantsCallers\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.sluice.v1.ErrorR\x05error\x12,\n" +

@@ -2180,6 +2180,20 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WantsCallers {
+		i--
+		if m.WantsCallers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xf1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.LacksToken {
 		i--
 		if m.LacksToken {
@@ -14853,6 +14867,9 @@ func (m *Reply) SizeVT() (n int) {
 	if m.LacksToken {
 		n += 4
 	}
+	if m.WantsCallers {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -25285,6 +25302,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksToken = bool(v != 0)
+		case 10000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantsCallers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WantsCallers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

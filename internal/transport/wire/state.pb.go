@@ -6122,6 +6122,7 @@ type RelayRow struct {
 	Detours       []*Detour              `protobuf:"bytes,4,rep,name=detours,proto3" json:"detours,omitempty"`
 	Sick          bool                   `protobuf:"varint,1150,opt,name=sick,proto3" json:"sick,omitempty"`              // as its last HeartbeatBatch said
 	Unreachable   []string               `protobuf:"bytes,8300,rep,name=unreachable,proto3" json:"unreachable,omitempty"` // the services that it cannot reach, as its latest LogCall for each said
+	Vouched       *Vouched               `protobuf:"bytes,10000,opt,name=vouched,proto3" json:"vouched,omitempty"`        // unset until it has sent Callers under this lease
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6205,6 +6206,58 @@ func (x *RelayRow) GetUnreachable() []string {
 	return nil
 }
 
+func (x *RelayRow) GetVouched() *Vouched {
+	if x != nil {
+		return x.Vouched
+	}
+	return nil
+}
+
+// Vouched is the tokens that a gateway serves, as in Attempt.
+type Vouched struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tokens        []uint64               `protobuf:"fixed64,1,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vouched) Reset() {
+	*x = Vouched{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vouched) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vouched) ProtoMessage() {}
+
+func (x *Vouched) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vouched.ProtoReflect.Descriptor instead.
+func (*Vouched) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *Vouched) GetTokens() []uint64 {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
 // Detour says that a relay has handed back a job of a service, and has delivered none since.
 type Detour struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6216,7 +6269,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6228,7 +6281,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6241,7 +6294,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Detour) GetService() string {
@@ -6271,7 +6324,7 @@ type GivenUpRow struct {
 
 func (x *GivenUpRow) Reset() {
 	*x = GivenUpRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6283,7 +6336,7 @@ func (x *GivenUpRow) String() string {
 func (*GivenUpRow) ProtoMessage() {}
 
 func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6296,7 +6349,7 @@ func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUpRow.ProtoReflect.Descriptor instead.
 func (*GivenUpRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *GivenUpRow) GetWorkflow() string {
@@ -6353,7 +6406,7 @@ type RateRow struct {
 
 func (x *RateRow) Reset() {
 	*x = RateRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6365,7 +6418,7 @@ func (x *RateRow) String() string {
 func (*RateRow) ProtoMessage() {}
 
 func (x *RateRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6378,7 +6431,7 @@ func (x *RateRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateRow.ProtoReflect.Descriptor instead.
 func (*RateRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RateRow) GetService() string {
@@ -6514,7 +6567,7 @@ type ShelfRow struct {
 
 func (x *ShelfRow) Reset() {
 	*x = ShelfRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6526,7 +6579,7 @@ func (x *ShelfRow) String() string {
 func (*ShelfRow) ProtoMessage() {}
 
 func (x *ShelfRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6539,7 +6592,7 @@ func (x *ShelfRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShelfRow.ProtoReflect.Descriptor instead.
 func (*ShelfRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ShelfRow) GetName() string {
@@ -6588,7 +6641,7 @@ type ShelfPlaceRow struct {
 
 func (x *ShelfPlaceRow) Reset() {
 	*x = ShelfPlaceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6600,7 +6653,7 @@ func (x *ShelfPlaceRow) String() string {
 func (*ShelfPlaceRow) ProtoMessage() {}
 
 func (x *ShelfPlaceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6613,7 +6666,7 @@ func (x *ShelfPlaceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShelfPlaceRow.ProtoReflect.Descriptor instead.
 func (*ShelfPlaceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ShelfPlaceRow) GetState() int32 {
@@ -6643,7 +6696,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6655,7 +6708,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6668,7 +6721,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Watermark) GetPosition() uint64 {
@@ -6709,7 +6762,7 @@ type PhaseRow_Use struct {
 
 func (x *PhaseRow_Use) Reset() {
 	*x = PhaseRow_Use{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6721,7 +6774,7 @@ func (x *PhaseRow_Use) String() string {
 func (*PhaseRow_Use) ProtoMessage() {}
 
 func (x *PhaseRow_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6763,7 +6816,7 @@ type UnconfirmedRow_Write struct {
 
 func (x *UnconfirmedRow_Write) Reset() {
 	*x = UnconfirmedRow_Write{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6775,7 +6828,7 @@ func (x *UnconfirmedRow_Write) String() string {
 func (*UnconfirmedRow_Write) ProtoMessage() {}
 
 func (x *UnconfirmedRow_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6823,7 +6876,7 @@ type UnconfirmedRow_Child struct {
 
 func (x *UnconfirmedRow_Child) Reset() {
 	*x = UnconfirmedRow_Child{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6835,7 +6888,7 @@ func (x *UnconfirmedRow_Child) String() string {
 func (*UnconfirmedRow_Child) ProtoMessage() {}
 
 func (x *UnconfirmedRow_Child) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7523,7 +7576,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aSpanRow\x12\x12\n" +
 	"\x04span\x18\x01 \x01(\x04R\x04span\x12\x12\n" +
 	"\x04owed\x18\x02 \x01(\x03R\x04owed\x12\x14\n" +
-	"\x05first\x18\x03 \x01(\x04R\x05first\"\xf2\x01\n" +
+	"\x05first\x18\x03 \x01(\x04R\x05first\"\xa3\x02\n" +
 	"\bRelayRow\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x12\x1d\n" +
 	"\n" +
@@ -7532,7 +7585,10 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06offers\x18\x84\x02 \x01(\v2\x13.sluice.wire.OffersR\x06offers\x12-\n" +
 	"\adetours\x18\x04 \x03(\v2\x13.sluice.wire.DetourR\adetours\x12\x13\n" +
 	"\x04sick\x18\xfe\b \x01(\bR\x04sick\x12!\n" +
-	"\vunreachable\x18\xec@ \x03(\tR\vunreachable\"8\n" +
+	"\vunreachable\x18\xec@ \x03(\tR\vunreachable\x12/\n" +
+	"\avouched\x18\x90N \x01(\v2\x14.sluice.wire.VouchedR\avouched\"!\n" +
+	"\aVouched\x12\x16\n" +
+	"\x06tokens\x18\x01 \x03(\x06R\x06tokens\"8\n" +
 	"\x06Detour\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\x04R\x05probe\"z\n" +
@@ -7593,7 +7649,7 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_internal_transport_wire_state_proto_goTypes = []any{
 	(Turn_Phase)(0),              // 0: sluice.wire.Turn.Phase
 	(Promise_Stage)(0),           // 1: sluice.wire.Promise.Stage
@@ -7659,130 +7715,132 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*LingeringRow)(nil),         // 61: sluice.wire.LingeringRow
 	(*SpanRow)(nil),              // 62: sluice.wire.SpanRow
 	(*RelayRow)(nil),             // 63: sluice.wire.RelayRow
-	(*Detour)(nil),               // 64: sluice.wire.Detour
-	(*GivenUpRow)(nil),           // 65: sluice.wire.GivenUpRow
-	(*RateRow)(nil),              // 66: sluice.wire.RateRow
-	(*ShelfRow)(nil),             // 67: sluice.wire.ShelfRow
-	(*ShelfPlaceRow)(nil),        // 68: sluice.wire.ShelfPlaceRow
-	(*Watermark)(nil),            // 69: sluice.wire.Watermark
-	(*PhaseRow_Use)(nil),         // 70: sluice.wire.PhaseRow.Use
-	(*UnconfirmedRow_Write)(nil), // 71: sluice.wire.UnconfirmedRow.Write
-	(*UnconfirmedRow_Child)(nil), // 72: sluice.wire.UnconfirmedRow.Child
-	(*Identity)(nil),             // 73: sluice.wire.Identity
-	(*Settings)(nil),             // 74: sluice.wire.Settings
-	(*Mark)(nil),                 // 75: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 76: sluice.v1.Resolution
-	(*LostPromises)(nil),         // 77: sluice.wire.LostPromises
-	(*ErasingTools)(nil),         // 78: sluice.wire.ErasingTools
-	(*Digest)(nil),               // 79: sluice.wire.Digest
-	(*Attempt)(nil),              // 80: sluice.wire.Attempt
-	(*Standing)(nil),             // 81: sluice.wire.Standing
-	(api.Priority)(0),            // 82: sluice.v1.Priority
-	(api.Submission_State)(0),    // 83: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 84: sluice.v1.Question
-	(api.After)(0),               // 85: sluice.v1.After
-	(*Signal)(nil),               // 86: sluice.wire.Signal
-	(*api.Offer)(nil),            // 87: sluice.v1.Offer
-	(*Told)(nil),                 // 88: sluice.wire.Told
-	(PendingCall_IdRule)(0),      // 89: sluice.wire.PendingCall.IdRule
-	(*BuriedRead)(nil),           // 90: sluice.wire.BuriedRead
-	(*api.Ending)(nil),           // 91: sluice.v1.Ending
-	(*api.ApprovalDecision)(nil), // 92: sluice.v1.ApprovalDecision
-	(*Payload)(nil),              // 93: sluice.wire.Payload
-	(*Base)(nil),                 // 94: sluice.wire.Base
-	(*Watched)(nil),              // 95: sluice.wire.Watched
-	(*api.Error)(nil),            // 96: sluice.v1.Error
-	(*Verdict)(nil),              // 97: sluice.wire.Verdict
-	(*ParticipantMark)(nil),      // 98: sluice.wire.ParticipantMark
-	(*Ask)(nil),                  // 99: sluice.wire.Ask
-	(*Op)(nil),                   // 100: sluice.wire.Op
-	(*Command)(nil),              // 101: sluice.wire.Command
-	(*api.Outcome)(nil),          // 102: sluice.v1.Outcome
-	(*Confirmed)(nil),            // 103: sluice.wire.Confirmed
-	(*Effect)(nil),               // 104: sluice.wire.Effect
-	(Result_Kind)(0),             // 105: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 106: sluice.wire.Offers
+	(*Vouched)(nil),              // 64: sluice.wire.Vouched
+	(*Detour)(nil),               // 65: sluice.wire.Detour
+	(*GivenUpRow)(nil),           // 66: sluice.wire.GivenUpRow
+	(*RateRow)(nil),              // 67: sluice.wire.RateRow
+	(*ShelfRow)(nil),             // 68: sluice.wire.ShelfRow
+	(*ShelfPlaceRow)(nil),        // 69: sluice.wire.ShelfPlaceRow
+	(*Watermark)(nil),            // 70: sluice.wire.Watermark
+	(*PhaseRow_Use)(nil),         // 71: sluice.wire.PhaseRow.Use
+	(*UnconfirmedRow_Write)(nil), // 72: sluice.wire.UnconfirmedRow.Write
+	(*UnconfirmedRow_Child)(nil), // 73: sluice.wire.UnconfirmedRow.Child
+	(*Identity)(nil),             // 74: sluice.wire.Identity
+	(*Settings)(nil),             // 75: sluice.wire.Settings
+	(*Mark)(nil),                 // 76: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 77: sluice.v1.Resolution
+	(*LostPromises)(nil),         // 78: sluice.wire.LostPromises
+	(*ErasingTools)(nil),         // 79: sluice.wire.ErasingTools
+	(*Digest)(nil),               // 80: sluice.wire.Digest
+	(*Attempt)(nil),              // 81: sluice.wire.Attempt
+	(*Standing)(nil),             // 82: sluice.wire.Standing
+	(api.Priority)(0),            // 83: sluice.v1.Priority
+	(api.Submission_State)(0),    // 84: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 85: sluice.v1.Question
+	(api.After)(0),               // 86: sluice.v1.After
+	(*Signal)(nil),               // 87: sluice.wire.Signal
+	(*api.Offer)(nil),            // 88: sluice.v1.Offer
+	(*Told)(nil),                 // 89: sluice.wire.Told
+	(PendingCall_IdRule)(0),      // 90: sluice.wire.PendingCall.IdRule
+	(*BuriedRead)(nil),           // 91: sluice.wire.BuriedRead
+	(*api.Ending)(nil),           // 92: sluice.v1.Ending
+	(*api.ApprovalDecision)(nil), // 93: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 94: sluice.wire.Payload
+	(*Base)(nil),                 // 95: sluice.wire.Base
+	(*Watched)(nil),              // 96: sluice.wire.Watched
+	(*api.Error)(nil),            // 97: sluice.v1.Error
+	(*Verdict)(nil),              // 98: sluice.wire.Verdict
+	(*ParticipantMark)(nil),      // 99: sluice.wire.ParticipantMark
+	(*Ask)(nil),                  // 100: sluice.wire.Ask
+	(*Op)(nil),                   // 101: sluice.wire.Op
+	(*Command)(nil),              // 102: sluice.wire.Command
+	(*api.Outcome)(nil),          // 103: sluice.v1.Outcome
+	(*Confirmed)(nil),            // 104: sluice.wire.Confirmed
+	(*Effect)(nil),               // 105: sluice.wire.Effect
+	(Result_Kind)(0),             // 106: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 107: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	73,  // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	69,  // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
-	74,  // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	75,  // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	76,  // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	77,  // 5: sluice.wire.ClusterRow.lost_promises:type_name -> sluice.wire.LostPromises
-	78,  // 6: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
-	79,  // 7: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	74,  // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	70,  // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
+	75,  // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	76,  // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	77,  // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	78,  // 5: sluice.wire.ClusterRow.lost_promises:type_name -> sluice.wire.LostPromises
+	79,  // 6: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
+	80,  // 7: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
 	13,  // 8: sluice.wire.ClusterRow.unclaimed:type_name -> sluice.wire.Unclaimed
 	4,   // 9: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
 	5,   // 10: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	80,  // 11: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	81,  // 11: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
 	45,  // 12: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	81,  // 13: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	82,  // 14: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
-	83,  // 15: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	82,  // 13: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	83,  // 14: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
+	84,  // 15: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
 	32,  // 16: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
-	84,  // 17: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	85,  // 17: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
 	15,  // 18: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
 	11,  // 19: sluice.wire.SubmissionRow.stage:type_name -> sluice.wire.Stage
 	14,  // 20: sluice.wire.SubmissionRow.joins:type_name -> sluice.wire.Listener
-	85,  // 21: sluice.wire.Stage.after:type_name -> sluice.v1.After
-	86,  // 22: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
+	86,  // 21: sluice.wire.Stage.after:type_name -> sluice.v1.After
+	87,  // 22: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
 	15,  // 23: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	87,  // 24: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
-	88,  // 25: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	88,  // 24: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	89,  // 25: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
 	19,  // 26: sluice.wire.TraceRow.undone:type_name -> sluice.wire.UndoneCall
-	89,  // 27: sluice.wire.UndoneCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
+	90,  // 27: sluice.wire.UndoneCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
 	21,  // 28: sluice.wire.CoverRow.covers:type_name -> sluice.wire.Cover
 	21,  // 29: sluice.wire.CoverRow.changes:type_name -> sluice.wire.Cover
-	90,  // 30: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	91,  // 31: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
+	91,  // 30: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	92,  // 31: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
 	14,  // 32: sluice.wire.BlobRow.listener:type_name -> sluice.wire.Listener
 	44,  // 33: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
 	44,  // 34: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
 	53,  // 35: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
 	43,  // 36: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	92,  // 37: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	93,  // 37: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
 	53,  // 38: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
 	28,  // 39: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
 	31,  // 40: sluice.wire.ApprovalRow.unused:type_name -> sluice.wire.ExpiredRequest
 	0,   // 41: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
 	31,  // 42: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	92,  // 43: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	93,  // 44: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	92,  // 45: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	93,  // 43: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	94,  // 44: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	93,  // 45: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
 	54,  // 46: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	94,  // 47: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	95,  // 48: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	96,  // 49: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	95,  // 47: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	96,  // 48: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	97,  // 49: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
 	45,  // 50: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	97,  // 51: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	98,  // 51: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
 	37,  // 52: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
 	1,   // 53: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
-	97,  // 54: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
-	70,  // 55: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
+	98,  // 54: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
+	71,  // 55: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
 	41,  // 56: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	98,  // 57: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
-	99,  // 58: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	100, // 59: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	101, // 60: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	99,  // 57: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
+	100, // 58: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	101, // 59: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	102, // 60: sluice.wire.Wait.command:type_name -> sluice.wire.Command
 	52,  // 61: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	102, // 62: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	103, // 62: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
 	42,  // 63: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	103, // 64: sluice.wire.OutcomeRow.mark_statement:type_name -> sluice.wire.Confirmed
+	104, // 64: sluice.wire.OutcomeRow.mark_statement:type_name -> sluice.wire.Confirmed
 	18,  // 65: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
 	55,  // 66: sluice.wire.UnconfirmedRow.commit:type_name -> sluice.wire.OutcomeRow
-	71,  // 67: sluice.wire.UnconfirmedRow.writes:type_name -> sluice.wire.UnconfirmedRow.Write
+	72,  // 67: sluice.wire.UnconfirmedRow.writes:type_name -> sluice.wire.UnconfirmedRow.Write
 	14,  // 68: sluice.wire.UnconfirmedRow.joins:type_name -> sluice.wire.Listener
-	72,  // 69: sluice.wire.UnconfirmedRow.children:type_name -> sluice.wire.UnconfirmedRow.Child
-	104, // 70: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	105, // 71: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	106, // 72: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	64,  // 73: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	74,  // [74:74] is the sub-list for method output_type
-	74,  // [74:74] is the sub-list for method input_type
-	74,  // [74:74] is the sub-list for extension type_name
-	74,  // [74:74] is the sub-list for extension extendee
-	0,   // [0:74] is the sub-list for field type_name
+	73,  // 69: sluice.wire.UnconfirmedRow.children:type_name -> sluice.wire.UnconfirmedRow.Child
+	105, // 70: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	106, // 71: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	107, // 72: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	65,  // 73: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	64,  // 74: sluice.wire.RelayRow.vouched:type_name -> sluice.wire.Vouched
+	75,  // [75:75] is the sub-list for method output_type
+	75,  // [75:75] is the sub-list for method input_type
+	75,  // [75:75] is the sub-list for extension type_name
+	75,  // [75:75] is the sub-list for extension extendee
+	0,   // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }
@@ -7801,7 +7859,7 @@ func file_internal_transport_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   71,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1453,6 +1453,7 @@ func (m *PendingCall) Append(b []byte) []byte {
 func _(m *Reply) {
 	_ = &Reply{
 		protoimpl.MessageState{},
+		m.WantsCallers,
 		m.Id,
 		m.WallMs,
 		m.Error,
@@ -1534,6 +1535,7 @@ func _(m *Reply) {
 func (m *Reply) Append(b []byte) []byte {
 	if m == nil ||
 		len(m.unknownFields) > 0 ||
+		m.WantsCallers ||
 		m.WallMs != 0 ||
 		m.Error != nil ||
 		len(m.Written) > 0 ||

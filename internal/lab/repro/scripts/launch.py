@@ -65,6 +65,7 @@ def launch(script: str, *flags: str) -> NoReturn:
         "PYTHONDONTWRITEBYTECODE": "1",
         "PYTHONUNBUFFERED": "1",
         "SLUICE_BINARY": SLUICE,
+        "SLUICE_DEV": "1",  # a script about naming the cluster, or about who may approve, takes this out
         "OPENAI_AGENTS_DISABLE_TRACING": "1",
         "PYDANTIC_AI_NO_BANNER": "1",
     }

@@ -593,18 +593,20 @@ class Change(_message.Message):
     def __init__(self, index: _Optional[int] = ..., tool: _Optional[str] = ..., arguments_json: _Optional[str] = ..., description: _Optional[str] = ...) -> None: ...
 
 class AbortRequest(_message.Message):
-    __slots__ = ("workflow", "attempt", "reason", "grant", "stepless")
+    __slots__ = ("workflow", "attempt", "reason", "grant", "stepless", "for_good")
     WORKFLOW_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     REASON_FIELD_NUMBER: _ClassVar[int]
     GRANT_FIELD_NUMBER: _ClassVar[int]
     STEPLESS_FIELD_NUMBER: _ClassVar[int]
+    FOR_GOOD_FIELD_NUMBER: _ClassVar[int]
     workflow: str
     attempt: int
     reason: str
     grant: int
     stepless: bool
-    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., reason: _Optional[str] = ..., grant: _Optional[int] = ..., stepless: bool = ...) -> None: ...
+    for_good: bool
+    def __init__(self, workflow: _Optional[str] = ..., attempt: _Optional[int] = ..., reason: _Optional[str] = ..., grant: _Optional[int] = ..., stepless: bool = ..., for_good: bool = ...) -> None: ...
 
 class SkippedRepeat(_message.Message):
     __slots__ = ("tool", "from_call", "after_calls", "excused_calls", "unseen_changes")

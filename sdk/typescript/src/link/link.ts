@@ -227,18 +227,18 @@ export class Link {
     if (this.life.over) return;
     this.#lastError = `gateway ${address}: ${describe(reason)}`;
     this.config.logger?.warn(`sluice: leaving ${this.#lastError}`);
-    if (reason instanceof HandshakeError && reason.denied) this.#refused(address, reason);
+    if (reason instanceof Unwelcome || (reason instanceof HandshakeError && reason.denied)) this.#refused(address, reason);
     else this.#refusing.delete(address);
   }
 
   /** Fails workflows once every gateway refuses the token. The link goes on trying, since it may be put back. */
-  #refused(address: string, cause: HandshakeError): void {
+  #refused(address: string, cause: Error): void {
     const { gateways, localGateway, logger = console } = this.config;
     const connected = this.#clockUs !== 0n || this.lease !== 0n;
     if (connected && this.#refusing.size === 0) logger.warn(`sluice: this worker's token was refused (${this.#lastError})`);
     this.#refusing.add(address);
     if (![localGateway || address, ...gateways].every((gateway) => this.#refusing.has(gateway))) return;
-    const refusal = new Error(`every gateway refuses this worker's token (${this.#lastError})`, { cause });
+    const refusal = new Error(`every gateway refuses this worker or its token (${this.#lastError})`, { cause });
     if (!connected) this.close(refusal); // fails connect at once
     for (const caller of this.callers) caller.cancel(refusal);
   }
@@ -247,6 +247,7 @@ export class Link {
     const { lease } = this;
     const worker = lease === 0n ? (this.config.name ?? `${hostname()}/${process.pid}`) : "";
     stream.sendHeartbeat({ lease, worker, clockUs: this.#clockUs, cluster: this.#cluster, level: ownLevel }, (answer) => {
+      if (answer.case === "error" && answer.value.code === pb.Error_Code.INVALID) return stream.life.cancel(new Unwelcome(answer.value.message));
       const lost = answer.case === "error" && answer.value.code === pb.Error_Code.LEASE_LOST;
       if ((answer.case !== "lease" && !lost) || this.#retiring.has(stream)) return;
       this.#refusing.clear();
@@ -279,6 +280,9 @@ export class Link {
     this.#heartbeat(stream);
   }
 }
+
+/** The answer to a heartbeat that will never be taken, such as one that names no cluster. */
+class Unwelcome extends Error {}
 
 function shuffled<T>(items: T[]): T[] {
   const ranked = items.map((item) => ({ item, rank: Math.random() }));

@@ -18,14 +18,17 @@ function unanswered() {
   throw Object.assign(new Error("the gateway has not answered"), { unanswered: true });
 }
 
+let cluster = ""; // the first that has answered
+
 export async function call(method, request = {}) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(`../v1/${method}`, {
     method: "POST",
     body: JSON.stringify(request),
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    headers: { "Sluice-Cluster": cluster, ...(token && { Authorization: `Bearer ${token}` }) },
     signal: AbortSignal.timeout(timeoutMs),
   }).catch(unanswered);
+  cluster ||= response.headers.get("Sluice-Cluster") ?? "";
   if ([401, 403].includes(response.status) && token === sessionStorage.getItem("token")) $("sign-in").hidden = false;
   const body = await response.text().then(parse).catch(unanswered);
   if (!response.ok) throw Object.assign(new Error(body.message), { code: body.code, unanswered: body.code === "UNAVAILABLE" });

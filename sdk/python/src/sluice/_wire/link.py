@@ -58,6 +58,12 @@ class Follower(Protocol):
         """Whether its requests go there."""
 
 
+class Unwelcome(Exception):
+    """The answer to a heartbeat that will never be taken, such as one that names no cluster."""
+
+    denied = True
+
+
 class Link:
     """One lock guards the link, its stream and all its attempts."""
 
@@ -216,7 +222,7 @@ class Link:
             return
         self.last_error = f"gateway {address}: {reason}"
         log.warning("worker %s is leaving %s", self._name, self.last_error)
-        self._judge_token(address, isinstance(reason, HandshakeError) and reason.denied)
+        self._judge_token(address, isinstance(reason, HandshakeError | Unwelcome) and reason.denied)
         self._tick()
 
     def _judge_token(self, address: str, denied: bool) -> None:
@@ -232,7 +238,7 @@ class Link:
                 print(f"sluice: {message}", file=sys.stderr)
         self._refusing.add(address)
         if self._refusing == self._gateways:
-            self.refusal = SluiceError(f"every gateway refuses this worker's token ({self.last_error})", Code.INVALID)
+            self.refusal = SluiceError(f"every gateway refuses this worker or its token ({self.last_error})", Code.INVALID)
             if not connected:
                 self._end(self.refusal)  # fails the connection at once
 
@@ -245,6 +251,8 @@ class Link:
         stream.send_heartbeat(heartbeat, lambda response: self._confirm(stream, lease, response))
 
     def _confirm(self, stream: Stream, renewed: int, response: pb.Response) -> None:
+        if response.error.code == pb.Error.INVALID:
+            return stream.fail(Unwelcome(response.error.message))
         lost = response.error.code == pb.Error.LEASE_LOST
         if not lost and not response.HasField("lease"):
             return
