@@ -27,7 +27,7 @@ func TestHostileAdoptingAnAttemptThatHasAnIntentDoesNotStopEveryReplica(t *testi
 	defer service.Close()
 	defer release()
 	r := newHostileRig(t)
-	token := r.run("token", r.tokens, "shipper", "worker", "--tools", "job,ship", "--offers", "job")
+	token := r.run("token", r.tokens, "shipper", "worker", "--cluster", "test", "--tools", "job,ship", "--offers", "job")
 	r.found()
 	r.apply("[services.carrier]\nurl = '" + service.URL + "'\ndone = '2xx'\ndedupe = 'key'\nkey_lifetime = '24h'\nremembers_refusals = true\n" +
 		"[tools.ship]\nservice = 'carrier'\ndecides = true\nresources = []\nrequest = { path = '/ship' }\n")

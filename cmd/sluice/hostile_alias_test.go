@@ -13,8 +13,8 @@ import (
 // Version 2 of "charge" and version 1 of "charge-v2" are one tool, but tokens are asked about different names.
 func TestHostileATokenIsNotGivenTheCallsOfAFunctionThatItMayNotOffer(t *testing.T) {
 	r := newHostileRig(t)
-	billing := r.run("token", r.tokens, "billing", "worker", "--tools", "charge", "--offers", "charge")
-	reports := r.run("token", r.tokens, "reports", "worker", "--offers", "charge-*") // for charge-report, say
+	billing := r.run("token", r.tokens, "billing", "worker", "--cluster", "test", "--tools", "charge", "--offers", "charge")
+	reports := r.run("token", r.tokens, "reports", "worker", "--cluster", "test", "--offers", "charge-*") // for charge-report, say
 	r.found()
 	type card struct{ Number string }
 	start := func(token string, tool client.Tool, runs *atomic.Int64) (*client.Client, error) {

@@ -19,7 +19,7 @@ import (
 // All are opened first, since a token that has no room left can open no more.
 func TestHostileIncompleteMessagesDoNotExhaustMemory(t *testing.T) {
 	r := newHostileRig(t)
-	small := r.run("token", r.tokens, "small", "worker", "--tools", "send", "--max-open", "1", "--max-streams", "1")
+	small := r.run("token", r.tokens, "small", "worker", "--cluster", "test", "--tools", "send", "--max-open", "1", "--max-streams", "1")
 	r.found()
 	const size = 15 << 20
 	message := append(binary.BigEndian.AppendUint32([]byte{0}, size), make([]byte, size-1)...)
@@ -65,7 +65,7 @@ func TestHostileIncompleteMessagesDoNotExhaustMemory(t *testing.T) {
 // A worker asks 30,000 times for a result of 65 kB, and reads nothing.
 func TestHostileUnreadResponsesDoNotExhaustMemory(t *testing.T) {
 	r := newHostileRig(t)
-	small := r.run("token", r.tokens, "small", "worker", "--tools", "send", "--max-open", "1", "--max-streams", "1")
+	small := r.run("token", r.tokens, "small", "worker", "--cluster", "test", "--tools", "send", "--max-open", "1", "--max-streams", "1")
 	r.found()
 	c := api.NewSluiceClient(r.rpc(0, small))
 	_, err := c.Begin(t.Context(), &api.BeginRequest{Workflow: "w", Attempt: 1})
@@ -90,7 +90,7 @@ func TestHostileUnreadResponsesDoNotExhaustMemory(t *testing.T) {
 // A caller asks over gRPC for a result of 65 kB, again and again, and reads only the headers of each response.
 func TestHostileUnreadUnaryResponsesDoNotExhaustMemory(t *testing.T) {
 	r := newHostileRig(t)
-	small := r.run("token", r.tokens, "small", "worker", "--tools", "send", "--max-open", "1", "--max-streams", "1")
+	small := r.run("token", r.tokens, "small", "worker", "--cluster", "test", "--tools", "send", "--max-open", "1", "--max-streams", "1")
 	r.found()
 	c := api.NewSluiceClient(r.rpc(0, small))
 	_, err := c.Begin(t.Context(), &api.BeginRequest{Workflow: "w", Attempt: 1})

@@ -87,8 +87,8 @@ func newDeployment(t *testing.T, service string) *deployment {
 	d := &deployment{t: t, dir: t.TempDir()}
 	d.tokens = filepath.Join(d.dir, "tokens.toml")
 	d.certs = d.run("certs", filepath.Join(d.dir, "certs"), "localhost")
-	d.worker = d.run("token", d.tokens, "agents", "worker", "--tools", "hold,send")
-	t.Setenv("SLUICE_TOKEN", d.run("token", d.tokens, "ops", "operator"))
+	d.worker = d.run("token", d.tokens, "agents", "worker", "--cluster", "test", "--tools", "hold,send")
+	t.Setenv("SLUICE_TOKEN", d.run("token", d.tokens, "ops", "operator", "--cluster", "test"))
 	t.Setenv("SLUICE_CA", filepath.Join(d.dir, "certs", "ca.pem"))
 	t.Setenv("DESK", service)
 	return d

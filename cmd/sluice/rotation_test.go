@@ -78,7 +78,7 @@ func TestTokensChangeUnderLoadWithoutARestart(t *testing.T) {
 	d := newDeployment(t, service.URL)
 	source, mount := d.tokens, filepath.Join(d.dir, "mounted")
 	others := d.read(source)
-	guest := d.run("token", source, "guest", "worker", "--tools", "send,hold")
+	guest := d.run("token", source, "guest", "worker", "--cluster", "test", "--tools", "send,hold")
 	publish := func(text string) { d.project(mount, map[string]string{"tokens.toml": text}) }
 	publish(others)
 	d.tokens = filepath.Join(mount, "tokens.toml")

@@ -117,6 +117,7 @@ func newStore(t *testing.T, isStated bool) *store {
 	t.Cleanup(s.group.Close)
 	s.replicas, s.gateways = []string{s.freeAddr()}, []string{s.freeAddr()}
 	t.Setenv("SLUICE_GATEWAY", s.gateways[0])
+	t.Setenv("SLUICE_CLUSTER", "test")
 	text, file := s.read("testdata/stored.toml"), filepath.Join(s.dir, "sluice.toml")
 	if isStated {
 		text = stated(text)
@@ -201,7 +202,10 @@ func (s *store) startWorker(name, binary string) *cluster.Process {
 
 func (s *store) post(method, workflow, members string) gjson.Result {
 	body := strings.TrimSuffix(fmt.Sprintf(`{"workflow":%q,%s`, workflow, members), ",") + "}"
-	response, err := http.Post("http://"+s.gateways[0]+"/v1/"+method, "application/json", strings.NewReader(body))
+	request, err := http.NewRequest(http.MethodPost, "http://"+s.gateways[0]+"/v1/"+method, strings.NewReader(body))
+	s.must(err)
+	request.Header.Set("Sluice-Cluster", "test")
+	response, err := http.DefaultClient.Do(request)
 	s.must(err)
 	defer response.Body.Close()
 	answer, err := io.ReadAll(response.Body)

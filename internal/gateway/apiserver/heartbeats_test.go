@@ -51,7 +51,7 @@ func TestNoLaterRequestOvertakesAHeartbeatInAStarvedGateway(t *testing.T) {
 	s, l, out := overloadedServer(), new(leader), written{responses: make(chan *api.Response, heartbeats+1)}
 	s.gateway.LeaderClient, s.sched = l, sched
 	s.heartbeatBatcher = &heartbeatBatcher{life: t.Context(), gateway: s.gateway, admitter: s.admitter, sched: sched, ticked: time.Now().Add(-time.Second)}
-	st := &stream{session: s.sessionOf("", 0), conn: out, room: make(chan struct{}, heartbeats+1)}
+	st := &stream{named: true, session: s.sessionOf("", 0), conn: out, room: make(chan struct{}, heartbeats+1)}
 	st.ctx, st.connected = t.Context(), t.Context()
 	for range cap(st.room) {
 		st.room <- struct{}{}

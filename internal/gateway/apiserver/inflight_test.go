@@ -55,7 +55,7 @@ func TestEmptyElementsCountWhateverTheTokensMaxOpen(t *testing.T) {
 	request := &api.Request{Body: &api.Request_Commit{Commit: &api.CommitRequest{Steps: slices.Repeat([]*api.HistoryStep{{}}, 100_000)}}}
 	for _, maxOpen := range []int{1, 50_000} {
 		c := &caller{Caller: &auth.Caller{Name: "some", Role: auth.Worker, MaxOpen: maxOpen}}
-		st, held := &stream{session: &session{caller: c}, sending: true}, 0
+		st, held := &stream{named: true, session: &session{caller: c}, sending: true}, 0
 		for range 100 {
 			if _, ok := st.hold(request); ok {
 				held++

@@ -31,7 +31,7 @@ func TestAFullStreamRefusesRequestsAndStillReadsHeartbeats(t *testing.T) {
 		s, conn := overloadedServer(), &oneBatch{written{responses: make(chan *api.Response, 2)}, []*api.Request{wait, commit, heartbeat}}
 		s.gateway.LeaderClient = new(leader)
 		s.heartbeatBatcher = &heartbeatBatcher{life: t.Context(), gateway: s.gateway, admitter: s.admitter}
-		st := &stream{session: s.sessionOf("", 0), conn: conn, room: make(chan struct{}, streamRoom)}
+		st := &stream{named: true, session: s.sessionOf("", 0), conn: conn, room: make(chan struct{}, streamRoom)}
 		st.ctx, st.connected = t.Context(), t.Context()
 
 		for range maxWaits {

@@ -25,7 +25,7 @@ func TestAResponseThatNobodyNeedsWaitsForAReasonToBeWritten(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			out := written{responses: make(chan *api.Response, maxWaiting)}
-			st := &stream{session: &session{ctx: t.Context()}, conn: out, room: make(chan struct{}, maxWaiting)}
+			st := &stream{named: true, session: &session{ctx: t.Context()}, conn: out, room: make(chan struct{}, maxWaiting)}
 			for range maxWaiting {
 				st.takeRoom()
 			}

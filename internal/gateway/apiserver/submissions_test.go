@@ -30,7 +30,7 @@ func TestACancellationWaitsForACommitThatIsUnderWay(t *testing.T) {
 
 func TestATakeThatIsHeldBackIsNotLoggedAfterItsWorkerStops(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		st := &stream{session: &session{server: &server{admitter: &admitter{started: time.Now()}}, ctx: t.Context()}}
+		st := &stream{named: true, session: &session{server: &server{admitter: &admitter{started: time.Now()}}, ctx: t.Context()}}
 		for st.admitter.limit() == 0 {
 			time.Sleep(admission.ProbeEvery)
 			st.admitter.observe(time.Since(st.admitter.started)/10, 0)
