@@ -3,11 +3,14 @@
 package node_test
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
-	"sluice/internal/lab/knownbug"
+	"sluice/internal/replica"
 )
 
 // moveMoney has another program move an amount from Bob's row to his account. It always takes before it gives.
@@ -75,16 +78,64 @@ func TestABusyColumnDoesNotStarveARunThatReadsARowAndABalance(t *testing.T) {
 }
 
 func TestNoRunCommitsOnMoneyThatItSawBothInAQueryAndInAnAccount(t *testing.T) {
-	if knownbug.Open(t, "query-and-balance-never-true-together", "it commits on 200 in all") {
-		return
+	db, c := startWithWallets(t, walletStatements)
+	for _, queries := range [][]string{{"cents"}, {"currency", "cents"}} {
+		w := c.begin(queries[0])
+		for _, query := range queries {
+			w.call(query, "{'id':'bob'}").has("answer.kind", "OK")
+		}
+		moveMoney(t, db, c, +100)
+		w.call("balance", "{'key':'bob'}").has("answer.value", "100")
+		moveMoney(t, db, c, -100)
+		w.commit().has("repair.changes.0.tool", "balance", fmt.Sprintf("repair.answers.%d.value", len(queries)), "0")
+		w.send("Abort", "")
+
+		w = c.begin("calm-" + queries[0])
+		for _, query := range queries {
+			w.call(query, "{'id':'bob'}")
+		}
+		w.call("balance", "{'key':'bob'}").has("answer.value", "0")
+		w.commit().has("outcome.state", "COMMITTED")
 	}
+}
+
+func TestARunIsRepairedToTheQueryThatWasTrueWithItsBalance(t *testing.T) {
 	db, c := startWithWallets(t, walletStatements)
 	w := c.begin("w")
 	w.call("cents", "{'id':'bob'}").has("answer.value.rows.0.cents", "100")
 	moveMoney(t, db, c, +100)
 	w.call("balance", "{'key':'bob'}").has("answer.value", "100")
-	moveMoney(t, db, c, -100)
-	if w.commit().Get("outcome.state").Str == "COMMITTED" {
-		t.Error("it commits on 200 in all")
+	w.commit().has("repair.changes.0.tool", "cents", "repair.answers.0.value.rows.0.cents", "0")
+}
+
+// Another program keeps a debt in a row of its own for just as long as the account has the money.
+func TestNoRunCommitsOnABalanceAndOnTheLackOfItsDebt(t *testing.T) {
+	for tool, arguments := range map[string]string{"get_wallet": "{'id':'debt'}", "debts.get": "{'key':'bob'}", "debts.find": "{}"} {
+		t.Run(tool, func(t *testing.T) {
+			db, c := pgtest.Start(t), prepare(t)
+			db.Run(t, walletSchema)
+			c.text += "\n[records.debts]\n[services.db]\ndriver = 'postgres'\ntimeout = '2m'\nurl = '" + db.URL + "'\n" + walletTools
+			c.configure("[runtime]\nclaims", "[runtime]\nrecords = 'db'\nclaims")
+			c.launch(replica.Config{Found: true}, vfs.NewMem())
+			c.once("table", "debts.put", "{'key':'ann','value':1}")
+			w := c.begin("w")
+			w.call(tool, arguments).has("answer.kind", "OK")
+			var other sync.WaitGroup
+			arrived, release := c.shop.stall("/accounts/bob")
+			other.Go(func() { w.call("balance", "{'key':'bob'}").has("answer.kind", "OK") })
+			<-arrived
+			db.Run(t, "INSERT INTO wallets VALUES ('debt', 100, 'EUR'); INSERT INTO records_debts VALUES ('bob', '100')")
+			enter := func(amount int) {
+				c.shop.mu.Lock()
+				defer c.shop.mu.Unlock()
+				c.shop.enter("bob", amount, false)
+			}
+			enter(+100)
+			release()
+			other.Wait()
+			enter(-100)
+			db.Run(t, "DELETE FROM wallets WHERE id = 'debt'; DELETE FROM records_debts WHERE key = 'bob'")
+			w.commit().has("repair.changes.0.tool", "balance", "repair.answers.1.value", "0")
+		})
 	}
 }

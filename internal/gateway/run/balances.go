@@ -127,9 +127,9 @@ func (t *Attempt) askForBalance(ctx context.Context, c *Call, position uint64, b
 		}
 	}
 	noteTime, endWatch := t.rechecks.startLoad(c.Resources[0]), t.watchRows(ctx, c)
-	loaded, err := t.loadFromService(ctx, c, position)
+	loaded, apart, err := t.loadBeside(ctx, c, position)
 	if unsteady := endWatch(); err == nil {
-		note(&t.balances.unsteady, c.Resources[0], unsteady)
+		note(&t.balances.unsteady, c.Resources[0], append(unsteady, apart...))
 		note(&t.balances.learnt, c.Resources[0], before)
 		noteTime()
 	}

@@ -29,19 +29,33 @@ func (t *Attempt) rowsGot() (reads []*Call) {
 	}
 	seen := map[string]bool{}
 	for _, c := range t.calls {
-		isGot := c != nil && c.counts() && c.Op != nil && c.Tool.Decider() != "" && t.hasRead(c, c.Resources[0])
-		if isGot && !seen[c.Resources[0]] && t.runner.Relay.HasVersions(c.Tool.Service) {
+		if t.isGot(c) && !seen[c.Resources[0]] && t.hasVersion(c) {
 			seen[c.Resources[0]], reads = true, append(reads, c)
 		}
 	}
 	return reads
 }
 
+func (t *Attempt) isGot(c *Call) bool {
+	return c != nil && c.counts() && c.Op != nil && c.Tool.Decider() != "" && t.hasRead(c, c.Resources[0])
+}
+
+// hasVersion is false of a missing row, which another program could insert and delete unseen.
+func (t *Attempt) hasVersion(c *Call) bool {
+	b := t.bases[c.Resources[0]]
+	return t.runner.Relay.HasVersions(c.Tool.Service) && (b == nil || len(b.Value) > 0)
+}
+
+// willRestOnBalance reports whether the run depends on the balance that is being loaded for c.
+func (t *Attempt) willRestOnBalance(c *Call) bool {
+	restsOnIt := func(e *Call) bool { return e.restsOnBalance() && e.Resources[0] == c.Resources[0] }
+	return c.Tool.Tier == catalog.Read || slices.ContainsFunc(t.calls, restsOnIt)
+}
+
 // watchRows comes before c's balance is asked for, and end after that. It returns the rows that are not known to have been steady.
 func (t *Attempt) watchRows(ctx context.Context, c *Call) (end func() []*Call) {
 	reads := t.rowsGot()
-	restsOnIt := func(e *Call) bool { return e.restsOnBalance() && e.Resources[0] == c.Resources[0] }
-	if reads == nil || c.Tool.Tier != catalog.Read && !slices.ContainsFunc(t.calls, restsOnIt) {
+	if reads == nil || !t.willRestOnBalance(c) {
 		return func() []*Call { return reads }
 	}
 	steps := map[*catalog.Service][]*wire.Step{}
@@ -83,6 +97,11 @@ func (t *Attempt) requireSteadyRows(e *ending, accounts []*Call) error {
 	if t.balances.rowMoves < loops.MaxStaleVerdicts {
 		return nil
 	}
+	if read := e.unsteadyRows[0]; read.Op == nil || !t.hasVersion(read) {
+		return recurring{api.Errorf(api.Error_OVERLOADED, "workflow %q has called %s beside the balance of %s, and another program keeps changing one of them, so "+
+			"they were never seen to be true together. Get the row as a record, which can be locked meanwhile, or debit the account without reading it",
+			t.id.Workflow, read.Tool.Name, e.seal.Unsteady[len(e.seal.Unsteady)-1])}
+	}
 	return recurring{api.Errorf(api.Error_OVERLOADED, "%s had changed each of the %d times that workflow %q read a balance beside it: "+
 		"another program keeps writing it", e.unsteadyRows[0].Resources[0], t.balances.rowMoves, t.id.Workflow)}
 }
@@ -90,7 +109,7 @@ func (t *Attempt) requireSteadyRows(e *ending, accounts []*Call) error {
 // reloadUnsteadyRows follows the reply to that seal, whose hints lack other programs' writes.
 func (t *Attempt) reloadUnsteadyRows(ctx context.Context, e *ending) error {
 	for ; len(e.unsteadyRows) > 0; e.unsteadyRows = e.unsteadyRows[1:] {
-		if err := t.loadDecided(ctx, e.unsteadyRows[0]); err != nil {
+		if err := t.readAnew(ctx, e.unsteadyRows[0]); err != nil {
 			return err
 		}
 	}
