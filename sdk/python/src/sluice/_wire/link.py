@@ -238,7 +238,9 @@ class Link:
                 print(f"sluice: {message}", file=sys.stderr)
         self._refusing.add(address)
         if self._refusing == self._gateways:
-            self.refusal = SluiceError(f"every gateway refuses this worker or its token ({self.last_error})", Code.INVALID)
+            self.refusal = SluiceError(
+                f"every gateway refuses this worker or its token ({self.last_error})", Code.INVALID
+            )
             if not connected:
                 self._end(self.refusal)  # fails the connection at once
 
