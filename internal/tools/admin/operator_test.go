@@ -159,16 +159,16 @@ EFFECT.ROUND  WORKFLOW  SERVICE  TOOL  STATE    FOLLOWERS  REASON  ARGUMENTS
 			false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
 w aborted (attempt 0, REQUESTED): r
 w aborted (attempt 0, REQUESTED): r
-[{"workflow":"w","attempt":1,"reason":"r","stepless":false} {"workflow":"w","attempt":2,"reason":"r","stepless":false}] <nil>`},
+[{"workflow":"w","attempt":1,"reason":"r","stepless":false,"for_good":false} {"workflow":"w","attempt":2,"reason":"r","stepless":false,"for_good":false}] <nil>`},
 		{"abort comes too late", map[string]string{"ListWorkflows": twoAttempts, "Abort": `state:COMMITTED epoch:8`},
 			false, func(o op) error { return o.Abort(ctx, "w", "") }, `
 w committed at epoch 8, with the result null
-[{"workflow":"w","attempt":1,"stepless":false}] "w" committed before it could be aborted`},
+[{"workflow":"w","attempt":1,"stepless":false,"for_good":false}] "w" committed before it could be aborted`},
 		{"abort misses an attempt that is run directly", map[string]string{
 			"ListWorkflows": `workflows{workflow:"w" attempt:1}`, "Abort": `state:ABORTED error{code:LEASE_LOST message:"it is lost"}`, "Steer": "NOT_FOUND",
 		}, false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
 w aborted (attempt 0, LEASE_LOST): it is lost
-[{"workflow":"w","attempt":1,"reason":"r","stepless":false}] attempt 1 of "w" had ended for another reason, so its caller may try it again: repeat this command`},
+[{"workflow":"w","attempt":1,"reason":"r","stepless":false,"for_good":false}] attempt 1 of "w" had ended for another reason, so its caller may try it again: repeat this command`},
 		{"abort fails a submission that has no attempt in the log", map[string]string{"Steer": `workflow:"w" state:FAILED outcome{state:ABORTED error{code:FAILED message:"cancelled: r"}}`},
 			false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
 w has failed: cancelled: r
@@ -176,7 +176,7 @@ w has failed: cancelled: r
 		{"abort bars an id that has neither an attempt nor a submission", map[string]string{"Steer": "NOT_FOUND", "Abort": `state:ABORTED error{code:DENIED message:"r"}`},
 			false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
 w aborted (attempt 0, DENIED): r
-[{"workflow":"w","reason":"r","for_good":true}]`},
+[{"workflow":"w","attempt":0,"reason":"r","stepless":false,"for_good":true}] <nil>`},
 		{"abort needs an id", map[string]string{"ListWorkflows": twoAttempts}, false, func(o op) error { return o.Abort(ctx, "", "") }, `
 [] the workflow id is empty`},
 		{"tools", map[string]string{"ListTools": `tools{name:"get" tier:"read" description:"Read." schema_json:'{"properties":{"key":{},"at":{}},"required":["key"]}'}`},
