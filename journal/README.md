@@ -141,5 +141,6 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [proving-a-history](proving-a-history.md) | floors, exact replays and the wait for standbys, in place of guesses from counts and start times |
 | [what-a-database-has](what-a-database-has.md) | dropped tables and lost commits; naming a loss beyond the tail |
 | [renamed-databases](renamed-databases.md) | which service answers for a history whose name has left the configuration |
+| [one-path-to-a-table](one-path-to-a-table.md) | why a statement outside the lane may not use a collection's table |
 | [safe-defaults](safe-defaults.md) | which silences and warnings became refusals, and why the other warnings stay |
 | [strict-checks](strict-checks.md) | thirty checks that excused too much, what each now demands, and what that found |

@@ -22,7 +22,6 @@ Models that tested e5696c85 saw these, most of them once, and had no time for a 
 
 | where | what is reported |
 | --- | --- |
-| a statement on a collection's table | A reversible or irreversible one, which may not declare the collection's resources, runs out of order with its workflow's own put. A repaired `get` shows the workflow's later statement |
 | the guard | `CREATE OR REPLACE VIEW` passes while a promise has read through that view. A user's table whose name begins with `sluice_` is never kept |
 | a withheld commit | If it is withheld for longer than `outcome_memory` and then said to be `done`, nobody can ever read its result |
 | a service's name that was dropped under 0.2.0 | If it is given to an empty database after the upgrade, that is barred for "lost" commits. It was not compared with a cluster that began at level 5 |

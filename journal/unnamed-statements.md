@@ -26,7 +26,8 @@ A new order waited for any open payment, and failed another order's mail after a
 `TestAnInsertWithoutResourcesIsApartFromOtherInserts` has those.
 That went too far: an undo that deletes all of a cart's lines erased a rival's committed insert. So an insert [does wait](bugs/undo-erases-a-rivals-insert.md) for the tools that delete from its table, or update it other than by key.
 
+An update by key was still [not safe](bugs/undo-overwrites-a-rivals-new-key.md), so an insert now waits for every reversible tool that reads or changes its table. Only two inserts are apart.
+
 ## What is left
 
-- An insert without resources does not wait for an open reversible call that only updates by key. If that is the new row's key, [its undo overwrites the row](bugs/undo-overwrites-a-rivals-new-key.md).
 - A reversible statement with `resources = []` is still isolated from no other workflow, as the manual says.

@@ -179,7 +179,8 @@ type Records struct {
 	scans     map[string]*Tool // in PostgreSQL, by kind and field
 
 	Promising Promising
-	Table     *SQLTable // for PostgreSQL, in place of all that follows
+	Table     *SQLTable // for PostgreSQL, in place of all that follows but Reader
+	Reader    *Tool     // stands for a read of that table, when its database is asked what a tool uses. Nobody can call it
 
 	Load  *Request
 	Store *Request       // nil for accounts, as is

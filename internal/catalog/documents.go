@@ -102,7 +102,7 @@ func (c *Catalog) parseDocuments(name string, t *table) *Records {
 	if len(records.Table.Name[0]) > 63 { // PostgreSQL would cut it short, and two collections might then share a table
 		t.failf("", "the name of a collection in PostgreSQL may have at most 55 characters")
 	}
-	records.Service.Postgres.Collections = append(records.Service.Postgres.Collections, records)
+	records.joinDatabase()
 	return records
 }
 

@@ -208,7 +208,7 @@ func (c *Catalog) parseRecords(name string, t *table) *Records {
 	case DriverPostgres:
 		records.Table = parseSQLTable(t)
 		records.Promising = parsePromising(t, records.Table)
-		records.Service.Postgres.Collections = append(records.Service.Postgres.Collections, records)
+		records.joinDatabase()
 		return records
 	case DriverSMTP, DriverMCP, DriverWorker:
 		t.failf("service", "must have the driver %q or %q to hold records", DriverHTTP, DriverPostgres)

@@ -51,6 +51,11 @@ func parsePostgres(t *table, service *Service) {
 	service.Postgres.AcceptsLostCommits = t.flag("accept_lost_commits")
 }
 
+func (r *Records) joinDatabase() {
+	r.Service.Postgres.Collections = append(r.Service.Postgres.Collections, r)
+	r.Reader = &Tool{Name: "records." + r.Name, Service: r.Service, Tier: Read, Searches: r}
+}
+
 func parseSQLTable(t *table) *SQLTable {
 	t.require("table")
 	s := &SQLTable{

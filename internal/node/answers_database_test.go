@@ -163,7 +163,6 @@ total = { service = "db", tier = "read", resources = ["wallet"], isolation = "cl
 glance = { service = "db", tier = "read", resources = ["wallet"], isolation = "snapshot", request.sql = "SELECT sum(cents) FROM wallets" }
 set_purse = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE purses SET cents = 110 WHERE id = $1", params = ["{id}"] } }
 set_lines = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE lines SET cents = 110 WHERE wallet = $1", params = ["{id}"] } }
-set_later = { service = "db", tier = "irreversible", may_refuse = true, schema.additionalProperties = true, resources = ["later/{id}"], request = { sql = "UPDATE wallets SET currency = 'EUR' WHERE id = $1", params = ["{id}"] } }
 set_both = { service = "db", resources = ["wallet/{id}", "wallet/{other}"], request = { sql = "UPDATE wallets SET cents = 110 WHERE id IN ($1, $2)", params = ["{id}", "{other}"] } }
 counted = { service = "db", tier = "read", resources = ["wallet/{id}"], request = { sql = "SELECT cents, count(*) FROM wallets WHERE id = $1 GROUP BY cents", params = ["{id}"] } }
 set_joined = { service = "db", resources = ["wallet/{id}"], request = { sql = "UPDATE wallets SET cents = v.cents + 10 FROM (VALUES (100)) v (cents) WHERE id = $1", params = ["{id}"] } }
@@ -274,7 +273,6 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 		{"purse", "", "put_wallet", false},
 		{"get_wallet", "", "set_purse", false},
 		{"get_wallet", "", "store", false},
-		{"get_wallet", "", "set_later", false},
 		{"cents", "", "set_joined", false},
 		{"glance", "", "set_cents", false},
 		{"glance", "", "put_wallet", false},

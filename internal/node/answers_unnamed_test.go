@@ -54,6 +54,5 @@ request.sql = "INSERT INTO audit VALUES ('by hand')"
 	w.call("audit", "{}").has("answer.kind", "HELD")
 	w.call("name", "{'id':'ann'}").has("answer.kind", "OK")
 	c.once("audit", "audit", "{}")
-	c.once("open", "open", "{'id':'cy'}")
 	w.commit().has("outcome.state", "COMMITTED")
 }

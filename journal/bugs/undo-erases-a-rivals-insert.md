@@ -14,4 +14,4 @@
 
 **Cost.** An insert without `resources` waits for all open calls of such a tool, and can have them undone. With `resources` it waits only for those that share one.
 
-**What is left** is [an undo by the new key](undo-overwrites-a-rivals-new-key.md). Nobody has tried to break this fix.
+[An undo by the new key](undo-overwrites-a-rivals-new-key.md) got past this fix, which that one has replaced.

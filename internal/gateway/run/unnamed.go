@@ -99,10 +99,8 @@ func (t *Attempt) heldResources(c *Call) []string {
 	}
 	var implied []string
 	for _, rival := range t.reversibleRivals(c) {
-		// An insert waits only for calls that sweep its table, or else each new order would wait for all that are open.
-		own, theirs := t.tables[c.Tool], t.tables[rival]
-		own.Inserted = slices.DeleteFunc(slices.Clone(own.Inserted), func(table string) bool { return theirs.Known && !slices.Contains(theirs.Swept, table) })
-		if own.MayChange(theirs) || theirs.MayChange(own) {
+		// Two inserts commute. An insert and an update do not, even by key: the update may have found no row under the new key.
+		if t.sharesATable(c.Tool, rival) {
 			implied = append(implied, rival.FirstSegments()...)
 		}
 	}

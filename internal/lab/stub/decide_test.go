@@ -14,7 +14,7 @@ import (
 // startDecidingCluster has an inventory that decides commits, and refuses stock above 10. Stock starts at 7.
 func startDecidingCluster(t *testing.T) *cluster {
 	c := startCluster(t, "", `
-		services.inventory = { never_refuses = "REMOVE", decide.path = "/decisions" }
+		services.inventory = { never_refuses = "REMOVE", decide.path = "/decisions", key_lifetime = "24h" }
 		records.inventory.store = "REMOVE"`)
 	c.load.Keys["stock"].Max = new(int64(10))
 	return c

@@ -18,6 +18,7 @@ const withVenue = `
 [services.venue]
 url = "%s"
 dedupe = "key"
+key_lifetime = "24h"
 remembers_refusals = true
 clock_error = "100ms"
 timeout = "1m"
@@ -35,6 +36,7 @@ undo = { path = "/release", body = { cart = "{@result.cart}" } }
 service = "venue"
 resources = ["stock"]
 hold = "hold_item"
+schema.additionalProperties = true
 request = { path = "/buy", body = { who = "{who}", cart = "{@hold.cart}" } }
 `
 

@@ -20,6 +20,7 @@ func declareBesideASoundFunction[In any](t *testing.T, tool client.Tool) (client
 	config := client.Config{Gateways: []string{clienttest.Start(t, longLeases, "*").Gateway}}
 	var app client.App
 	client.Read(&app, client.Tool{Name: "sound", Resources: []string{}}, func(context.Context, struct{}) (int, error) { return 1, nil })
+	tool.Resources = []string{}
 	client.Read(&app, tool, func(context.Context, In) (int, error) { return 1, nil })
 	worker, err := app.Start(t.Context(), config)
 	if err != nil {

@@ -15,6 +15,7 @@ from .stories import left, stocked
 LITTER = """
 CREATE ROLE guest;
 CREATE TABLE found (litter text[]);
+CREATE FUNCTION keep_a_cursor() RETURNS void LANGUAGE sql AS 'DECLARE kept CURSOR WITH HOLD FOR SELECT 1';
 CREATE FUNCTION litter() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
   INSERT INTO found SELECT array_remove(ARRAY[nullif(current_setting('shop.tenant', true), ''),
@@ -23,7 +24,7 @@ BEGIN
   SET shop.tenant = 'ada';
   SET work_mem = '5MB';
   CREATE TEMP TABLE IF NOT EXISTS scrap ();
-  EXECUTE 'DECLARE kept CURSOR WITH HOLD FOR SELECT 1';
+  PERFORM keep_a_cursor();
   SET ROLE guest;
 END $$;
 GRANT ALL ON found TO guest;

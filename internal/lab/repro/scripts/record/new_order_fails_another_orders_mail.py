@@ -1,5 +1,6 @@
 """A workflow takes a snapshot of order 1, and sends a mail about it. Meanwhile a rival inserts order 2, by SQL without resources.
-The mail fails with INVALID, because a reversible tool that nobody calls names orders. --control leaves the rival out."""
+A reversible tool names orders, so the insert counts as a write of them all. The mail may be refused, if the advice then works.
+--control leaves the rival out."""
 
 import _shop
 import database_lab
@@ -37,15 +38,19 @@ def story(lab, control):
     db, client = _shop.start(lab, SCHEMA, CONFIG)
 
     def rival(tx):
-        tx.call("place", {"id": "2"})
+        tx.call("place", {"id": str(len(db.sql("SELECT id FROM orders")) + 1)})
 
-    def work(tx):
+    def work(tx, reads_first=False):
         tx.snapshot(lambda tx: tx.call("order", {"id": "1"}))
         if not control:
-            assert database_lab.Later(lambda: client.run(rival, id="rival")).get(30)
+            assert database_lab.Later(lambda: client.run(rival, id=f"rival/{reads_first}")).get(30)
+        if reads_first:
+            tx.call("order", {"id": "1"})
         tx.call("confirm", {"id": "1"})
 
     (run := database_lab.Later(lambda: client.run(work, id="work"))).get(60)
+    if "read that first" in str(run.error):
+        (run := database_lab.Later(lambda: client.run(lambda tx: work(tx, reads_first=True), id="again"))).get(60)
     assert not run.is_alive()
     return not run.error, "a commit", run.error or "a commit"
 

@@ -1,7 +1,7 @@
-"""A workflow promises an order that refers to a coupon (ON DELETE SET NULL),
+"""A workflow promises an order that refers to a coupon,
 and waits for its carrier. Meanwhile another workflow
-commits an irreversible DELETE of that coupon, which the user's schema never
-refuses, and a mail. Sluice's own pin refuses the DELETE.
+commits an irreversible DELETE of that coupon, to which no committed order
+refers, and a mail. Sluice's own pin refuses the DELETE.
 It is parked for good with the mail behind it, though the pin goes a moment later.
 --control: the second workflow runs after the carrier has answered."""
 
@@ -9,7 +9,7 @@ import _shop
 import database_lab
 
 SCHEMA = """CREATE TABLE coupons (id text PRIMARY KEY); INSERT INTO coupons VALUES ('spring');
-CREATE TABLE orders (id text PRIMARY KEY, coupon text REFERENCES coupons ON DELETE SET NULL);"""
+CREATE TABLE orders (id text PRIMARY KEY, coupon text REFERENCES coupons);"""
 CONFIG = """
 [records]
 orders = { service = "a", table = "orders", key_columns = ["id"], columns = ["coupon"], own_keys = true }

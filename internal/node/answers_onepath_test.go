@@ -1,0 +1,41 @@
+//go:build integration
+
+package node_test
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestNoStatementOutsideTheLaneUsesACollectionsTable(t *testing.T) {
+	const (
+		reversible   = `tier = "reversible", undo_leaves_trace = false, lifetime = "forever", `
+		irreversible = `tier = "irreversible", schema.properties = {}, `
+		take, idle   = `"UPDATE wallets SET cents = cents - 1"`, `"SELECT 1"`
+	)
+	refused := map[string]string{
+		"updates":        reversible + "request.sql = " + take + ", undo.sql = " + idle,
+		"undo_updates":   reversible + "request.sql = " + idle + ", undo.sql = " + take,
+		"reads":          reversible + `request.sql = "SELECT cents FROM wallets", undo.sql = ` + idle,
+		"fires":          reversible + `request.sql = "INSERT INTO fees VALUES (1)", undo.sql = ` + idle,
+		"uses_the_root":  reversible + `request.sql = "DELETE FROM parted", undo.sql = ` + idle,
+		"inserts_later":  irreversible + `never_refuses = true, request.sql = "INSERT INTO wallets (id) VALUES ('cy')"`,
+		"decides":        irreversible + "decides = true, request.sql = " + take,
+		"its_hold_takes": irreversible + `hold = "updates", request.sql = ` + idle,
+	}
+	tools := `apart = { service = "db", resources = [], ` + reversible + `request.sql = "INSERT INTO notes VALUES (1)", undo.sql = "DELETE FROM notes" }` + "\n"
+	for name, tool := range refused {
+		tools += fmt.Sprintf("%s = { service = 'db', resources = [], %s }\n", name, tool)
+	}
+	db, c := startWithWallets(t, tools+"[records.part]\nservice = 'db'\ntable = 'part'\nkey_columns = ['id']\ncolumns = ['n']\n")
+	db.Run(t, `CREATE TABLE notes (n int); CREATE TABLE fees (n int);
+		CREATE TABLE parted (id text PRIMARY KEY, n int) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF parted DEFAULT;
+		CREATE FUNCTION pay() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE wallets SET cents = cents - 1; RETURN NULL; END';
+		CREATE TRIGGER pay AFTER INSERT ON fees FOR EACH ROW EXECUTE FUNCTION pay()`)
+	for name := range refused {
+		c.begin(name).call(name, "{}").fails(400, "INVALID", "outside the commit")
+	}
+	c.once("apart", "apart", "{}")
+	c.once("by-record", "pay_in", "{'id':'bob','n':1}")
+	wantRow(t, db, "SELECT cents FROM wallets WHERE id = 'bob'", "101")
+}
