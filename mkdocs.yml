@@ -98,6 +98,7 @@ nav:
       - What an operator's commands check: protocol/operators.md
       - Nodes under pressure: protocol/nodes.md
       - A map of the code: protocol/code.md
+      - What differs at level 5: protocol/level5.md
       - The protocol's terms: protocol/terms.md
       - Design journal: repository/journal/README.md
       - Contributing: repository/CONTRIBUTING.md

@@ -942,19 +942,23 @@ const (
 	ResolveRequest_RESEND ResolveRequest_Action = 4
 	// Apply again the commits that the database `service` has lost, and reopen its lane. It takes no effect or round, and may be repeated.
 	ResolveRequest_REPLAY ResolveRequest_Action = 1170
+	// After a restore or a recovery: take work again. It is the caller's word that no workflow of the lost history will be run again.
+	// It takes no effect or round, and is NOT_FOUND if the cluster is open.
+	ResolveRequest_OPEN ResolveRequest_Action = 10800
 )
 
 // Enum value maps for ResolveRequest_Action.
 var (
 	ResolveRequest_Action_name = map[int32]string{
-		0:    "ACTION_UNSPECIFIED",
-		1:    "RETRY",
-		2:    "DONE",
-		3:    "GIVE_UP",
-		1020: "GIVE_UP_AND_SEND_FOLLOWERS",
-		1021: "GIVE_UP_AND_DROP_FOLLOWERS",
-		4:    "RESEND",
-		1170: "REPLAY",
+		0:     "ACTION_UNSPECIFIED",
+		1:     "RETRY",
+		2:     "DONE",
+		3:     "GIVE_UP",
+		1020:  "GIVE_UP_AND_SEND_FOLLOWERS",
+		1021:  "GIVE_UP_AND_DROP_FOLLOWERS",
+		4:     "RESEND",
+		1170:  "REPLAY",
+		10800: "OPEN",
 	}
 	ResolveRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED":         0,
@@ -965,6 +969,7 @@ var (
 		"GIVE_UP_AND_DROP_FOLLOWERS": 1021,
 		"RESEND":                     4,
 		"REPLAY":                     1170,
+		"OPEN":                       10800,
 	}
 )
 
@@ -2148,7 +2153,7 @@ type Heartbeat struct {
 	// INVALID until this, the token or the header Sluice-Cluster has named the cluster. Another cluster's gateway ends the stream,
 	// since a workflow that has committed in one cluster would commit again in the other.
 	Cluster string `protobuf:"bytes,240,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Level   uint32 `protobuf:"varint,1040,opt,name=level,proto3" json:"level,omitempty"` // the protocol level that the worker was written for, which is 5. With 4 it is served as one of 0.3.0, and with 0 as one of 0.2.0
+	Level   uint32 `protobuf:"varint,1040,opt,name=level,proto3" json:"level,omitempty"` // the protocol level that the worker was written for, which is 5 or more. With less, all its other requests are refused
 	// New attempts begin on another stream, and this one is kept for those that began on it. A sick gateway
 	// ends it as soon as they can safely be resumed.
 	Moved         bool `protobuf:"varint,1150,opt,name=moved,proto3" json:"moved,omitempty"`
@@ -6726,8 +6731,10 @@ type Status struct {
 	BoundsContradicted []string               `protobuf:"bytes,231,rep,name=bounds_contradicted,json=boundsContradicted,proto3" json:"bounds_contradicted,omitempty"`
 	Homes              []*Home                `protobuf:"bytes,300,rep,name=homes,proto3" json:"homes,omitempty"`                                                  // those that have been added; only with members
 	Level              uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                                                 // of the protocol, which Upgrade raises
-	FinishingUpgrade   bool                   `protobuf:"varint,1020,opt,name=finishing_upgrade,json=finishingUpgrade,proto3" json:"finishing_upgrade,omitempty"`  // the orderer still has work that it began under the rules of the level before
-	OutdatedWorkers    []string               `protobuf:"bytes,1041,rep,name=outdated_workers,json=outdatedWorkers,proto3" json:"outdated_workers,omitempty"`      // up to 20 whose SDKs are too old for the next level, so that Upgrade is refused
+	Closed             bool                   `protobuf:"varint,10800,opt,name=closed,proto3" json:"closed,omitempty"`                                             // since a restore or a recovery, so it takes no work until an operator opens it
+	Unsettled          []string               `protobuf:"bytes,10801,rep,name=unsettled,proto3" json:"unsettled,omitempty"`                                        // up to 20 lost commits and parked intents, for which Upgrade waits; only with members
+	LacksMarkers       bool                   `protobuf:"varint,10802,opt,name=lacks_markers,json=lacksMarkers,proto3" json:"lacks_markers,omitempty"`             // it has run 0.2.0, and Upgrade has yet to commit a marker in each database
+	ShortOfDisk        string                 `protobuf:"bytes,10803,opt,name=short_of_disk,json=shortOfDisk,proto3" json:"short_of_disk,omitempty"`               // the group for whose sake this gateway refuses new work; only with members
 	Prepared           []*PreparedTransaction `protobuf:"bytes,1100,rep,name=prepared,proto3" json:"prepared,omitempty"`                                           // those that this gateway has failed to end; only with members
 	HasBeenAtLevel3    bool                   `protobuf:"varint,7300,opt,name=has_been_at_level3,json=hasBeenAtLevel3,proto3" json:"has_been_at_level3,omitempty"` // so it may hold what a worker of 0.2.0 has stored
 	unknownFields      protoimpl.UnknownFields
@@ -6967,18 +6974,32 @@ func (x *Status) GetLevel() uint32 {
 	return 0
 }
 
-func (x *Status) GetFinishingUpgrade() bool {
+func (x *Status) GetClosed() bool {
 	if x != nil {
-		return x.FinishingUpgrade
+		return x.Closed
 	}
 	return false
 }
 
-func (x *Status) GetOutdatedWorkers() []string {
+func (x *Status) GetUnsettled() []string {
 	if x != nil {
-		return x.OutdatedWorkers
+		return x.Unsettled
 	}
 	return nil
+}
+
+func (x *Status) GetLacksMarkers() bool {
+	if x != nil {
+		return x.LacksMarkers
+	}
+	return false
+}
+
+func (x *Status) GetShortOfDisk() string {
+	if x != nil {
+		return x.ShortOfDisk
+	}
+	return ""
 }
 
 func (x *Status) GetPrepared() []*PreparedTransaction {
@@ -7074,18 +7095,17 @@ func (x *PreparedTransaction) GetTrouble() string {
 
 // Home is a group of replicas that keeps a share of the outcomes, and has a share of the committed effects delivered.
 type Home struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Number           uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	InUse            bool                   `protobuf:"varint,2,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"` // false until it, and each home before it, has answered the orderer
-	Replicas         []*Replica             `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Answers          bool                   `protobuf:"varint,4,opt,name=answers,proto3" json:"answers,omitempty"`                                              // its leader has answered this gateway. Otherwise the next two are not known
-	LagMs            int64                  `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`                                     // how far it is behind the orderer, to within 100 ms
-	Services         []*ServiceStatus       `protobuf:"bytes,6,rep,name=services,proto3" json:"services,omitempty"`                                             // its own share
-	FeedBacklog      uint64                 `protobuf:"varint,7,opt,name=feed_backlog,json=feedBacklog,proto3" json:"feed_backlog,omitempty"`                   // the chunks of its feed that it has not acknowledged
-	Trouble          string                 `protobuf:"bytes,8,opt,name=trouble,proto3" json:"trouble,omitempty"`                                               // why it delivers nothing
-	FinishingUpgrade bool                   `protobuf:"varint,1020,opt,name=finishing_upgrade,json=finishingUpgrade,proto3" json:"finishing_upgrade,omitempty"` // as in Status, or it has yet to hear of the new level
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	InUse         bool                   `protobuf:"varint,2,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"` // false until it, and each home before it, has answered the orderer
+	Replicas      []*Replica             `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Answers       bool                   `protobuf:"varint,4,opt,name=answers,proto3" json:"answers,omitempty"`                            // its leader has answered this gateway. Otherwise the next two are not known
+	LagMs         int64                  `protobuf:"varint,5,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`                   // how far it is behind the orderer, to within 100 ms
+	Services      []*ServiceStatus       `protobuf:"bytes,6,rep,name=services,proto3" json:"services,omitempty"`                           // its own share
+	FeedBacklog   uint64                 `protobuf:"varint,7,opt,name=feed_backlog,json=feedBacklog,proto3" json:"feed_backlog,omitempty"` // the chunks of its feed that it has not acknowledged
+	Trouble       string                 `protobuf:"bytes,8,opt,name=trouble,proto3" json:"trouble,omitempty"`                             // why it delivers nothing
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Home) Reset() {
@@ -7172,13 +7192,6 @@ func (x *Home) GetTrouble() string {
 		return x.Trouble
 	}
 	return ""
-}
-
-func (x *Home) GetFinishingUpgrade() bool {
-	if x != nil {
-		return x.FinishingUpgrade
-	}
-	return false
 }
 
 type AddHomeRequest struct {
@@ -11562,7 +11575,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	" \x01(\bR\bsnapshot\"M\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\bR\amembers\x12\x1f\n" +
-	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\xc8\t\n" +
+	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\x81\n" +
+	"\n" +
 	"\x06Status\x12\x1e\n" +
 	"\n" +
 	"has_tokens\x18\xdc= \x01(\bR\thasTokens\x12\x16\n" +
@@ -11599,17 +11613,19 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x18sole_writer_contradicted\x18\xe6\x01 \x03(\tR\x16soleWriterContradicted\x120\n" +
 	"\x13bounds_contradicted\x18\xe7\x01 \x03(\tR\x12boundsContradicted\x12&\n" +
 	"\x05homes\x18\xac\x02 \x03(\v2\x0f.sluice.v1.HomeR\x05homes\x12\x15\n" +
-	"\x05level\x18\xbc\x05 \x01(\rR\x05level\x12,\n" +
-	"\x11finishing_upgrade\x18\xfc\a \x01(\bR\x10finishingUpgrade\x12*\n" +
-	"\x10outdated_workers\x18\x91\b \x03(\tR\x0foutdatedWorkers\x12;\n" +
+	"\x05level\x18\xbc\x05 \x01(\rR\x05level\x12\x17\n" +
+	"\x06closed\x18\xb0T \x01(\bR\x06closed\x12\x1d\n" +
+	"\tunsettled\x18\xb1T \x03(\tR\tunsettled\x12$\n" +
+	"\rlacks_markers\x18\xb2T \x01(\bR\flacksMarkers\x12#\n" +
+	"\rshort_of_disk\x18\xb3T \x01(\tR\vshortOfDisk\x12;\n" +
 	"\bprepared\x18\xcc\b \x03(\v2\x1e.sluice.v1.PreparedTransactionR\bprepared\x12,\n" +
-	"\x12has_been_at_level3\x18\x849 \x01(\bR\x0fhasBeenAtLevel3\"\x96\x01\n" +
+	"\x12has_been_at_level3\x18\x849 \x01(\bR\x0fhasBeenAtLevel3J\x06\b\xfc\a\x10\xfd\aJ\x06\b\x91\b\x10\x92\b\"\x96\x01\n" +
 	"\x13PreparedTransaction\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
 	"\vcoordinator\x18\x03 \x01(\tR\vcoordinator\x12\x15\n" +
 	"\x06age_ms\x18\x04 \x01(\x03R\x05ageMs\x12\x18\n" +
-	"\atrouble\x18\x05 \x01(\tR\atrouble\"\xb7\x02\n" +
+	"\atrouble\x18\x05 \x01(\tR\atrouble\"\x91\x02\n" +
 	"\x04Home\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x15\n" +
 	"\x06in_use\x18\x02 \x01(\bR\x05inUse\x12.\n" +
@@ -11618,8 +11634,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06lag_ms\x18\x05 \x01(\x03R\x05lagMs\x124\n" +
 	"\bservices\x18\x06 \x03(\v2\x18.sluice.v1.ServiceStatusR\bservices\x12!\n" +
 	"\ffeed_backlog\x18\a \x01(\x04R\vfeedBacklog\x12\x18\n" +
-	"\atrouble\x18\b \x01(\tR\atrouble\x12,\n" +
-	"\x11finishing_upgrade\x18\xfc\a \x01(\bR\x10finishingUpgrade\"D\n" +
+	"\atrouble\x18\b \x01(\tR\atroubleJ\x06\b\xfc\a\x10\xfd\a\"D\n" +
 	"\x0eAddHomeRequest\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\"\x11\n" +
@@ -11785,7 +11800,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	" \x01(\rR\x05round\x12\x10\n" +
 	"\x03key\x18\v \x01(\tR\x03key\x12(\n" +
 	"\x10call_result_json\x18\f \x01(\tR\x0ecallResultJson\x120\n" +
-	"\x14has_followers_in_run\x18\xfc\a \x01(\bR\x11hasFollowersInRun\"\xc8\x03\n" +
+	"\x14has_followers_in_run\x18\xfc\a \x01(\bR\x11hasFollowersInRun\"\xd3\x03\n" +
 	"\x0eResolveRequest\x12\x18\n" +
 	"\aservice\x18\x06 \x01(\tR\aservice\x12\"\n" +
 	"\fwithout_hold\x18\xb0; \x01(\bR\vwithoutHold\x12\x16\n" +
@@ -11796,7 +11811,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05round\x18\x04 \x01(\rR\x05round\x12\x0e\n" +
 	"\x02by\x18\x05 \x01(\tR\x02by\x12\x19\n" +
 	"\ainexact\x18\xbc7 \x01(\bR\ainexact\x12$\n" +
-	"\rfirst_missing\x18\x84R \x01(\tR\ffirstMissing\"\x9d\x01\n" +
+	"\rfirst_missing\x18\x84R \x01(\tR\ffirstMissing\"\xa8\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05RETRY\x10\x01\x12\b\n" +
@@ -11806,7 +11821,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x1aGIVE_UP_AND_DROP_FOLLOWERS\x10\xfd\a\x12\n" +
 	"\n" +
 	"\x06RESEND\x10\x04\x12\v\n" +
-	"\x06REPLAY\x10\x92\t\"\x91\x01\n" +
+	"\x06REPLAY\x10\x92\t\x12\t\n" +
+	"\x04OPEN\x10\xb0T\"\x91\x01\n" +
 	"\x0fResolveResponse\x12\x1b\n" +
 	"\breplayed\x18\x92\t \x01(\rR\breplayed\x12\x15\n" +
 	"\x05found\x18\x93\t \x01(\rR\x05found\x12\x13\n" +

@@ -5414,6 +5414,58 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ShortOfDisk) > 0 {
+		i -= len(m.ShortOfDisk)
+		copy(dAtA[i:], m.ShortOfDisk)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ShortOfDisk)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa3
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.LacksMarkers {
+		i--
+		if m.LacksMarkers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa3
+		i--
+		dAtA[i] = 0x90
+	}
+	if len(m.Unsettled) > 0 {
+		for iNdEx := len(m.Unsettled) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Unsettled[iNdEx])
+			copy(dAtA[i:], m.Unsettled[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Unsettled[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xa3
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
+	if m.Closed {
+		i--
+		if m.Closed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa3
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.HasTokens {
 		i--
 		if m.HasTokens {
@@ -5484,35 +5536,12 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xe2
 		}
 	}
-	if len(m.OutdatedWorkers) > 0 {
-		for iNdEx := len(m.OutdatedWorkers) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.OutdatedWorkers[iNdEx])
-			copy(dAtA[i:], m.OutdatedWorkers[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OutdatedWorkers[iNdEx])))
-			i--
-			dAtA[i] = 0x41
-			i--
-			dAtA[i] = 0x8a
-		}
-	}
 	if m.UnfitSubmissions != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnfitSubmissions))
 		i--
 		dAtA[i] = 0x41
 		i--
 		dAtA[i] = 0x80
-	}
-	if m.FinishingUpgrade {
-		i--
-		if m.FinishingUpgrade {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3f
-		i--
-		dAtA[i] = 0xe0
 	}
 	if m.Level != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
@@ -5779,18 +5808,6 @@ func (m *Home) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.FinishingUpgrade {
-		i--
-		if m.FinishingUpgrade {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3f
-		i--
-		dAtA[i] = 0xe0
 	}
 	if len(m.Trouble) > 0 {
 		i -= len(m.Trouble)
@@ -11611,17 +11628,8 @@ func (m *Status) SizeVT() (n int) {
 	if m.Level != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Level))
 	}
-	if m.FinishingUpgrade {
-		n += 3
-	}
 	if m.UnfitSubmissions != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnfitSubmissions))
-	}
-	if len(m.OutdatedWorkers) > 0 {
-		for _, s := range m.OutdatedWorkers {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	if len(m.Prepared) > 0 {
 		for _, e := range m.Prepared {
@@ -11646,6 +11654,22 @@ func (m *Status) SizeVT() (n int) {
 	}
 	if m.HasTokens {
 		n += 4
+	}
+	if m.Closed {
+		n += 4
+	}
+	if len(m.Unsettled) > 0 {
+		for _, s := range m.Unsettled {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.LacksMarkers {
+		n += 4
+	}
+	l = len(m.ShortOfDisk)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11716,9 +11740,6 @@ func (m *Home) SizeVT() (n int) {
 	l = len(m.Trouble)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.FinishingUpgrade {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -26603,26 +26624,6 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 1020:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FinishingUpgrade", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.FinishingUpgrade = bool(v != 0)
 		case 1040:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnfitSubmissions", wireType)
@@ -26642,38 +26643,6 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 1041:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutdatedWorkers", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.OutdatedWorkers = append(m.OutdatedWorkers, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		case 1100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Prepared", wireType)
@@ -26824,6 +26793,110 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasTokens = bool(v != 0)
+		case 10800:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Closed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Closed = bool(v != 0)
+		case 10801:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unsettled", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Unsettled = append(m.Unsettled, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 10802:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksMarkers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksMarkers = bool(v != 0)
+		case 10803:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortOfDisk", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ShortOfDisk = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27270,26 +27343,6 @@ func (m *Home) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Trouble = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 1020:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FinishingUpgrade", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.FinishingUpgrade = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

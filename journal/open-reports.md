@@ -23,7 +23,6 @@ Models that tested e5696c85 saw these, most of them once, and had no time for a 
 | where | what is reported |
 | --- | --- |
 | the guard | `CREATE OR REPLACE VIEW` passes while a promise has read through that view. A user's table whose name begins with `sluice_` is never kept |
-| a withheld commit | If it is withheld for longer than `outcome_memory` and then said to be `done`, nobody can ever read its result |
 | a service's name that was dropped under 0.2.0 | If it is given to an empty database after the upgrade, that is barred for "lost" commits. It was not compared with a cluster that began at level 5 |
 | a rule on a held table | With `DO ALSO UPDATE`, every promise fails with "WITH cannot be used in a query that is rewritten by rules", though `tools check` finds no mistake |
 | N160 | A purchase whose answers are lost until its hold expires should be parked. While its venue granted new holds, it was sent again under each, and was not parked in 90 s |
@@ -35,7 +34,6 @@ Models that tested e5696c85 saw these, most of them once, and had no time for a 
 | where | what is reported |
 | --- | --- |
 | an old primary that has rejoined | If both Sluice and a base backup are restored to before it rejoined, that host is exempt until it answers |
-| a recovery | A read-only commit in a survivor's tail gets no notice if it has only searched where an unconfirmed commit deleted a record |
 | [renamed-field-of-a-step-is-zero](bugs/renamed-field-of-a-step-is-zero.md) | A TypeScript step has no schema for its result, so new code gets the old shape |
 | [overdue-workflows-exceed-their-slots](bugs/overdue-workflows-exceed-their-slots.md) | A Go or TypeScript function that ignores its cancellation still frees its slot |
 | [function-reorders-its-writes](bugs/function-reorders-its-writes.md) | In a function with over 32 writes, a constraint can refuse the commit for want of a put that was left out |
@@ -49,7 +47,6 @@ Models that tested e5696c85 saw these, most of them once, and had no time for a 
 
 | check | what it now misses |
 | --- | --- |
-| `finished_upgrade_is_not_on_disk.py` | It accepts a refusal whose step works, since 0.2.0's binary cannot be mended |
 | the trial `survivor` | PostgreSQL, deciders, blind writes, hosted functions and ids that run twice |
 | the outside check's cases | Faults, and the Go and TypeScript SDKs |
 | the outside check's probes | A newcomer that dies in a move to a new address |

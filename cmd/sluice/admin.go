@@ -27,7 +27,7 @@ func adminCommands() []*cobra.Command {
 		adminCommand("why ID", "Show what a workflow waits for, and follow that to its root", 1,
 			func(ctx context.Context, o *admin.Operator, args []string) error { return o.Why(ctx, args[0]) }),
 		toolsCommand(), configCommand(), hotCommand(), workflowsCommand(), abortCommand(), parkedCommand(), resolveCommand(), resolvedCommand(),
-		resendCommand(), replayCommand(), lostCommand(), approvalsCommand(), homesCommand(), historyCommand(), upgradeCommand(), submissionsCommand(), schedulesCommand(),
+		resendCommand(), openCommand(), replayCommand(), lostCommand(), approvalsCommand(), homesCommand(), historyCommand(), upgradeCommand(), submissionsCommand(), schedulesCommand(),
 		judgeCommand("approve", "Let a workflow commit the effects that you were shown", api.ApprovalDecision_APPROVE),
 		judgeCommand("deny", "End a workflow that waits for approval, for good, and undo what it did", api.ApprovalDecision_DENY),
 	}

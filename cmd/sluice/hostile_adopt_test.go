@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"sluice/api"
+	"sluice/internal/transport/wire"
 )
 
 // Machine.adopt ends the waits of an attempt that has an intent, and so drops the seal that the verdict needs.
@@ -33,7 +34,7 @@ func TestHostileAdoptingAnAttemptThatHasAnIntentDoesNotStopEveryReplica(t *testi
 		"[tools.ship]\nservice = 'carrier'\ndecides = true\nresources = []\nrequest = { path = '/ship' }\n")
 
 	l := r.line(0, token)
-	lease := l.ask(&api.Request{Body: &api.Request_Heartbeat{Heartbeat: &api.Heartbeat{Worker: "w"}}}).GetLease().GetId()
+	lease := l.ask(&api.Request{Body: &api.Request_Heartbeat{Heartbeat: &api.Heartbeat{Level: wire.Level, Worker: "w"}}}).GetLease().GetId()
 	take := func(slots uint32) []*api.Assignment {
 		return l.ask(&api.Request{Body: &api.Request_Take{Take: &api.Take{Lease: lease, Names: []string{"job"}, Offers: []*api.Offer{{}}, Slots: slots}}}).GetAssignments().GetAssignments()
 	}

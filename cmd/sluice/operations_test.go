@@ -342,6 +342,12 @@ func TestARollingRestartAndANewDiskFailNoWorkflowAndABackupRestores(t *testing.T
 		t.Errorf("resend without the operator's word: %v", err)
 	}
 	d.run("resend", "desk", "--none-resolved", "--gateway", d.gateways[0])
+	if said := d.run("status", "--gateway", d.gateways[0]); !strings.Contains(said, "sluice open") {
+		t.Errorf("the status does not say that the cluster is closed: %s", said)
+	}
+	for range 2 {
+		d.run("open", "--gateway", d.gateways[0])
+	}
 	d.await("what it owed is parked or delivered", func() bool { return d.status("services.0.in_flight") == 0 })
 }
 

@@ -78,7 +78,7 @@ func reportRecovery(out io.Writer, home uint32, found node.Salvage, done bool) e
 		fmt.Fprintln(out, "Recovered. Start this replica beside empty ones, without --found, and restart each gateway.")
 	default:
 		fmt.Fprintln(out, "Recovered. Start this replica beside empty ones, without --found, and then the gateways. "+
-			"Restart the replicas of any homes too.")
+			"Restart the replicas of any homes too. The cluster takes no work until you run `sluice open`.")
 	}
 	return nil
 }

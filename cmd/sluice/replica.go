@@ -114,7 +114,7 @@ func restoreCommand() *cobra.Command {
 			fmt.Fprintf(cmd.OutOrStdout(), "Restored a backup that was taken at %s, %s ago. Every later commit is forgotten, "+
 				"and running its id again repeats its effects.\n", taken.UTC().Format(time.RFC3339), time.Since(taken).Round(time.Second))
 			fmt.Fprintln(cmd.OutOrStdout(), "What it owed is parked, and none of that is sent until you say so: see `sluice parked` "+
-				"and `sluice resend --help`. New workflows use the services in the backup's configuration, under any --cluster name.")
+				"and `sluice resend --help`. It takes no work until you run `sluice open`.")
 			return nil
 		},
 	}

@@ -41,7 +41,8 @@ func TestWhatEarlierReleasesStoredOpensWhole(t *testing.T) {
 				s := newStore(t, path[0] > 2)
 				for i, level := range path {
 					s.keepsStrings = level >= 4
-					if s.upgradeTo(servers[level]); i > 0 && isKilledAtEachFinish {
+					s.openAsAdvised(servers[level])
+					if s.finish(); i > 0 && isKilledAtEachFinish {
 						continue
 					}
 					s.leaveWork(fmt.Sprint(level, "-checkpoint"), workers[level])
@@ -51,13 +52,21 @@ func TestWhatEarlierReleasesStoredOpensWhole(t *testing.T) {
 						s.wantRefusalOfOldData(backup, map[bool]string{true: "0.2.0", false: "0.4.0"}[level == 2])
 					}
 				}
-				if s.upgradeTo(testbuild.Sluice(t)); isKilledAtEachFinish {
-					s.upgradeTo(testbuild.Sluice(t))
+				s.openAsAdvised(testbuild.Sluice(t))
+				if path[0] == 2 {
+					_, err := sluice(t.Context(), "upgrade", "finish")
+					s.wantIn(fmt.Sprint(err), "tools.send: must say")
+				}
+				s.mendConfiguration(path[0] < 4)
+				dump := s.db.Dump(t)
+				if s.finish(); isKilledAtEachFinish {
+					s.openAsAdvised(testbuild.Sluice(t))
+				}
+				if path[0] < 4 && isKilledAtEachFinish {
+					s.db.Restore(t, dump) // which might lack a statement of 0.2.0
+					s.settleLostMarker()
 				}
 				s.findWork(worker)
-				if path[0] < 4 {
-					s.confirmStrings()
-				}
 			})
 		}
 	}
@@ -150,15 +159,28 @@ func (s *store) open(binary string) (refusal string) {
 	return ""
 }
 
-// upgradeTo kills the node, starts another release on its disk, and finishes the upgrade. It follows the advice of a refusal.
-func (s *store) upgradeTo(binary string) {
+// openAsAdvised is open, and follows the advice of a refusal.
+func (s *store) openAsAdvised(binary string) {
 	if refusal := s.open(binary); refusal != "" {
 		s.wantIn(refusal, "stopped before it had saved the new level")
 		s.wantIn("<"+s.open(s.binary)+">", "<>")
 		s.takeCheckpoint() // as it would within the time that the advice gives
 		s.wantIn("<"+s.open(binary)+">", "<>")
 	}
+}
+
+func (s *store) finish() {
 	s.await("the upgrade is finished", func() bool { return s.succeeds("upgrade", "finish") })
+}
+
+func (s *store) settleLostMarker() {
+	var lost gjson.Result
+	s.await("the marker is missed", func() bool {
+		lost = gjson.Get(s.run("parked", "--json"), "parked.#(lost==true)")
+		return lost.Exists()
+	})
+	s.wantIn(lost.Raw, "release 0.2.0")
+	s.run("resolve", fmt.Sprintf("%d.%d", lost.Get("effect").Uint(), lost.Get("round").Uint()), "done")
 }
 
 func (s *store) takeCheckpoint() (backup string) {
@@ -256,7 +278,7 @@ func (s *store) leaveWork(name, workerBinary string) {
 
 func (s *store) findWork(workerBinary string) {
 	parked := gjson.Get(s.run("parked", "--json"), "parked").Array()
-	if len(parked) != len(s.names) || s.db.Text(s.t, "TABLE archive") != "" {
+	if len(parked) != len(s.names) || s.db.Text(s.t, "SELECT id FROM archive WHERE id <> 'confirmed'") != "" {
 		s.t.Fatalf("%d effects were parked, and none archived. Now these are parked: %v", len(s.names), parked)
 	}
 	s.mended.Store(true)
@@ -281,16 +303,20 @@ func (s *store) findWork(workerBinary string) {
 	s.wantIn(s.db.Text(s.t, "SELECT count(*), count(DISTINCT id) FROM orders"), fmt.Sprintf("%d,%[1]d", len(s.names)+1))
 }
 
-// confirmStrings shows that the stored file stores no string as JSON any more, and keeps one once it has been applied again.
-func (s *store) confirmStrings() {
+// mendConfiguration applies a file with all that this release asks for.
+// A file from before 0.3.0 stores no string as JSON any more, and keeps one once it has been applied again.
+func (s *store) mendConfiguration(readsStringsAsJSON bool) {
+	file := filepath.Join(s.dir, "stated.toml")
+	s.must(os.WriteFile(file, []byte(stated(s.read("testdata/stored.toml"))+"# mended\n"), 0o644))
+	if !readsStringsAsJSON {
+		s.run("config", "apply", file, "--replaces", "0")
+		return
+	}
 	s.post("Begin", "unconfirmed", `"attempt":1`)
 	s.wantIn(s.post("Call", "unconfirmed", `"attempt":1,"tool":"archive","arguments":{"document":"[5]"}`).Raw, "apply the configuration again")
-	text := stated(s.run("config"))
-	file := filepath.Join(s.dir, "stated.toml")
-	s.must(os.WriteFile(file, []byte(text), 0o644))
-	_, err := sluice(s.t.Context(), "config", "apply", file)
+	_, err := sluice(s.t.Context(), "config", "apply", file, "--replaces", "0")
 	s.wantIn(fmt.Sprint(err), "tools.archive.request: $2")
-	s.run("config", "apply", file, "--keep-strings")
+	s.run("config", "apply", file, "--replaces", "0", "--keep-strings")
 	s.await("the gateway has the new version", func() bool {
 		return strings.Contains(s.post("Call", "unconfirmed", `"attempt":1,"tool":"archive","arguments":{"document":"[5]"}`).Raw, "HELD")
 	})

@@ -15,7 +15,8 @@ func upgradeCommand() *cobra.Command {
 		func(ctx context.Context, o *admin.Operator, _ []string) error { return o.FinishUpgrade(ctx) })
 	finish.Long = finish.Short + `.
 Until then the cluster behaves as the old release did, and any node can be put back. Afterwards none can.
-It then waits for the work that was begun under the old rules. If its --timeout ends first, run it again.`
+It names what it waits for: an old node, a lost commit, a parked intent, or what the configuration must still state.
+Run it until it succeeds.`
 	cmd.AddCommand(finish)
 	return cmd
 }

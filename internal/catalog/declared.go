@@ -260,6 +260,9 @@ func MergeDeclarations(present, own []*api.Declaration, describe bool) Merge {
 // reworded returns what takes the place of a stored function with the same contract as a worker's, or nil if that stays.
 // Any worker's word on traces replaces silence, and no worker's silence replaces a word.
 func reworded(stored, own *api.ToolDeclaration, describe bool) *api.Declaration {
+	if !isStated(stored) && isStated(own) { // `upgrade finish` waits for this
+		return &api.Declaration{Kind: &api.Declaration_Tool{Tool: own}}
+	}
 	next := wire.Copy(stored)
 	if describe {
 		next = wire.Copy(own)
@@ -269,6 +272,10 @@ func reworded(stored, own *api.ToolDeclaration, describe bool) *api.Declaration 
 		return nil
 	}
 	return &api.Declaration{Kind: &api.Declaration_Tool{Tool: next}}
+}
+
+func isStated(function *api.ToolDeclaration) bool {
+	return CheckStatedFunctions([]*api.Declaration{{Kind: &api.Declaration_Tool{Tool: function}}}) == nil
 }
 
 func (m *Merge) noteFunction(declaration *api.Declaration) {

@@ -60,7 +60,6 @@ type Gateway struct {
 
 	hosting  hosting
 	steps    gatheredSteps
-	outdated outdatedLeases
 	prepared atomic.Pointer[[]*api.PreparedTransaction]
 	digest   atomic.Pointer[wire.Digest]
 	copyOf   *wire.Original // see Inert
@@ -140,7 +139,7 @@ type Renewals func(int) (*api.Lease, error)
 // With tokens, owners says who sent each heartbeat. done and wait are as in LeaderClient.Start.
 func (g *Gateway) HeartbeatBatch(ctx context.Context, heartbeats []*api.Heartbeat, owners []string, done func(Renewals)) (wait func()) {
 	heartbeatBatch := &wire.HeartbeatBatch{Owners: owners, Offers: g.offersToLog(), Level: wire.Level, Digest: g.digest.Load()}
-	heartbeatBatch.OutdatedLeases, heartbeatBatch.Sick = g.outdated.take(), g.Sick() && g.logsSickness()
+	heartbeatBatch.Sick = g.Sick() && g.logsSickness()
 	for _, h := range heartbeats {
 		heartbeatBatch.Leases, heartbeatBatch.ClocksUs = append(heartbeatBatch.Leases, h.Lease), append(heartbeatBatch.ClocksUs, h.ClockUs)
 	}

@@ -21,6 +21,7 @@ import (
 	"sluice/client"
 	"sluice/internal/replica"
 	"sluice/internal/transport/auth"
+	"sluice/internal/transport/wire"
 	"sluice/internal/transport/workstream"
 )
 
@@ -108,7 +109,7 @@ func (l line) ask(request *api.Request) *api.Response {
 }
 
 func heartbeat(lease uint64) *api.Request {
-	return &api.Request{Body: &api.Request_Heartbeat{Heartbeat: &api.Heartbeat{Lease: lease, Worker: "w", ClockUs: 1 << 60}}}
+	return &api.Request{Body: &api.Request_Heartbeat{Heartbeat: &api.Heartbeat{Level: wire.Level, Lease: lease, Worker: "w", ClockUs: 1 << 60}}}
 }
 
 func TestEachRoleMayCallItsOwnMethodsAndNoOthers(t *testing.T) {

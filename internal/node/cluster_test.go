@@ -98,6 +98,15 @@ func (c *cluster) launch(common replica.Config, first vfs.FS) (stopReplicas []fu
 	return stopReplicas
 }
 
+// open lets a restored or recovered cluster take work, and waits until each gateway has heard of that.
+func (c *cluster) open() {
+	c.t.Helper()
+	c.await("the cluster is open", func() bool { return c.curl("Resolve", "{'action':'OPEN'}").Get("code").Str == "NOT_FOUND" })
+	for i := range c.gateways {
+		c.await("a gateway has heard of that", func() bool { return !strings.Contains(c.curlAt(i, "Signal", "{}").Raw, "sluice open") })
+	}
+}
+
 func (c *cluster) addGateway() {
 	config := c.config
 	config.Listener = c.listen()

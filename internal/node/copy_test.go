@@ -42,6 +42,7 @@ func TestACopyUnderAnotherNameTakesNoWorkUntilItHasAConfiguration(t *testing.T) 
 	staging.curl("GetOutcome", "{'workflow':'real'}").has("state", "COMMITTED")
 
 	must(t, staging.apply(false))
+	staging.open()
 	staging.once("test", "mail", "{'key':'test'}")
 	staging.delivered("mail real", "mail test")
 }

@@ -26,6 +26,7 @@ func TestABackupHasACommitThatWasConfirmedJustBeforeIt(t *testing.T) {
 	disk := replica.Config{ID: 1, Dir: "data", FS: vfs.NewMem(), CacheBytes: 1 << 20}
 	must(t, node.Restore(disk, bytes.NewReader(backup)))
 	c.alone(disk.FS)
+	c.open()
 	c.curl("Begin", "{'workflow':'last','attempt':2}").has("outcome.state", "COMMITTED")
 
 	disk.FS = fullDisk{vfs.NewMem()}

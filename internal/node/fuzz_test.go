@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sluice/api"
+	"sluice/internal/transport/wire"
 )
 
 // FuzzStream sends a cluster whatever a client could, in no sensible order. Each
@@ -159,7 +160,7 @@ func (z *fuzzer) request() *api.Request {
 	case 6:
 		return pick(z,
 			&api.Request{Body: &api.Request_Abort{Abort: &api.AbortRequest{Workflow: workflow, Attempt: attempt, Reason: "\xff"}}},
-			&api.Request{Body: &api.Request_Heartbeat{Heartbeat: &api.Heartbeat{Lease: uint64(attempt - 1), ClockUs: -1 << 63}}},
+			&api.Request{Body: &api.Request_Heartbeat{Heartbeat: &api.Heartbeat{Level: wire.Level, Lease: uint64(attempt - 1), ClockUs: -1 << 63}}},
 			&api.Request{Body: &api.Request_Begin{Begin: &api.BeginRequest{Workflow: workflow, TimeoutMs: 1, InputJson: pick(z, "", "1", "{")}}},
 			&api.Request{})
 	case 7:

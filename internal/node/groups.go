@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"sluice/internal/gateway/leaderclient"
 	"sluice/internal/gateway/relay"
 	"sluice/internal/gateway/router"
+	"sluice/internal/replica"
 	"sluice/internal/transport/wire"
 )
 
@@ -27,6 +29,8 @@ type groups struct {
 
 	life   context.Context
 	common leaderclient.Config
+
+	short sync.Map // has the numbers of the groups that are short of disk
 
 	pool    atomic.Pointer[relay.Pool]
 	joined  *gateway.Gateway
@@ -92,9 +96,25 @@ func (g *groups) dial(home uint32, replicas map[uint64]string, locate func(uint6
 		default:
 		}
 	}
+	config.OnDisks = func(areShort bool) {
+		if areShort {
+			g.short.Store(home, true)
+		} else {
+			g.short.Delete(home)
+		}
+	}
 	ctx, cancel := context.WithCancel(g.life)
 	go g.recoverJobs(ctx, home, connected)
 	return &groupClient{leaderclient.Dial(config), cancel}
+}
+
+// shortOfDisk implements apiserver.Watch.ShortOfDisk.
+func (g *groups) shortOfDisk() (name string) {
+	g.short.Range(func(home, _ any) bool {
+		name = replica.GroupName(home.(uint32))
+		return false
+	})
+	return name
 }
 
 // deliverThrough gives the pool every group's jobs from now on.

@@ -166,6 +166,7 @@ func TestALoneSurvivorIsRecoveredWithItsWholeLogAndRepeatsNoEffect(t *testing.T)
 		}
 	}
 	c.launch(replica.Config{}, survivor.FS)
+	c.open()
 	for workflow, state := range map[string]string{"early": "COMMITTED", "owed": "COMMITTED", "open": "ABORTED", "lost": "UNKNOWN"} {
 		c.curl("GetOutcome", "{'workflow':'"+workflow+"'}").has("state", state)
 	}

@@ -47,6 +47,7 @@ func (c *cluster) restoreAll(files map[uint32]*bytes.Buffer) (groups []*group) {
 		must(c.t, node.Restore(g.replicaConfig(1), bytes.NewReader(files[number].Bytes())))
 		if number == 0 {
 			c.launchOrderer(g)
+			c.open()
 		} else {
 			g.powerOn(1, 2, 3)
 		}
@@ -210,6 +211,7 @@ func TestAGroupThatHasLostItsMajorityIsRecoveredBesideTheOthers(t *testing.T) {
 				}
 				c.restartGateways()
 				home.awaitSound()
+				c.open()
 				c.firstParked(1).has("workflow", "owed", "in_doubt", "true")
 				c.resendAll()
 				c.await("new workflows may begin", func() bool { return c.begins("any") == "OPEN" })

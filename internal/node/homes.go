@@ -122,7 +122,6 @@ func describeHome(h *api.Home, group uint64, reply *wire.Reply, ordererClockUs i
 		h.Trouble = "another group, which lacks this home's data, has its addresses"
 	default:
 		h.Trouble = cmp.Or(reply.Error.GetMessage(), h.Trouble)
-		h.FinishingUpgrade = reply.Status.GetFinishingUpgrade()
 		h.Answers, h.Services, h.LagMs = true, reply.Status.GetServices(), max(0, ordererClockUs-reply.ClockUs)/1000
 	}
 }

@@ -32,6 +32,7 @@ func (c *cluster) launchRestored(backup []byte) {
 	disk := replica.Config{ID: 1, Dir: "data", FS: vfs.NewMem(), CacheBytes: 1 << 20}
 	must(c.t, node.Restore(disk, bytes.NewReader(backup)))
 	c.launch(replica.Config{}, disk.FS)
+	c.open()
 }
 
 // awaitNothingMoves returns the number of parked effects once no relay has a job.

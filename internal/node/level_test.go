@@ -3,11 +3,14 @@ package node_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"sluice/api"
+	"sluice/internal/catalog"
 	"sluice/internal/gateway/leaderclient"
 	"sluice/internal/replica"
 	"sluice/internal/transport/wire"
@@ -50,7 +53,7 @@ func TestAGatewayThatWouldSkipALevelIsRefused(t *testing.T) {
 }
 
 // launchAtLevel starts a cluster whose nodes have all been upgraded, and which is still at an older level.
-func (c *cluster) launchAtLevel(level uint32) *cluster {
+func (c *cluster) launchAtLevel(level uint32, stored ...*api.Declaration) *cluster {
 	t := c.t
 	c.beforeGateways = func() {
 		link := leaderclient.Dial(leaderclient.Config{Gateway: wire.LocalGateway | 99, Replicas: c.config.Replicas})
@@ -58,6 +61,13 @@ func (c *cluster) launchAtLevel(level uint32) *cluster {
 		join := &wire.Join{Level: level, Text: c.config.Catalog.Text, Settings: c.config.Catalog.Settings()}
 		_, err := link.Do(t.Context(), &wire.Command{Body: &wire.Command_Join{Join: join}})
 		must(t, err)
+		if len(stored) > 0 {
+			tools, err := catalog.ParseWith("stored", []byte(join.Text), stored)
+			must(t, err)
+			declare := &wire.Declare{Declarations: stored, Settings: tools.Settings()}
+			_, err = wire.UnlessRefused(link.Do(t.Context(), &wire.Command{Body: &wire.Command_Declare{Declare: declare}}))
+			must(t, err)
+		}
 	}
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	return c
@@ -69,4 +79,19 @@ func TestAClusterOfTheLevelBeforeIsUpgraded(t *testing.T) {
 	c.once("before", "note", "{'key':'1'}")
 	c.await("the upgrade finishes", func() bool { return c.curl("Upgrade", "{}").Get("level").Int() == wire.Level })
 	c.once("after", "note", "{'key':'2'}")
+}
+
+func TestAnUpgradeWaitsUntilAStoredFunctionIsMended(t *testing.T) {
+	t.Parallel()
+	c := prepare(t)
+	c.launchAtLevel(wire.Level-1, &api.Declaration{Kind: &api.Declaration_Tool{Tool: &api.ToolDeclaration{Name: "look", Tier: "read"}}})
+	c.await("the upgrade names the function", func() bool { return strings.Contains(c.curl("Upgrade", "{}").Raw, "look: must say what it reads") })
+	if level := c.status().Get("level").Int(); level != wire.Level-1 {
+		t.Fatalf("the cluster has gone to level %d", level)
+	}
+	mended := &api.ToolDeclaration{Name: "look", Tier: "read", NoResources: true}
+	if err := c.bareWorker("w", wire.Level).register(mended, true); err != nil {
+		t.Fatal(err)
+	}
+	c.curl("Upgrade", "{}").has("level", fmt.Sprint(wire.Level))
 }

@@ -304,6 +304,8 @@ func TestARestoreOfSluiceHidesNoLossOfADatabase(t *testing.T) {
 			c.launch(replica.Config{Cluster: name}, disk.FS)
 			if story == "another name" {
 				must(t, c.apply(false))
+			}
+			if c.open(); story == "another name" {
 				c.awaitCommit("db_add", "{'key':'a','n':10}")
 			} else {
 				c.awaitLost("['lost']")

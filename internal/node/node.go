@@ -133,7 +133,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 	keeper := history.Start(history.Config{Catalog: g.Catalog, Groups: groups.forHistory})
 	defer keeper.Close()
 	watch := apiserver.Watch{
-		Recorder: telemetry.New(g.Catalog()), Replicas: groups.orderer.Replicas, Homes: groups, History: keeper,
+		Recorder: telemetry.New(g.Catalog()), Replicas: groups.orderer.Replicas, Homes: groups, History: keeper, ShortOfDisk: groups.shortOfDisk,
 		CertificateExpiry: func() int64 { return auth.Expiry(config.TLS) },
 	}
 	stopExport, err := watch.Recorder.Export(ctx)

@@ -23,6 +23,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/transport/httpjson"
+	"sluice/internal/transport/wire"
 )
 
 var oddRequests = flag.Int("odd.requests", 300, "how many requests each caller of TestOddRequests sends. It also takes -wild.seed")
@@ -128,12 +129,12 @@ func (o *oddCaller) useStream(ctx context.Context) {
 	for i := range *oddRequests {
 		if i%50 == 0 {
 			o.connect(ctx)
-			o.lease.Store(o.ask(&api.Request{Body: &api.Request_Heartbeat{Heartbeat: &api.Heartbeat{Worker: "odd"}}}, 500).GetLease().GetId())
+			o.lease.Store(o.ask(&api.Request{Body: &api.Request_Heartbeat{Heartbeat: &api.Heartbeat{Level: wire.Level, Worker: "odd"}}}, 500).GetLease().GetId())
 		}
 		request := &api.Request{}
 		o.fill(request.ProtoReflect().Mutable(bodies.Get(o.r.IntN(bodies.Len()))).Message())
 		if heartbeat := request.GetHeartbeat(); heartbeat != nil {
-			heartbeat.Cluster = "" // or the gateway hangs up
+			heartbeat.Cluster, heartbeat.Level = "", wire.Level // or the gateway serves it no more
 		}
 		response := o.ask(request, 30)
 		o.checkShown(response, nil)

@@ -189,6 +189,7 @@ func TestARestoreRepeatsNoEffectAndReusesNoKey(t *testing.T) {
 		t.Fatal("a restore replaces data")
 	}
 	c.launch(replica.Config{}, disk.FS)
+	c.open()
 	c.resendAll()
 
 	c.curl("GetOutcome", "{'workflow':'early'}").has("state", "COMMITTED")
@@ -228,6 +229,7 @@ func TestARestoredRecordWithAWriteOwedIsRefusedUntilThatIsSettled(t *testing.T) 
 	must(t, node.Restore(disk, bytes.NewReader(backup)))
 	c.shop.fail("/writes", http.StatusServiceUnavailable)
 	c.launch(replica.Config{}, disk.FS)
+	c.open()
 
 	refused := func(workflow string) {
 		t.Helper()

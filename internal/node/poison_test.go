@@ -107,6 +107,7 @@ func (c *cluster) startPoisonable() (poisonAndRecover func(whileDown func()) (co
 		disks = emptyDisks()
 		disks[survivor.ID] = survivor.FS
 		c.startFallible(disks)
+		c.open()
 		return found.Status.Committed
 	}
 }

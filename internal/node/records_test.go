@@ -53,6 +53,7 @@ func TestEmbeddedRecordsAndTheirIndexesAreInBackupsAndSnapshots(t *testing.T) {
 	disk.FS = vfs.NewMem()
 	must(t, node.Restore(disk, bytes.NewReader(backup)))
 	c.launch(replica.Config{}, disk.FS)
+	c.open()
 	w := c.begin("read")
 	w.call("orders.find", "{'field':'by','equals':'ada'}").has("answer.value.#.key", `["0","3"]`)
 	w.call("orders.get", "{'key':'1'}").has("answer.value.by", "bob")

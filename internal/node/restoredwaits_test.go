@@ -34,6 +34,7 @@ func TestAPausedSubmissionIsChargedOnceAcrossARestoreOrARecovery(t *testing.T) {
 				home.powerOn(1, 2, 3)
 				c.restartGateways()
 				home.awaitSound()
+				c.open()
 				c.await("new workflows may begin", func() bool { return c.begins("any") == "OPEN" })
 			}
 		},

@@ -10,6 +10,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/tools/admin"
+	"sluice/internal/transport/wire"
 )
 
 func TestAScheduleOutlivesItsRunsAndAGateway(t *testing.T) {
@@ -19,7 +20,7 @@ func TestAScheduleOutlivesItsRunsAndAGateway(t *testing.T) {
 			return c.operator(func(ctx context.Context, o *admin.Operator) error { return o.Schedules(ctx) })
 		}
 		inOrder(t, listed(), "often", "*/2 * * * * *", "UTC", "job (no live worker offers it)")
-		k := c.bareWorker("worker", 4)
+		k := c.bareWorker("worker", wire.Level)
 		var last time.Time
 		for i, end := range []api.Release_Kind{api.Release_FAIL, api.Release_PARK, api.Release_FAIL} {
 			given := k.given(&api.Offer{})

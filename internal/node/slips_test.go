@@ -59,6 +59,7 @@ func TestARestoreDoubtsARefusalThatMayHaveBeenRetriedSince(t *testing.T) {
 	disk := replica.Config{ID: 1, Dir: "data", FS: vfs.NewMem(), CacheBytes: 1 << 20}
 	must(t, node.Restore(disk, bytes.NewReader(backup)))
 	c.launch(replica.Config{}, disk.FS)
+	c.open()
 	c.firstParked(2).has("workflow", "paged", "in_doubt", "true")
 	for _, parked := range c.curl("ListParked", "{}").Get("parked").Array() {
 		if !strings.Contains(parked.Get("reason").Str, "restored") {

@@ -8,6 +8,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/tools/admin"
+	"sluice/internal/transport/wire"
 )
 
 // bareWorker speaks the protocol with no SDK.
@@ -67,7 +68,7 @@ func (k *bareWorker) invokedAfter(request *api.Request) *api.Invocation {
 func TestAnOperatorSeesWhatSluiceHasGivenUpOn(t *testing.T) {
 	t.Parallel()
 	c := start(t)
-	old, newer := c.bareWorker("old", 4), c.bareWorker("new", 4)
+	old, newer := c.bareWorker("old", wire.Level), c.bareWorker("new", wire.Level)
 	old.take(0)
 	c.curl("Submit", "{'workflow':'refund','name':'job'}")
 	listed := func() string {
@@ -117,7 +118,7 @@ func (k *bareWorker) playAnUndoneCall(call *api.CallRequest, filled *api.Return)
 func TestAFunctionAndItsUndoGetTheListOfUnsetFieldsApartFromTheirOwnMember(t *testing.T) {
 	t.Parallel()
 	const own = `{"$unset":[[[["x"]],["y"]]],"p":{"a":1}`
-	given := start(t).bareWorker("w", 4).playAnUndoneCall(
+	given := start(t).bareWorker("w", wire.Level).playAnUndoneCall(
 		&api.CallRequest{ArgumentsJson: own + "}", UnsetJson: unsetList}, &api.Return{ValueJson: own + `,"q":2}`, UnsetJson: filledList})
 	filled := own + `,"q":2} ` + filledList
 	if fmt.Sprint(given) != fmt.Sprint([]string{own + "} " + unsetList, filled, filled}) {

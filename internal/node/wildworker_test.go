@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"sluice/api"
+	"sluice/internal/transport/wire"
 	"sluice/internal/transport/workstream"
 )
 
@@ -55,7 +56,7 @@ func (k *wildWorker) work(ctx context.Context) {
 	beats.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 			if lease := k.lease.Load(); lease != 0 {
-				k.post(&api.Request{Body: &api.Request_Heartbeat{Heartbeat: &api.Heartbeat{Lease: lease, ClockUs: k.clockUs.Load()}}})
+				k.post(&api.Request{Body: &api.Request_Heartbeat{Heartbeat: &api.Heartbeat{Level: wire.Level, Lease: lease, ClockUs: k.clockUs.Load()}}})
 			}
 		}
 		k.use(nil)
@@ -65,7 +66,7 @@ func (k *wildWorker) work(ctx context.Context) {
 			if oneIn(r, 2) {
 				k.connect(ctx)
 			}
-			k.lease.Store(k.ask(&api.Request{Body: &api.Request_Heartbeat{Heartbeat: &api.Heartbeat{Worker: "w"}}}, 500).GetLease().GetId())
+			k.lease.Store(k.ask(&api.Request{Body: &api.Request_Heartbeat{Heartbeat: &api.Heartbeat{Level: wire.Level, Worker: "w"}}}, 500).GetLease().GetId())
 		}
 		switch r.IntN(5) {
 		case 0:

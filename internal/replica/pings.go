@@ -46,7 +46,7 @@ func (s *server) serveWatcher(conn *link.Conn, gateway uint64) {
 		if err != nil || kind != link.Ping || json.Unmarshal(payload, &ping) != nil {
 			return
 		}
-		conn.Put(link.Reach, link.JSON(s.pings.hear(s.now().Mono, gateway, ping)))
+		conn.Put(link.Reach, link.JSON(health.Pong{Reach: s.pings.hear(s.now().Mono, gateway, ping), DiskIsShort: s.diskIsShort.Load()}))
 		conn.Send()
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice/internal/replica/core"
@@ -41,6 +42,7 @@ type server struct {
 	peers           []*peer
 	gateways        gateways
 	pings           pings
+	diskIsShort     atomic.Bool
 	machine         *runner
 	waker           waker
 	writing         inlineWork
@@ -85,6 +87,7 @@ func serve(ctx context.Context, cfg Config, sockets <-chan net.Conn) error {
 	s.spawn(s.writeLog)
 	s.spawn(s.markComplete)
 	s.spawn(s.tendDetails)
+	s.spawn(s.watchRoom)
 	s.spawn(s.machine.serve)
 	s.spawn(s.runErrands)
 	s.spawn(func() error { return s.serveSockets(sockets) })

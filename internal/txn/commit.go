@@ -104,7 +104,7 @@ func (m *Machine) commit(t *attempts.Attempt, gateway uint64, seal *wire.Seal, d
 		State: api.Outcome_COMMITTED, Attempt: t.Id.Attempt, Epoch: m.log.Next(), ResultJson: string(seal.Result),
 		ApprovedBy: m.approvals.ApprovedBy(t, seal),
 	}
-	m.noteIfUnconfirmed(t, seal)
+	withheld := m.noteIfUnconfirmed(t, seal)
 	run := sealedRun{t, gateway, seal}
 	for _, a := range seal.Records {
 		if owesWrites(a) {
@@ -121,6 +121,9 @@ func (m *Machine) commit(t *attempts.Attempt, gateway uint64, seal *wire.Seal, d
 	m.log.Committed++
 	children := m.submissions.Inherit(t.Id.Workflow, seal.Submissions)
 	m.remember(t, outcome, seal.Tools)
+	if withheld != nil {
+		withheld.Withheld = wire.Copy(outcome)
+	}
 	m.submitChildren(seal, children, decided)
 	var room [2]*attempts.Attempt
 	for _, branch := range append(room[:0], m.attempts.Branches(t.Id.Workflow)...) {

@@ -148,8 +148,11 @@ func (m *Machine) backlogged(t *attempts.Attempt, service string) *api.Error {
 }
 
 func (m *Machine) resolve(r *api.ResolveRequest, timeoutsMs, lifetimesMs map[string]int64) *wire.Reply {
-	if r.Action == api.ResolveRequest_RESEND {
+	switch {
+	case r.Action == api.ResolveRequest_RESEND:
 		return m.resend(r)
+	case r.Action == api.ResolveRequest_OPEN && r.Effect == 0:
+		return m.open(r)
 	}
 	e := cmp.Or(m.outbox.Parked(r.Effect), m.outbox.Overdue(r.Effect))
 	switch {

@@ -7,6 +7,7 @@ import (
 	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
+	"sluice/internal/txn/cluster"
 	"sluice/internal/txn/outcome"
 )
 
@@ -79,6 +80,9 @@ func (m *Machine) submitWorkflow(submit *wire.Submit, lookup *wire.Lookup) *wire
 	r := submit.Request
 	if err := m.checkDigest(submit); err != nil {
 		return &wire.Reply{Error: err}
+	}
+	if parent := m.withheldParent(r.Workflow); parent != "" {
+		return cluster.Failure(api.Error_UNAVAILABLE, inDoubt, parent)
 	}
 	if state, err := m.checkID(submit, lookup); state != idSubmitted {
 		_, ended := m.find(submit.ID())

@@ -27,7 +27,7 @@ func (m *Machine) join(gateway uint64, join *wire.Join) *wire.Reply {
 	m.renewRelay(gateway)
 	return &wire.Reply{
 		Identity: m.log.Identity, Configuration: m.configuration(), ClockUs: m.log.ClockUs,
-		WallMs: m.log.WallMs, Placement: m.dispatch.Placement(), Status: &api.Status{Level: m.log.Level()},
+		WallMs: m.log.WallMs, Placement: m.dispatch.Placement(), Status: &api.Status{Level: m.log.Level(), Closed: m.log.Closed},
 	}
 }
 
@@ -51,7 +51,6 @@ func (m *Machine) heartbeatBatch(gateway uint64, batch *wire.HeartbeatBatch) *wi
 	reply.WantsCallers = m.wantsCallers(gateway)
 	m.schedules.NoteHeartbeat()
 	m.noteErrors(batch.Errors)
-	m.noteOutdated(batch.OutdatedLeases)
 	reply.LostLeases, reply.Strangers = m.leases.Renew(batch)
 	return reply
 }

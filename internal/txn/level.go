@@ -1,6 +1,8 @@
 package txn
 
 import (
+	"fmt"
+
 	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/cluster"
@@ -40,4 +42,25 @@ func (m *Machine) FinishUpgrade() {
 		m.enterNextLevel() // the restore tells the homes
 	}
 	m.orderLosses()
+}
+
+// unsettledBeforeUpgrade names some of the lost commits and parked intents. Each keeps the rules under which it arose, so none may outlive its level.
+func (m *Machine) unsettledBeforeUpgrade() (names []string) {
+	const page, most = 1000, 20
+	if m.log.Level() >= wire.Level {
+		return nil
+	}
+	for parked := m.outbox.ListParked(0, page); len(parked) > 0; parked = m.outbox.ListParked(parked[len(parked)-1].Id, page) {
+		for _, e := range parked {
+			switch {
+			case len(names) == most:
+				return names
+			case e.Links.Lost != nil:
+				names = append(names, fmt.Sprintf("effect %d, a commit of workflow %q that %s has lost", e.Id, e.Workflow, e.Service))
+			case e.Links.Intent != 0:
+				names = append(names, fmt.Sprintf("effect %d, the undecided commit of workflow %q at %s", e.Id, e.Workflow, e.Service))
+			}
+		}
+	}
+	return names
 }

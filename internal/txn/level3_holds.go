@@ -12,19 +12,6 @@ import (
 // renewsHolds reports whether a hold is kept alive for as long as its purchase is owed: see outbox/level3_renewals.go.
 func (m *Machine) renewsHolds() bool { return m.log.Level() < 4 }
 
-// stillRenews reports whether level 4 is in force, and something in the orderer still needs the rules of level 3.
-func (m *Machine) stillRenews() bool {
-	if m.renewsHolds() {
-		return false
-	}
-	for c := range m.attempts.Calls() {
-		if c.StandIn != 0 {
-			return true
-		}
-	}
-	return m.outbox.OwesRenewals()
-}
-
 // describeRenewable adds what renewals need to an effect that has just been given a hold.
 func (m *Machine) describeRenewable(e *wire.Effect, hold *attempts.Call) {
 	if hold.StandIn == 0 {

@@ -1,8 +1,6 @@
 package txn
 
 import (
-	"maps"
-	"slices"
 	"strings"
 
 	"sluice/api"
@@ -18,29 +16,6 @@ func (m *Machine) parksWhatItGivesUp() bool { return m.log.Level() >= 4 }
 func (m *Machine) failsAtExpiry(t *attempts.Attempt) bool {
 	row := m.awaitsApproval(t)
 	return row != nil && !m.parksWhatItGivesUp() && m.fail(row, api.Errorf(api.Error_FAILED, "%s", m.tooLate(t).Message))
-}
-
-// outdatedLeases is those of the workers that level 4 would refuse. Replicas of 0.2.0 keep no such list, so it is not stored, and
-// decides nothing in the log. Their gateways name them with each heartbeat.
-type outdatedLeases map[uint64]bool
-
-func (m *Machine) noteOutdated(leases []uint64) {
-	for _, lease := range leases {
-		m.outdated[lease] = true
-	}
-	if len(m.outdated) > m.leases.Len() {
-		maps.DeleteFunc(m.outdated, func(lease uint64, _ bool) bool { return m.leases.Worker(lease) == "" })
-	}
-}
-
-func (m *Machine) outdatedWorkers() (names []string) {
-	const most = 20
-	for _, lease := range slices.Sorted(maps.Keys(m.outdated)) {
-		if name := m.leases.Worker(lease); name != "" && len(names) < most {
-			names = append(names, name)
-		}
-	}
-	return names
 }
 
 // A gateway of level 2 counts the list of unset fields in an input's digest. One that was cut off at the switch to level 3

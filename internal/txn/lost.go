@@ -116,6 +116,8 @@ func (m *Machine) whyParked(database string, c *wire.Confirmed) string {
 	switch {
 	case m.whyLeftToAPerson(database, c) != "":
 		return m.whyLeftToAPerson(database, c)
+	case c.Workflow == markerWorkflow && !c.IsIntent() && len(c.Steps) == 0:
+		return lostMarker
 	case c.Surplus:
 		return "an attempt did not commit, and the database has its writes: see `sluice replay --help`"
 	case !c.IsIntent() && len(c.Steps) == 0:
@@ -164,6 +166,9 @@ func (m *Machine) replay(command uint64, step *wire.Replay) *wire.Reply {
 		return m.startReplay(command, wire.Copy(step))
 	case step.Step == wire.Replay_WITHDRAW:
 		m.withdrawStopped(step)
+		return &wire.Reply{}
+	case step.Step == wire.Replay_MARKERS:
+		m.rememberMarkers(step.Receipts)
 		return &wire.Reply{}
 	case step.Step == wire.Replay_RECEIPTS:
 		if m.outbox.Parked(step.Only) != nil {

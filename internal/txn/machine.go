@@ -59,7 +59,6 @@ type Machine struct {
 	givenUp        *table.Table[string, wire.GivenUpRow, *wire.GivenUpRow]       // by workflow
 
 	recentWrites recentWrites
-	outdated     outdatedLeases
 	unconfirmed  *unconfirmed.Table
 	recovery     *recovery // nil except in a recovery
 
@@ -105,7 +104,7 @@ func Load(store table.Store) *Machine {
 	m.givenUp = table.Resident[string, wire.GivenUpRow](set, '!')
 	m.undoCounts = table.Resident[string, wire.UndoCountRow](set, 'U')
 	m.rates, m.lastErrors = rates.Load(set), lastErrors{}
-	m.leases, m.outdated = leases.Load(set, m.log), outdatedLeases{}
+	m.leases = leases.Load(set, m.log)
 	m.submissions = submissions.Load(set, m.log, owner{m})
 	m.schedules = schedules.Load(set, m.log)
 	m.waitingLists = waitinglists.Load(set, m.log, m.noteRefusal)

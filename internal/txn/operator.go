@@ -65,6 +65,19 @@ func (m *Machine) resend(r *api.ResolveRequest) *wire.Reply {
 	return &wire.Reply{}
 }
 
+// open takes an operator's word that nobody will run a workflow of the lost history again. Until then the gateways take no work. Otherwise:
+//
+//	an order commits after the backup, and its caller does not hear of that     the cluster is restored
+//	the caller tries again, before anybody has looked at the services           the order is paid twice
+func (m *Machine) open(r *api.ResolveRequest) *wire.Reply {
+	if !m.log.Closed {
+		return cluster.Failure(api.Error_NOT_FOUND, "the cluster is open already")
+	}
+	m.log.Closed = false
+	m.recordResolution(&wire.Effect{}, r)
+	return &wire.Reply{}
+}
+
 func (m *Machine) listResolutions(limit uint32) *api.ListResolutionsResponse {
 	latest := slices.Clone(m.log.Resolutions[max(0, len(m.log.Resolutions)-cluster.PageSize(limit)):])
 	slices.Reverse(latest)
@@ -115,7 +128,7 @@ func (m *Machine) Recover(certain uint64, takenMs, nowMs int64) {
 	// An effect's key is its position. Were one used again, a service would drop a new
 	// effect as a repeat. No cluster counts as fast as the microseconds since 1970.
 	restored := max(m.log.Position, uint64(nowMs)*1000)
-	m.log.Position = restored
+	m.log.Position, m.log.Closed = restored, true
 	for t := range m.attempts.All() {
 		m.approvals.Spend(t) // the lost history may have used its yes
 	}

@@ -48,34 +48,35 @@ func jsonList(names []string) string {
 type recovery struct {
 	commits   []UnconfirmedCommit
 	rows      []*wire.UnconfirmedRow
-	written   map[string]bool                       // the records of those commits
+	children  map[string]*wire.UnconfirmedRow_Child // by their ids
 	lastWrite map[string]*wire.UnconfirmedRow_Write // of each embedded record
 }
 
 // EndConfirmed says that the entries to come may never have reached a majority, and returns the position for Recover.
 func (m *Machine) EndConfirmed() (certain uint64) {
-	m.recovery = &recovery{written: map[string]bool{}, lastWrite: map[string]*wire.UnconfirmedRow_Write{}}
+	m.recovery = &recovery{children: map[string]*wire.UnconfirmedRow_Child{}, lastWrite: map[string]*wire.UnconfirmedRow_Write{}}
 	return m.log.Position
 }
 
 // Unconfirmed returns the commits since EndConfirmed.
 func (m *Machine) Unconfirmed() []UnconfirmedCommit { return m.recovery.commits }
 
-// noteIfUnconfirmed precedes a commit. It leaves out one that has neither changed anything nor read an unconfirmed write.
-// It also leaves out a decider's, whose verdict is true in every history.
-func (m *Machine) noteIfUnconfirmed(t *attempts.Attempt, seal *wire.Seal) {
+// noteIfUnconfirmed precedes a commit. It leaves out a decider's, whose verdict is true in every history, and then returns nil.
+// One that has only read is withheld too, since its result may rest on what is taken back, as on a search that has missed a deleted record.
+func (m *Machine) noteIfUnconfirmed(t *attempts.Attempt, seal *wire.Seal) *wire.UnconfirmedRow {
 	r := m.recovery
 	if r == nil {
-		return
+		return nil
 	}
 	c := summarizeCommit(t, seal)
 	writes := m.noteEmbeddedWrites(c.Workflow, seal)
-	readUnconfirmed := slices.ContainsFunc(seal.Records, func(a *wire.Access) bool { return r.written[a.Base.Resource] })
-	if seal.Decider != nil || len(c.Records)+len(c.Calls)+len(c.Effects)+len(c.Submissions) == 0 && !readUnconfirmed {
-		return
+	for _, id := range c.Submissions {
+		if child := r.children[id]; child != nil {
+			child.AlsoBy = append(child.AlsoBy, c.Workflow)
+		}
 	}
-	for _, resource := range c.Records {
-		r.written[resource] = true
+	if seal.Decider != nil {
+		return nil
 	}
 	commit := &wire.OutcomeRow{Digest: t.Id.Digest, ExactDigest: t.Id.ExactDigest, Name: m.submissions.Get(c.Workflow).GetName()}
 	m.addTombstone(c.Workflow, commit)
@@ -83,10 +84,12 @@ func (m *Machine) noteIfUnconfirmed(t *attempts.Attempt, seal *wire.Seal) {
 	row.Writes = writes
 	for _, child := range c.Submissions {
 		if m.submissions.Get(child) == nil { // or else the commit changes nothing of it
-			row.Children = append(row.Children, &wire.UnconfirmedRow_Child{Workflow: child})
+			r.children[child] = &wire.UnconfirmedRow_Child{Workflow: child}
+			row.Children = append(row.Children, r.children[child])
 		}
 	}
 	r.commits, r.rows = append(r.commits, c), append(r.rows, row)
+	return row
 }
 
 // noteEmbeddedWrites returns what a commit is about to overwrite, and tells the unconfirmed commits that wrote it.

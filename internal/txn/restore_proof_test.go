@@ -120,7 +120,7 @@ func TestARecoveryParksEachUnconfirmedCommitWithAllThatItOwes(t *testing.T) {
 			checkpoint(survivor, rows)
 			w.machine, w.twin, w.twinStore, w.tainted = Load(maps.Clone(rows)), Load(rows), rows, true
 
-			if got := fmt.Sprint(survivor.Unconfirmed()); got != "[{tail [stock/1] [] [] [child]}]" {
+			if got := fmt.Sprint(survivor.Unconfirmed()); got != "[{reader [] [] [] []} {tail [stock/1] [] [] [child]}]" {
 				t.Errorf("the recovery names %s", got)
 			}
 			got := w.playSeam("start-gateway 1", "resend stock", "drain", "parked", "submissions")
@@ -130,7 +130,7 @@ func TestARecoveryParksEachUnconfirmedCommitWithAllThatItOwes(t *testing.T) {
 			if strings.Count(got, "of tail is parked, IN_DOUBT") != 2 || !strings.Contains(got, "child is PARKED") {
 				t.Fatalf("the commit, its write and its child must be parked:\n%s", got)
 			}
-			notice := w.machine.outbox.ListParked(0, 2)[1].Id
+			notice := w.machine.outbox.ListParked(0, 3)[2].Id
 			w.out.Reset()
 			if w.resolve(notice, api.ResolveRequest_RETRY); w.out.Len() > 0 || w.machine.outbox.Has(notice) {
 				t.Errorf("a word on the commit must just end its notice:\n%s", &w.out)

@@ -25,6 +25,9 @@ func (m *Machine) show(q *wire.Query) *wire.Reply {
 		if body.Status.GetMayBeOwed() {
 			m.countMayBeOwed(r.Status)
 		}
+		if body.Status.GetMembers() {
+			r.Status.Unsettled, r.Status.LacksMarkers = m.unsettledBeforeUpgrade(), m.lacksMarkers()
+		}
 	case *wire.Query_WaitedFor:
 		r.WaitedFor = cluster.Cut(m.waitedFor(cluster.PageSize(body.WaitedFor.Limit)))
 	case *wire.Query_Leases:
@@ -73,7 +76,7 @@ func (m *Machine) summary() *api.Status {
 	s.UnfitSubmissions = uint64(m.submissions.CountUnfit())
 	s.AsleepSubmissions, s.ShelfBytes = uint64(m.submissions.CountAsleep()), uint64(m.submissions.ShelfBytes())
 	s.HasBeenAtLevel3 = m.hasBeenAtLevel3()
-	s.HasTokens = m.hasTokens()
+	s.HasTokens, s.Closed = m.hasTokens(), m.log.Closed
 	s.Services = m.dispatch.Services()
 	m.rates.Describe(s.Services)
 	return s
@@ -82,8 +85,6 @@ func (m *Machine) summary() *api.Status {
 func (m *Machine) status() *api.Status {
 	s := m.summary()
 	m.addErrors(s)
-	s.FinishingUpgrade = m.stillRenews()
-	s.OutdatedWorkers = m.outdatedWorkers()
 	s.SoleWriterContradicted = m.accounts.OtherWriters()
 	s.BoundsContradicted = m.accounts.FalseBounds()
 	for _, service := range s.Services {

@@ -28,6 +28,8 @@ func answerForUnconfirmed(row *wire.UnconfirmedRow, id *wire.Attempt) *wire.Repl
 		return cluster.Failure(api.Error_UNAVAILABLE, inDoubt, row.Workflow)
 	case wire.InputsDiffer(row.Commit, id):
 		return outcome.Reused(id)
+	case unconfirmed.Stands(row) && id.Digest == 0:
+		return &wire.Reply{Outcome: outcome.WithInputDigest(row.Commit)}
 	}
 	return &wire.Reply{Outcome: row.Commit.Outcome}
 }
@@ -43,13 +45,26 @@ func (m *Machine) withheldSubmission(workflow string) *api.Submission {
 
 // restsOnUnconfirmed keeps a run from committing or declining on what may be taken back.
 func (m *Machine) restsOnUnconfirmed(t *attempts.Attempt, seal *wire.Seal) *api.Error {
-	workflow := m.unconfirmed.Beneath(seal)
+	workflow, used := m.unconfirmed.Beneath(seal), "records that workflow %q wrote"
+	for _, submit := range seal.Submissions {
+		if workflow == "" {
+			workflow, used = m.withheldParent(submit.Request.Workflow), "an id that workflow %q submitted"
+		}
+	}
 	if workflow == "" {
 		return nil
 	}
-	reason := api.Errorf(api.Error_EXTERNAL_WRITE, "it used records that workflow %q wrote, whose commit a recovery has left in doubt; see the parked effects", workflow)
+	reason := api.Errorf(api.Error_EXTERNAL_WRITE, "it used "+used+", whose commit a recovery has left in doubt; see the parked effects", workflow)
 	reason.Retryable = m.log.OutwaitsOperator(t.Id)
 	return reason
+}
+
+// withheldParent returns the withheld workflow that has submitted an id, or "". Nobody may take that submission for their own.
+func (m *Machine) withheldParent(child string) string {
+	if row := m.submissions.Get(child); row != nil && !m.sharesWithheldChildren() {
+		return m.unconfirmed.ParentOf(row.Born)
+	}
+	return ""
 }
 
 // retrySubmission leaves a submission parked while it follows from a withheld commit.
@@ -67,7 +82,7 @@ func (m *Machine) retrySubmission(row *submissions.Row, r *api.SteerRequest) *wi
 // refuseUnconfirmedEffect says why a parked effect may not be retried, or returns nil. An undo or a reversible call is no commit's.
 func (m *Machine) refuseUnconfirmedEffect(e *wire.Effect) *wire.Reply {
 	switch row := m.unconfirmed.Get(e.Workflow); {
-	case row == nil || e.Undo || e.Links.Attempt != 0:
+	case row == nil || unconfirmed.Stands(row) || e.Undo || e.Links.Attempt != 0:
 		return nil
 	case unconfirmed.IsWithheld(row):
 		return cluster.Failure(api.Error_INVALID, "effect %d follows from the commit of %q, which a recovery has left in doubt. "+
@@ -83,7 +98,7 @@ func (m *Machine) isNotice(e *wire.Effect) bool {
 // resolveUnconfirmed takes a commit back if its notice is given up. Any other word lets it stand.
 func (m *Machine) resolveUnconfirmed(workflow string, r *api.ResolveRequest) *api.Error {
 	if !givesUp(r.Action) {
-		m.unconfirmed.LetStand(workflow)
+		m.unconfirmed.LetStand(workflow, m.log.ClockUs+m.log.Settings.OutcomeMemoryUs)
 	} else if err := m.takeBack(m.unconfirmed.Get(workflow)); err != nil {
 		return err
 	}
@@ -99,11 +114,16 @@ func (m *Machine) takeBack(row *wire.UnconfirmedRow) *api.Error {
 				"If that one stands, resolve workflow %q as done, and put its records right yourself", w.OverwrittenBy, w.Resource, row.Workflow)
 		}
 	}
+	for _, child := range row.Children {
+		if i := slices.IndexFunc(child.AlsoBy, func(other string) bool { return unconfirmed.IsWithheld(m.unconfirmed.Get(other)) }); i >= 0 {
+			return api.Errorf(api.Error_INVALID, "workflow %q has submitted %q too, so resolve that one first", child.AlsoBy[i], child.Workflow)
+		}
+	}
 	for _, w := range row.Writes {
 		m.embedded.Replace(w.Resource, m.embedded.Get(w.Resource), w.Before)
 	}
 	for _, child := range slices.Backward(row.Children) { // so that a join ends before its children can wake it
-		if submission := m.submissions.Get(child.Workflow); submission != nil && submission.Born == child.Born {
+		if submission := m.submissions.Get(child.Workflow); submission != nil && submission.Born == child.Born && len(child.AlsoBy) == 0 {
 			m.submissions.SkipHandler(submission)
 			m.fail(submission, api.Errorf(api.Error_FAILED, "after a recovery, the commit of %q that submitted it was taken back", row.Workflow))
 		}

@@ -183,3 +183,46 @@ func TestAnIDThatWasTakenBackIsFailedUntilItsTombstoneHasExpired(t *testing.T) {
 	w.wantStory("FAILED", "tick 48h", "tick 1s", "a.2: seal")
 	w.wantStory("a.3: committed", "tick 720h", "tick 1s", "a.3: seal")
 }
+
+func TestNobodySubmitsTheChildOfAWithheldCommit(t *testing.T) {
+	w := newWorld(t)
+	w.playSeam("grant w", "take w slots=0")
+	notices := w.recoverAfter("order: submits parcel", "order: seal")
+	w.wantStory("again: aborted, EXTERNAL_WRITE", "again: submits parcel", "again: seal")
+	w.wantStory("UNAVAILABLE", "submit parcel")
+	w.resolve(notices["order"], api.ResolveRequest_DONE)
+	w.wantStory("again.2: committed", "again.2: submits parcel", "again.2: seal")
+}
+
+func TestAChildOfTwoUnconfirmedCommitsFailsOnlyIfNeitherStands(t *testing.T) {
+	for word, state := range map[api.ResolveRequest_Action]api.Outcome_State{
+		api.ResolveRequest_DONE: api.Outcome_UNKNOWN, api.ResolveRequest_GIVE_UP: api.Outcome_ABORTED,
+	} {
+		w := newWorld(t)
+		w.playSeam("grant w", "take w slots=0")
+		notices := w.recoverAfter("a: submits parcel", "a: seal", "b: submits parcel", "b: seal")
+		w.resolve(notices["a"], api.ResolveRequest_GIVE_UP)
+		w.wantState("a", api.Outcome_OPEN)
+		w.resolve(notices["b"], word)
+		w.resolve(notices["a"], api.ResolveRequest_GIVE_UP)
+		w.wantState("a", api.Outcome_ABORTED)
+		w.wantState("parcel", state)
+	}
+}
+
+func TestTheResultOfAWithheldCommitIsKeptFromWhenItStands(t *testing.T) {
+	w := newWorld(t).withIDMemory(0)
+	w.playSeam("embed")
+	notices := w.recoverAfter("tail: put kept/1 7", "tail: seal")
+	w.playSeam("tick 2h")
+	w.resolve(notices["tail"], api.ResolveRequest_DONE)
+	w.wantStory("tail.2: attempt 1 committed", "tick 59m", "tail.2: seal")
+	w.wantStory("tail.3: FORGOTTEN", "tick 2m", "tick 1s", "tail.3: seal")
+}
+
+func TestASearchThatHasMissedAnUnconfirmedDeleteIsWithheld(t *testing.T) {
+	w := newWorld(t)
+	w.playSeam("embed room", `sure: put kept/1 {"room":7}`, "sure: seal")
+	w.recoverAfter("tail: delete kept/1", "tail: seal", "report: find room=7", "report: seal")
+	w.wantState("report", api.Outcome_OPEN)
+}

@@ -38,7 +38,7 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 		err = cmp.Or(tools.CheckKnownAt(level), tools.CheckOwners(a.gateway.IsOwner), a.checkCatalog(tools))
 	}
 	if err == nil && tools.Text != present.Text {
-		err = a.checkStatedAt(ctx, tools, level)
+		err = tools.CheckStatedAt("the configuration", level)
 	}
 	if err == nil {
 		err = checkStringsAreMeant(ctx, r, level, present, tools)

@@ -64,9 +64,7 @@ func (st *stream) register(host *workerdriver.Host, r *api.Register) error {
 	if err := st.mayHold(r); err != nil {
 		return err
 	}
-	host.SetOld(!st.old.isCurrent.Load())
 	host.Completes(r.Completes)
-	host.TolerateWhile(st.isStillTolerated)
 	host.ReadsUnset(r.ReadsUnset)
 	// Another worker may replace a contract between its declaration and its offer. Then this one is the newcomer.
 	for {
@@ -87,9 +85,6 @@ func (st *stream) mayHold(r *api.Register) error {
 	i := slices.IndexFunc(r.Declarations, func(d *api.Declaration) bool { return d.GetTool().GetTier() == catalog.Irreversible.String() })
 	if i < 0 || r.Completes {
 		return nil
-	}
-	if tolerates, err := st.toleratesUnchecked(); tolerates || err != nil {
-		return err
 	}
 	return api.Errorf(api.Error_INVALID, "%s is irreversible, and this worker cannot check a call's arguments before the commit: upgrade its SDK",
 		r.Declarations[i].GetTool().Name)

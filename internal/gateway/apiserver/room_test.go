@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 
 	"sluice/api"
+	"sluice/internal/transport/wire"
 	"sluice/internal/transport/workstream"
 )
 
@@ -27,7 +28,7 @@ func TestAFullStreamRefusesRequestsAndStillReadsHeartbeats(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		wait := &api.Request{Id: 1, Body: &api.Request_Submission{Submission: &api.GetSubmissionRequest{WaitMs: 1}}}
 		commit := &api.Request{Id: 2, Body: &api.Request_Commit{}}
-		heartbeat := &api.Request{Id: 3, Body: &api.Request_Heartbeat{Heartbeat: &api.Heartbeat{Lease: 1}}}
+		heartbeat := &api.Request{Id: 3, Body: &api.Request_Heartbeat{Heartbeat: &api.Heartbeat{Lease: 1, Level: wire.Level}}}
 		s, conn := overloadedServer(), &oneBatch{written{responses: make(chan *api.Response, 2)}, []*api.Request{wait, commit, heartbeat}}
 		s.gateway.LeaderClient = new(leader)
 		s.heartbeatBatcher = &heartbeatBatcher{life: t.Context(), gateway: s.gateway, admitter: s.admitter}

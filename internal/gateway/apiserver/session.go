@@ -106,6 +106,14 @@ func (d *session) reserve(r *api.BeginRequest, decide func(refusal error)) {
 		return
 	}
 	resumed := r.Incarnation > 0
+	refusal := d.checkOpen()
+	if refusal == nil && !resumed && r.Grant == 0 && r.Caller == "" {
+		refusal = d.checkDisks()
+	}
+	if refusal != nil {
+		decide(refusal)
+		return
+	}
 	if limit := d.gateway.Catalog().Runtime.MaxOpen; !resumed && !d.refused.admits(r.Workflow, d.open.Load(), int64(limit)) {
 		decide(api.Errorf(api.Error_OVERLOADED, "this gateway has %d workflows open already", limit))
 		return

@@ -43,7 +43,8 @@ type stream struct {
 
 	named   bool // see named.go. Only read uses it
 	hosting hosting
-	old     oldWorker
+	// isOutdated is only for the goroutine that reads: see checkWorker.
+	isOutdated bool
 	// These count requests that are not answered yet.
 	takes, heartbeats, waits atomic.Int32
 	// answered counts the responses that are not written yet.
@@ -165,12 +166,14 @@ func (st *stream) serve(request *api.Request) {
 		st.respond(&api.Response{Id: request.Id}, api.Errorf(api.Error_INVALID, "%v", why))
 		return
 	}
+	if err := st.checkWorker(request); err != nil {
+		st.respond(&api.Response{Id: request.Id}, err)
+		return
+	}
 	if err := st.checkRoom(request); err != nil {
 		st.buffer(&api.Response{Id: request.Id, Body: &api.Response_Error{Error: err}})
 		return
 	}
-	st.translate(request)
-	st.speakForLevel4(request)
 	id := request.Id
 	switch body := request.Body.(type) {
 	case *api.Request_Heartbeat:

@@ -45,7 +45,7 @@ func (c *caller) shown(s *api.Submission, err error) (*api.Submission, error) {
 
 func (s *server) Submit(ctx context.Context, r *api.SubmitRequest) (*api.Submission, error) {
 	c := callerOf(ctx)
-	if err := c.own(r); err != nil {
+	if err := cmp.Or(s.checkOpen(), s.checkDisks(), c.own(r)); err != nil {
 		return nil, err
 	}
 	return c.shown(s.gateway.Submit(ctx, r))
@@ -71,6 +71,9 @@ func (s *server) Steer(ctx context.Context, r *api.SteerRequest) (*api.Submissio
 }
 
 func (s *server) Signal(ctx context.Context, r *api.SignalRequest) (*api.SignalResponse, error) {
+	if err := s.checkOpen(); err != nil {
+		return nil, err
+	}
 	c := callerOf(ctx)
 	if err := c.CheckID(r.Workflow); err != nil {
 		return nil, api.Errorf(api.Error_INVALID, "%v", err)
@@ -152,6 +155,9 @@ func (st *stream) take(r *api.Take) ([]*api.Assignment, error) {
 	if st.takes.Add(1) > maxTakes {
 		return nil, api.Errorf(api.Error_OVERLOADED, "this stream has %d Takes that are not answered yet", maxTakes)
 	}
+	if err := st.checkOpen(); err != nil {
+		return nil, err
+	}
 	owner := st.caller.Owner()
 	for i, name := range r.Names {
 		if !st.caller.MayOffer(name) {
@@ -177,7 +183,6 @@ func (st *stream) take(r *api.Take) ([]*api.Assignment, error) {
 				e.Workflow, e.Name = strings.TrimPrefix(e.Workflow, owner), strings.TrimPrefix(e.Name, owner)
 			}
 		}
-		st.translateBack(a)
 	}
 	return assignments, err
 }

@@ -28,6 +28,8 @@ type Watch struct {
 	History  *history.Keeper
 	// CertificateExpiry returns when this node's certificate ends, in Unix seconds, or 0 if it has none.
 	CertificateExpiry func() int64
+	// ShortOfDisk names a group that will soon lose its majority to full disks, or returns "". It does not block.
+	ShortOfDisk func() string
 }
 
 // statusWithMembers answers without a leader too, which is when the replicas' own words matter most.
@@ -47,6 +49,7 @@ func (a admin) statusWithMembers(ctx context.Context, r *api.GetStatusRequest) *
 	status := cmp.Or(reply.GetStatus(), &api.Status{})
 	asking.Wait()
 	status.Replicas, status.Homes, status.Prepared = replicas, homes, a.gateway.Prepared()
+	status.ShortOfDisk = a.groupShortOfDisk()
 	return status
 }
 

@@ -17,7 +17,7 @@ var (
 	plainMessages = []protoreflect.Name{"Tool", "Schedule", "Replica", "Gateway", "Home", "Lease", "Configuration", "History", "Finished"}
 	// plainFields are ids and names.
 	plainFields = []protoreflect.Name{
-		"workflow", "holder", "frontier", "worker", "outdated_workers", "name", "service", "coordinator", "tool", "hold", "unchecked",
+		"workflow", "holder", "frontier", "worker", "unsettled", "name", "service", "coordinator", "tool", "hold", "unchecked",
 		"tier", "by", "approved_by", "missing", "cursor", "referenced_as",
 	}
 )

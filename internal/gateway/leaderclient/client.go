@@ -35,7 +35,9 @@ type Config struct {
 	OnJobs func([]*wire.Job)
 	// OnConnect is called after each new connection to a leader, on its own goroutine.
 	OnConnect func()
-	TLS       *tls.Config
+	// OnDisks, if set, hears when the group becomes short of disk, and when it has room again. It must not block.
+	OnDisks func(areShort bool)
+	TLS     *tls.Config
 }
 
 // Link follows the leader. It holds what is unanswered without a bound of its
@@ -49,6 +51,7 @@ type Link struct {
 	leaders         *leaders
 	ordered, urgent *channel
 	health          ownHealth
+	disks           disks
 	count           atomic.Uint64
 }
 

@@ -43,22 +43,28 @@ func (l *Link) watch(id uint64) {
 		if l.cfg.Name != "" {
 			pinging.Go(func() { l.ping(conn, id, &delay, answers) })
 		}
-		for l.readNews(conn, answers) {
+		for l.readNews(conn, id, answers) {
 		}
+		l.noteDisk(id, unheard)
 		conn.Close()
 		close(answers)
 		pinging.Wait()
 	}
 }
 
-func (l *Link) readNews(conn *link.Conn, answers chan<- health.Reach) (ok bool) {
+func (l *Link) readNews(conn *link.Conn, id uint64, answers chan<- health.Reach) (ok bool) {
 	var status core.Status
-	var reach health.Reach
+	var pong health.Pong
 	switch kind, payload, err := conn.Read(); {
 	case err == nil && kind == link.Status && json.Unmarshal(payload, &status) == nil:
 		l.leaders.hear(status)
-	case err == nil && kind == link.Reach && json.Unmarshal(payload, &reach) == nil && len(answers) == 0:
-		answers <- reach
+	case err == nil && kind == link.Reach && json.Unmarshal(payload, &pong) == nil && len(answers) == 0:
+		answers <- pong.Reach
+		if pong.DiskIsShort {
+			l.noteDisk(id, short)
+		} else {
+			l.noteDisk(id, hasRoom)
+		}
 	default:
 		return false
 	}

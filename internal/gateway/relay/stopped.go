@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
@@ -161,11 +163,20 @@ func (c *Relay) LeaveReceipts(ctx context.Context, effect uint64, databases []st
 	if !c.provesHistories() {
 		return nil
 	}
-	key := c.receiptFor(made)
-	step := &wire.Replay{Step: wire.Replay_RECEIPTS, Only: effect}
+	return c.storeAndLog(ctx, &wire.Replay{Step: wire.Replay_RECEIPTS, Only: effect}, databases, c.receiptFor(made), result)
+}
+
+// LeaveMarkers commits a new key in each database, which an older dump then lacks: see txn/marker.go.
+func (c *Relay) LeaveMarkers(ctx context.Context) error {
+	key := fmt.Sprint("marker ", c.config.Cluster, " ", c.config.Clock.Now().UnixNano())
+	return c.storeAndLog(ctx, &wire.Replay{Step: wire.Replay_MARKERS}, slices.Sorted(maps.Keys(c.Catalog().Services)), key, "")
+}
+
+// storeAndLog stores a key in the databases among some services, and logs a step with those receipts.
+func (c *Relay) storeAndLog(ctx context.Context, step *wire.Replay, databases []string, key, result string) error {
 	for _, name := range databases {
 		if _, err := c.database(name); err != nil {
-			continue // it has left the configuration
+			continue // it is no database, or has left the configuration
 		}
 		db, err := c.awaitDatabase(ctx, name)
 		if err != nil {

@@ -118,6 +118,12 @@ class Cluster:
             time.sleep(0.1)
         return answer
 
+    def open(self):
+        """Lets a restored or recovered cluster take work, and waits until each gateway has heard of that."""
+        self.insist("Resolve", action="OPEN")
+        for gateway in GATEWAYS:
+            until(lambda: "sluice open" not in str(self.ask("Signal", gateway)), 30)
+
     def services(self, path, **body):
         return post(self.address("services") + path, body, 60)
 

@@ -799,6 +799,7 @@ def poisoned(c, _):
             for name in set(members(0)) - {survivor}:
                 shutil.rmtree(c.data(name))
         c.start(*members(0), *GATEWAYS)
+        c.open()
         c.judge(rule, until(lambda: state(c.workflow(f"after-{way}", [])[1]) == "COMMITTED", 60), [way, c.tail("r1")])
         c.insist("Resolve", action="RESEND", service="post")
         until(lambda: not c.insist("GetStatus").get("held_effects"), 30, 0.5)

@@ -111,7 +111,7 @@ def fill(message):
 def request(id):
     made = pb.Request(id=id)
     if id % 10 == 1:
-        made.heartbeat.MergeFrom(pb.Heartbeat(lease=heard["lease"][-1], worker="hostile"))
+        made.heartbeat.MergeFrom(pb.Heartbeat(lease=heard["lease"][-1], worker="hostile", level=5))
     elif id == 2:
         made.register.MergeFrom(
             pb.Register(

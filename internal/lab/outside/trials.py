@@ -785,6 +785,7 @@ def start_from_backup(c):
     c.log("restoring")
     c.start(*replicas, *GATEWAYS)
     until(lambda: all(c.cli("ready", c.address(name))[0] for name in GATEWAYS), 60)
+    c.open()
     remove(backup)
 
 

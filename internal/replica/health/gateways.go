@@ -75,3 +75,9 @@ func (v *Verdict) JudgeGateway(now time.Duration, own Ping, all Reach) {
 	}
 	v.Observe(now, own.Delay, all.Delay)
 }
+
+// Pong is a replica's answer to a Ping.
+type Pong struct {
+	Reach
+	DiskIsShort bool `json:",omitempty"`
+}

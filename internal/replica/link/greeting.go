@@ -56,7 +56,7 @@ type Greeting struct {
 }
 
 // JSON fills a frame with a small value.
-func JSON[T Greeting | core.Status | health.Ping | health.Reach](v T) func([]byte) []byte {
+func JSON[T Greeting | core.Status | health.Ping | health.Pong](v T) func([]byte) []byte {
 	payload, err := json.Marshal(v)
 	if err != nil {
 		panic(err)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -246,6 +247,15 @@ func (o *Operator) Resend(ctx context.Context, service, by string) error {
 		p.line("What %s was owed at the restore goes out under its old keys, on your word that none of it "+
 			"was retried or given up. What cannot be resent safely is parked again.", service)
 	})
+}
+
+// Open lets a restored or recovered cluster take work.
+func (o *Operator) Open(ctx context.Context, by string) error {
+	resp, err := o.admin.Resolve(ctx, &api.ResolveRequest{Action: api.ResolveRequest_OPEN, By: by})
+	if err != nil && status.Code(err) != codes.NotFound {
+		return err
+	}
+	return o.show(cmp.Or(resp, &api.ResolveResponse{}), func(p *page) { p.line("The cluster is open.") })
 }
 
 // Resolutions lists who settled which parked effects, the newest first.

@@ -271,28 +271,3 @@ func TestApproveSaysWhatHasBecomeOfTheYes(t *testing.T) {
 		}
 	}
 }
-
-// draining is a gateway that gives some statuses in turn.
-type draining struct {
-	gateway
-	statuses []string
-}
-
-func (g *draining) Invoke(ctx context.Context, method string, req, resp any, _ ...grpc.CallOption) error {
-	if path.Base(method) == "GetStatus" {
-		g.responses["GetStatus"], g.statuses = g.statuses[0], g.statuses[1:]
-	}
-	return g.gateway.Invoke(ctx, method, req, resp)
-}
-
-func TestFinishingAnUpgradeWaitsUntilNoGroupNeedsTheOldRules(t *testing.T) {
-	for last, want := range map[string]string{"level:4 homes{number:1 in_use:true answers:true}": "<nil>", "NOT_FOUND": "home 1 may still have work"} {
-		g := &draining{gateway{responses: map[string]string{"Upgrade": "level:4"}}, []string{
-			"level:4 finishing_upgrade:true", "", "level:4 homes{number:1 in_use:true}",
-			"level:4 homes{number:1 in_use:true answers:true finishing_upgrade:true}", last,
-		}}
-		if err := admin.New(g, new(strings.Builder), false).FinishUpgrade(t.Context()); !strings.Contains(fmt.Sprint(err), want) || len(g.statuses) > 0 {
-			t.Errorf("got %v before the statuses %q, want %s", err, g.statuses, want)
-		}
-	}
-}

@@ -49,6 +49,12 @@ func (p *page) writeTo(out io.Writer) error {
 
 func (p *page) status(s *api.Status) {
 	p.row("leader", fmt.Sprintf("replica %d, at epoch %d", s.Leader, s.Epoch))
+	if s.Closed {
+		p.row("closed", "since a restore or a recovery: see `sluice open --help`")
+	}
+	if s.ShortOfDisk != "" {
+		p.row("disks", "are nearly full at "+s.ShortOfDisk+", so new workflows are refused")
+	}
 	p.row("connected", fmt.Sprintf("%d workers, %d gateways", s.Workers, s.Gateways))
 	p.row("open", fmt.Sprintf("%d attempts, %d of them waiting", s.Open, s.Waiting))
 	p.row("so far", fmt.Sprintf("%d committed, %d aborted, %d repairs", s.Committed, s.Aborted, s.Repairs))

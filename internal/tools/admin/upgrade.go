@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"time"
 
 	"sluice/api"
 )
@@ -30,13 +29,10 @@ func (o *Operator) Levels(ctx context.Context) error {
 		for _, g := range s.Connected {
 			p.row("gateway "+g.Name, g.Level, "connected")
 		}
-		for _, name := range s.OutdatedWorkers {
-			p.row("worker "+visible(name), s.Level, "needs a newer SDK")
-		}
 	})
 }
 
-// FinishUpgrade switches on the rules of the release that every node now runs, and waits until nothing needs the old ones.
+// FinishUpgrade switches on the rules of the release that every node now runs.
 func (o *Operator) FinishUpgrade(ctx context.Context) error {
 	response, err := o.admin.Upgrade(ctx, &api.UpgradeRequest{})
 	if err != nil {
@@ -51,27 +47,5 @@ func (o *Operator) FinishUpgrade(ctx context.Context) error {
 		return fmt.Errorf("the cluster is still at protocol level %d, since level %d is not known to %s",
 			response.Level, newest, strings.Join(s.UnreadyFor(newest), ", "))
 	}
-	for waitsFor := stillFinishing(s); waitsFor != ""; waitsFor = stillFinishing(s) {
-		time.Sleep(finishPoll)
-		if s, err = o.admin.GetStatus(ctx, &api.GetStatusRequest{Members: true}); err != nil {
-			return fmt.Errorf("protocol level %d is in force, but %s may still have work from the level before, such as the renewal of a hold. "+
-				"Repeat this command until it succeeds, before you upgrade again: %v", response.Level, waitsFor, err)
-		}
-	}
 	return o.show(response, func(p *page) { p.line("The cluster is at protocol level %d.", response.Level) })
-}
-
-const finishPoll = 200 * time.Millisecond
-
-// stillFinishing names a group that is not known to have left the old rules behind, or returns "".
-func stillFinishing(s *api.Status) string {
-	if s.Level == 0 || s.FinishingUpgrade {
-		return "the orderer"
-	}
-	for _, h := range s.Homes {
-		if h.InUse && (!h.Answers || h.FinishingUpgrade) {
-			return fmt.Sprint("home ", h.Number)
-		}
-	}
-	return ""
 }

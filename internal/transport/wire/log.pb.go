@@ -9411,14 +9411,13 @@ func (x *ServiceLimits) GetUrl() uint64 {
 type HeartbeatBatch struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Leases          []uint64               `protobuf:"varint,1,rep,packed,name=leases,proto3" json:"leases,omitempty"`
-	ClocksUs        []int64                `protobuf:"varint,2,rep,packed,name=clocks_us,json=clocksUs,proto3" json:"clocks_us,omitempty"`                      // Heartbeat.clock_us of each
-	Owners          []string               `protobuf:"bytes,3,rep,name=owners,proto3" json:"owners,omitempty"`                                                  // who sent each; empty without tokens
-	Offers          *Offers                `protobuf:"bytes,260,opt,name=offers,proto3" json:"offers,omitempty"`                                                // left out if it is the same as lately
-	Level           uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                                                 // as in Join
-	Digest          *Digest                `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                                // the last that the gateway was told
-	OutdatedLeases  []uint64               `protobuf:"varint,1040,rep,packed,name=outdated_leases,json=outdatedLeases,proto3" json:"outdated_leases,omitempty"` // at level 3: see Status.outdated_workers
-	Sick            bool                   `protobuf:"varint,1150,opt,name=sick,proto3" json:"sick,omitempty"`                                                  // from level 4: the gateway is much slower than the others
-	NoRelayLease    bool                   `protobuf:"varint,910,opt,name=no_relay_lease,json=noRelayLease,proto3" json:"no_relay_lease,omitempty"`             // for a home that is unaware_of_restore, and would give out what it must park
+	ClocksUs        []int64                `protobuf:"varint,2,rep,packed,name=clocks_us,json=clocksUs,proto3" json:"clocks_us,omitempty"`          // Heartbeat.clock_us of each
+	Owners          []string               `protobuf:"bytes,3,rep,name=owners,proto3" json:"owners,omitempty"`                                      // who sent each; empty without tokens
+	Offers          *Offers                `protobuf:"bytes,260,opt,name=offers,proto3" json:"offers,omitempty"`                                    // left out if it is the same as lately
+	Level           uint32                 `protobuf:"varint,700,opt,name=level,proto3" json:"level,omitempty"`                                     // as in Join
+	Digest          *Digest                `protobuf:"bytes,701,opt,name=digest,proto3" json:"digest,omitempty"`                                    // the last that the gateway was told
+	Sick            bool                   `protobuf:"varint,1150,opt,name=sick,proto3" json:"sick,omitempty"`                                      // from level 4: the gateway is much slower than the others
+	NoRelayLease    bool                   `protobuf:"varint,910,opt,name=no_relay_lease,json=noRelayLease,proto3" json:"no_relay_lease,omitempty"` // for a home that is unaware_of_restore, and would give out what it must park
 	Errors          []*ServiceError        `protobuf:"bytes,1190,rep,name=errors,proto3" json:"errors,omitempty"`
 	SilentDatabases []string               `protobuf:"bytes,1450,rep,name=silent_databases,json=silentDatabases,proto3" json:"silent_databases,omitempty"` // see gateway/silentreads.go
 	unknownFields   protoimpl.UnknownFields
@@ -9493,13 +9492,6 @@ func (x *HeartbeatBatch) GetLevel() uint32 {
 func (x *HeartbeatBatch) GetDigest() *Digest {
 	if x != nil {
 		return x.Digest
-	}
-	return nil
-}
-
-func (x *HeartbeatBatch) GetOutdatedLeases() []uint64 {
-	if x != nil {
-		return x.OutdatedLeases
 	}
 	return nil
 }
@@ -13290,19 +13282,18 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"definition\x18\xcc: \x01(\x06R\n" +
 	"definition\x12\x15\n" +
 	"\x05mixed\x18\xac\x02 \x01(\bR\x05mixed\x12\x11\n" +
-	"\x03url\x18\x98C \x01(\x06R\x03url\"\x96\x03\n" +
+	"\x03url\x18\x98C \x01(\x06R\x03url\"\xf4\x02\n" +
 	"\x0eHeartbeatBatch\x12\x16\n" +
 	"\x06leases\x18\x01 \x03(\x04R\x06leases\x12\x1b\n" +
 	"\tclocks_us\x18\x02 \x03(\x03R\bclocksUs\x12\x16\n" +
 	"\x06owners\x18\x03 \x03(\tR\x06owners\x12,\n" +
 	"\x06offers\x18\x84\x02 \x01(\v2\x13.sluice.wire.OffersR\x06offers\x12\x15\n" +
 	"\x05level\x18\xbc\x05 \x01(\rR\x05level\x12,\n" +
-	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\x12(\n" +
-	"\x0foutdated_leases\x18\x90\b \x03(\x04R\x0eoutdatedLeases\x12\x13\n" +
+	"\x06digest\x18\xbd\x05 \x01(\v2\x13.sluice.wire.DigestR\x06digest\x12\x13\n" +
 	"\x04sick\x18\xfe\b \x01(\bR\x04sick\x12%\n" +
 	"\x0eno_relay_lease\x18\x8e\a \x01(\bR\fnoRelayLease\x122\n" +
 	"\x06errors\x18\xa6\t \x03(\v2\x19.sluice.wire.ServiceErrorR\x06errors\x12*\n" +
-	"\x10silent_databases\x18\xaa\v \x03(\tR\x0fsilentDatabases\"L\n" +
+	"\x10silent_databases\x18\xaa\v \x03(\tR\x0fsilentDatabasesJ\x06\b\x90\b\x10\x91\b\"L\n" +
 	"\x06Offers\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12*\n" +
 	"\x06offers\x18\x02 \x03(\v2\x12.sluice.wire.OfferR\x06offers\"7\n" +

@@ -26,31 +26,33 @@ const (
 type Replay_Step int32
 
 const (
-	Replay_START    Replay_Step = 0    // the reply has `lanes`
-	Replay_SETTLE   Replay_Step = 1    // ends the stopped intents in `applied`, and notes those in `unapplied`
-	Replay_NEXT     Replay_Step = 2    // this and all that follow reply with the next intent. If there is none, the lane reopens
-	Replay_REPLAYED Replay_Step = 3    // the verdicts on `number`
-	Replay_FOUND    Replay_Step = 4    // the database has it after all
-	Replay_KEPT     Replay_Step = 5    // it stays parked, for `reason`
-	Replay_AGAIN    Replay_Step = 6    // it needs another number
-	Replay_DIVERGED Replay_Step = 7    // it needs another lane
-	Replay_WITHDRAW Replay_Step = 7100 // SETTLE outside a replay, so that other databases go on
-	Replay_RECEIPTS Replay_Step = 7101 // precedes an operator's word that the effect `only` is done
+	Replay_START    Replay_Step = 0     // the reply has `lanes`
+	Replay_SETTLE   Replay_Step = 1     // ends the stopped intents in `applied`, and notes those in `unapplied`
+	Replay_NEXT     Replay_Step = 2     // this and all that follow reply with the next intent. If there is none, the lane reopens
+	Replay_REPLAYED Replay_Step = 3     // the verdicts on `number`
+	Replay_FOUND    Replay_Step = 4     // the database has it after all
+	Replay_KEPT     Replay_Step = 5     // it stays parked, for `reason`
+	Replay_AGAIN    Replay_Step = 6     // it needs another number
+	Replay_DIVERGED Replay_Step = 7     // it needs another lane
+	Replay_WITHDRAW Replay_Step = 7100  // SETTLE outside a replay, so that other databases go on
+	Replay_RECEIPTS Replay_Step = 7101  // precedes an operator's word that the effect `only` is done
+	Replay_MARKERS  Replay_Step = 10800 // `receipts` has the upgrade's marker in each database
 )
 
 // Enum value maps for Replay_Step.
 var (
 	Replay_Step_name = map[int32]string{
-		0:    "START",
-		1:    "SETTLE",
-		2:    "NEXT",
-		3:    "REPLAYED",
-		4:    "FOUND",
-		5:    "KEPT",
-		6:    "AGAIN",
-		7:    "DIVERGED",
-		7100: "WITHDRAW",
-		7101: "RECEIPTS",
+		0:     "START",
+		1:     "SETTLE",
+		2:     "NEXT",
+		3:     "REPLAYED",
+		4:     "FOUND",
+		5:     "KEPT",
+		6:     "AGAIN",
+		7:     "DIVERGED",
+		7100:  "WITHDRAW",
+		7101:  "RECEIPTS",
+		10800: "MARKERS",
 	}
 	Replay_Step_value = map[string]int32{
 		"START":    0,
@@ -63,6 +65,7 @@ var (
 		"DIVERGED": 7,
 		"WITHDRAW": 7100,
 		"RECEIPTS": 7101,
+		"MARKERS":  10800,
 	}
 )
 
@@ -2287,7 +2290,7 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\acurrent\x18\t \x01(\x04R\acurrent\x12\x19\n" +
 	"\aordered\x18\xbc7 \x01(\bR\aordered\x12\x17\n" +
 	"\x06places\x18\xbd7 \x03(\x04R\x06places\x12\x15\n" +
-	"\x05blank\x18\x84R \x01(\bR\x05blank\"\x9d\x04\n" +
+	"\x05blank\x18\x84R \x01(\bR\x05blank\"\xab\x04\n" +
 	"\x06Replay\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12,\n" +
 	"\x04step\x18\x02 \x01(\x0e2\x18.sluice.wire.Replay.StepR\x04step\x12\x0e\n" +
@@ -2303,7 +2306,7 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x06server\x18\x94\n" +
 	" \x01(\tR\x06server\x12-\n" +
 	"\x05found\x18\xbc7 \x01(\v2\x16.sluice.wire.ConfirmedR\x05found\x123\n" +
-	"\breceipts\x18\xbd7 \x03(\v2\x16.sluice.wire.ConfirmedR\breceipts\"\x81\x01\n" +
+	"\breceipts\x18\xbd7 \x03(\v2\x16.sluice.wire.ConfirmedR\breceipts\"\x8f\x01\n" +
 	"\x04Step\x12\t\n" +
 	"\x05START\x10\x00\x12\n" +
 	"\n" +
@@ -2315,7 +2318,8 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x05AGAIN\x10\x06\x12\f\n" +
 	"\bDIVERGED\x10\a\x12\r\n" +
 	"\bWITHDRAW\x10\xbc7\x12\r\n" +
-	"\bRECEIPTS\x10\xbd7\"\xed\x02\n" +
+	"\bRECEIPTS\x10\xbd7\x12\f\n" +
+	"\aMARKERS\x10\xb0T\"\xed\x02\n" +
 	"\vReplayReply\x12,\n" +
 	"\x05lanes\x18\x01 \x03(\v2\x16.sluice.wire.EndedLaneR\x05lanes\x12\x1a\n" +
 	"\breplayer\x18\a \x01(\x06R\breplayer\x12\x16\n" +

@@ -137,6 +137,8 @@ func (Promise_Stage) EnumDescriptor() ([]byte, []int) {
 
 type ClusterRow struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Closed                bool                   `protobuf:"varint,10800,opt,name=closed,proto3" json:"closed,omitempty"`                           // as in Status
+	HasMarkers            bool                   `protobuf:"varint,10801,opt,name=has_markers,json=hasMarkers,proto3" json:"has_markers,omitempty"` // see Status.lacks_markers
 	Identity              *Identity              `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	LastWallMs            int64                  `protobuf:"varint,840,opt,name=last_wall_ms,json=lastWallMs,proto3" json:"last_wall_ms,omitempty"`              // the time of day in the last entry
 	HeartbeatMs           int64                  `protobuf:"varint,7900,opt,name=heartbeat_ms,json=heartbeatMs,proto3" json:"heartbeat_ms,omitempty"`            // the time of day of the latest heartbeat from a gateway
@@ -196,6 +198,20 @@ func (x *ClusterRow) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ClusterRow.ProtoReflect.Descriptor instead.
 func (*ClusterRow) Descriptor() ([]byte, []int) {
 	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ClusterRow) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *ClusterRow) GetHasMarkers() bool {
+	if x != nil {
+		return x.HasMarkers
+	}
+	return false
 }
 
 func (x *ClusterRow) GetIdentity() *Identity {
@@ -5580,8 +5596,9 @@ func (x *OutcomeRow) GetTombstoneNumber() uint64 {
 type UnconfirmedRow struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Workflow string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
-	// Its digests, the name under which it was submitted, and when its tombstone expires. Once it is taken back, its failure too.
+	// Its digests, the name under which it was submitted, and when its tombstone expires. Once it is resolved, its outcome too.
 	Commit        *OutcomeRow             `protobuf:"bytes,2,opt,name=commit,proto3" json:"commit,omitempty"`
+	Withheld      *api.Outcome            `protobuf:"bytes,10800,opt,name=withheld,proto3" json:"withheld,omitempty"` // its outcome if it stands. A recovery by 0.4.0 has not kept that
 	Writes        []*UnconfirmedRow_Write `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
 	Joins         []*Listener             `protobuf:"bytes,4,rep,name=joins,proto3" json:"joins,omitempty"` // that have heard of it
 	Children      []*UnconfirmedRow_Child `protobuf:"bytes,5,rep,name=children,proto3" json:"children,omitempty"`
@@ -5629,6 +5646,13 @@ func (x *UnconfirmedRow) GetWorkflow() string {
 func (x *UnconfirmedRow) GetCommit() *OutcomeRow {
 	if x != nil {
 		return x.Commit
+	}
+	return nil
+}
+
+func (x *UnconfirmedRow) GetWithheld() *api.Outcome {
+	if x != nil {
+		return x.Withheld
 	}
 	return nil
 }
@@ -6870,6 +6894,7 @@ type UnconfirmedRow_Child struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Workflow      string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
 	Born          uint64                 `protobuf:"varint,2,opt,name=born,proto3" json:"born,omitempty"`
+	AlsoBy        []string               `protobuf:"bytes,10800,rep,name=also_by,json=alsoBy,proto3" json:"also_by,omitempty"` // the later commits that have submitted it too, unless those have been taken back
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6918,13 +6943,23 @@ func (x *UnconfirmedRow_Child) GetBorn() uint64 {
 	return 0
 }
 
+func (x *UnconfirmedRow_Child) GetAlsoBy() []string {
+	if x != nil {
+		return x.AlsoBy
+	}
+	return nil
+}
+
 var File_internal_transport_wire_state_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\n" +
-	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a\"internal/transport/wire/lost.proto\x1a%internal/transport/wire/promise.proto\"\xf4\b\n" +
+	"#internal/transport/wire/state.proto\x12\vsluice.wire\x1a\x10api/sluice.proto\x1a!internal/transport/wire/log.proto\x1a\"internal/transport/wire/lost.proto\x1a%internal/transport/wire/promise.proto\"\xaf\t\n" +
 	"\n" +
-	"ClusterRow\x121\n" +
+	"ClusterRow\x12\x17\n" +
+	"\x06closed\x18\xb0T \x01(\bR\x06closed\x12 \n" +
+	"\vhas_markers\x18\xb1T \x01(\bR\n" +
+	"hasMarkers\x121\n" +
 	"\bidentity\x18\x01 \x01(\v2\x15.sluice.wire.IdentityR\bidentity\x12!\n" +
 	"\flast_wall_ms\x18\xc8\x06 \x01(\x03R\n" +
 	"lastWallMs\x12\"\n" +
@@ -7524,20 +7559,22 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\x121\n" +
 	"\x14tombstone_expires_us\x18\xc4E \x01(\x03R\x12tombstoneExpiresUs\x121\n" +
 	"\x14tombstone_is_counted\x18\xc5E \x01(\bR\x12tombstoneIsCounted\x12*\n" +
-	"\x10tombstone_number\x18\xc6E \x01(\x04R\x0ftombstoneNumber\"\xa1\x03\n" +
+	"\x10tombstone_number\x18\xc6E \x01(\x04R\x0ftombstoneNumber\"\xec\x03\n" +
 	"\x0eUnconfirmedRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12/\n" +
-	"\x06commit\x18\x02 \x01(\v2\x17.sluice.wire.OutcomeRowR\x06commit\x129\n" +
+	"\x06commit\x18\x02 \x01(\v2\x17.sluice.wire.OutcomeRowR\x06commit\x12/\n" +
+	"\bwithheld\x18\xb0T \x01(\v2\x12.sluice.v1.OutcomeR\bwithheld\x129\n" +
 	"\x06writes\x18\x03 \x03(\v2!.sluice.wire.UnconfirmedRow.WriteR\x06writes\x12+\n" +
 	"\x05joins\x18\x04 \x03(\v2\x15.sluice.wire.ListenerR\x05joins\x12=\n" +
 	"\bchildren\x18\x05 \x03(\v2!.sluice.wire.UnconfirmedRow.ChildR\bchildren\x1ab\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\fR\x06before\x12%\n" +
-	"\x0eoverwritten_by\x18\x04 \x01(\tR\roverwrittenBy\x1a7\n" +
+	"\x0eoverwritten_by\x18\x04 \x01(\tR\roverwrittenBy\x1aQ\n" +
 	"\x05Child\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
-	"\x04born\x18\x02 \x01(\x04R\x04born\"5\n" +
+	"\x04born\x18\x02 \x01(\x04R\x04born\x12\x18\n" +
+	"\aalso_by\x18\xb0T \x03(\tR\x06alsoBy\"5\n" +
 	"\aPointer\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x12\n" +
 	"\x04home\x18\x02 \x01(\rR\x04home\"\xf4\x02\n" +
@@ -7828,19 +7865,20 @@ var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	104, // 64: sluice.wire.OutcomeRow.mark_statement:type_name -> sluice.wire.Confirmed
 	18,  // 65: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
 	55,  // 66: sluice.wire.UnconfirmedRow.commit:type_name -> sluice.wire.OutcomeRow
-	72,  // 67: sluice.wire.UnconfirmedRow.writes:type_name -> sluice.wire.UnconfirmedRow.Write
-	14,  // 68: sluice.wire.UnconfirmedRow.joins:type_name -> sluice.wire.Listener
-	73,  // 69: sluice.wire.UnconfirmedRow.children:type_name -> sluice.wire.UnconfirmedRow.Child
-	105, // 70: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	106, // 71: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	107, // 72: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	65,  // 73: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	64,  // 74: sluice.wire.RelayRow.vouched:type_name -> sluice.wire.Vouched
-	75,  // [75:75] is the sub-list for method output_type
-	75,  // [75:75] is the sub-list for method input_type
-	75,  // [75:75] is the sub-list for extension type_name
-	75,  // [75:75] is the sub-list for extension extendee
-	0,   // [0:75] is the sub-list for field type_name
+	103, // 67: sluice.wire.UnconfirmedRow.withheld:type_name -> sluice.v1.Outcome
+	72,  // 68: sluice.wire.UnconfirmedRow.writes:type_name -> sluice.wire.UnconfirmedRow.Write
+	14,  // 69: sluice.wire.UnconfirmedRow.joins:type_name -> sluice.wire.Listener
+	73,  // 70: sluice.wire.UnconfirmedRow.children:type_name -> sluice.wire.UnconfirmedRow.Child
+	105, // 71: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	106, // 72: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	107, // 73: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	65,  // 74: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	64,  // 75: sluice.wire.RelayRow.vouched:type_name -> sluice.wire.Vouched
+	76,  // [76:76] is the sub-list for method output_type
+	76,  // [76:76] is the sub-list for method input_type
+	76,  // [76:76] is the sub-list for extension type_name
+	76,  // [76:76] is the sub-list for extension extendee
+	0,   // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }

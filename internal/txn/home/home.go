@@ -305,7 +305,7 @@ func (m *Machine) answer(q *wire.Query) *wire.Reply {
 }
 
 func (m *Machine) status() *wire.Reply {
-	r := &wire.Reply{ClockUs: m.state.OrdererClockUs, Status: &api.Status{Services: m.outbox.Status(), FinishingUpgrade: m.outbox.OwesRenewals()}}
+	r := &wire.Reply{ClockUs: m.state.OrdererClockUs, Status: &api.Status{Services: m.outbox.Status()}}
 	if m.awaitsRestored() {
 		r.Error = api.Errorf(api.Error_UNAVAILABLE, "it has not heard from the orderer since a restore or a recovery")
 	}

@@ -58,7 +58,7 @@ func Ended(s Source, id *wire.Attempt) *wire.Reply {
 		return Reused(id)
 	case row.Outcome.State == api.Outcome_COMMITTED && id.Digest == 0:
 		// The gateway has lost the attempt, so only the client can tell whether this commit is of its input.
-		return &wire.Reply{Outcome: withInputDigest(row)}
+		return &wire.Reply{Outcome: WithInputDigest(row)}
 	case !Final(row.Outcome) && row.Outcome.Attempt != id.Attempt:
 		row = s.Get(attemptKey(id.Workflow, id.Attempt))
 		if row == nil {
@@ -121,8 +121,8 @@ func Latest(a, b *api.Outcome) *api.Outcome {
 	return a
 }
 
-// withInputDigest returns a copy of a row's outcome that says which input it is for.
-func withInputDigest(row *wire.OutcomeRow) *api.Outcome {
+// WithInputDigest returns a copy of a row's outcome that says which input it is for.
+func WithInputDigest(row *wire.OutcomeRow) *api.Outcome {
 	encoded, _ := row.Outcome.MarshalVT()
 	outcome := &api.Outcome{InputDigest: new(row.Digest)}
 	_ = outcome.UnmarshalVT(encoded) // it merges

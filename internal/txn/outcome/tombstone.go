@@ -12,11 +12,7 @@ import (
 //
 // A tombstone is a row among the outcomes, in the same home, and is swept as they are.
 
-const (
-	defaultIDMemoryUs = 30 * 24 * 3600e6
-	// maxDefaultTombstones is how many of those that no setting has asked for a Store keeps. The oldest go first.
-	maxDefaultTombstones = 300_000_000
-)
+const defaultIDMemoryUs = 30 * 24 * 3600e6
 
 // AddTombstone has the row of a commit ask its home for a tombstone. idMemoryUs is 0 for the default.
 func AddTombstone(row *wire.OutcomeRow, nowUs, idMemoryUs int64) {
@@ -40,14 +36,8 @@ func (s *Store) keepTombstone(workflow string, commit *wire.OutcomeRow) {
 	*row = wire.OutcomeRow{ExpiresUs: commit.TombstoneExpiresUs}
 	CopyMark(row, commit)
 	if commit.TombstoneIsCounted {
-		*s.tombstones++
-		row.TombstoneNumber = *s.tombstones
+		row.TombstoneNumber = s.numberTombstone()
 	}
-}
-
-// crowdedOut takes any row, and how many tombstones its Store has ever counted.
-func crowdedOut(row *wire.OutcomeRow, tombstones uint64) bool {
-	return row.TombstoneNumber != 0 && row.TombstoneNumber+maxDefaultTombstones <= tombstones
 }
 
 // hasTombstone lets an id_memory shorten the default's tombstones too. Otherwise:

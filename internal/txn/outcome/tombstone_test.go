@@ -8,7 +8,27 @@ import (
 	"sluice/internal/txn/table"
 )
 
-func TestOnlyTheDefaultsTombstonesAreBoundedInNumber(t *testing.T) {
+func TestNoNumberOfCommitsCrowdsATombstoneOut(t *testing.T) {
+	nowUs, tombstones, settings := int64(0), uint64(0), &wire.Settings{Level: 5}
+	s := LoadStore(table.NewSet(table.Memory{}), func() int64 { return nowUs }, func(_, _ uint64) bool { return false },
+		func() *wire.Settings { return settings }, &tombstones)
+	commit := func(workflow string) {
+		row := &wire.OutcomeRow{Outcome: &api.Outcome{State: api.Outcome_COMMITTED}, ExpiresUs: 10}
+		AddTombstone(row, nowUs, 0)
+		s.Keep(workflow, row)
+	}
+	commit("first")
+	tombstones, settings.Level = maxDefaultTombstones, wire.Level
+	commit("last")
+	nowUs = 50
+	for _, workflow := range []string{"first", "last"} {
+		if s.Ended(&wire.Attempt{Workflow: workflow, Attempt: 1}) == nil {
+			t.Errorf("%q may run again", workflow)
+		}
+	}
+}
+
+func TestAtLevel5OnlyTheDefaultsTombstonesAreBoundedInNumber(t *testing.T) {
 	const rowFormat = 1
 	nowUs, tombstones := int64(0), uint64(0)
 	s := LoadStore(table.NewSet(table.Memory{}), func() int64 { return nowUs }, func(_, _ uint64) bool { return false },

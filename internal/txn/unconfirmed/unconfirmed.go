@@ -7,7 +7,7 @@
 // Nothing may follow from a commit that has a row, and the row answers for its id in place of the homes.
 //
 //	withheld       until an operator has looked
-//	it stands      the row goes
+//	it stands      the row has the outcome for outcome_memory from then on, since nobody could read that before
 //	taken back     the row has the id's failure, and stays for as long as a home could remember the commit
 //
 // The package owns the table with the prefix '?'. Package txn calls it, from recovery.go and unconfirmed.go.
@@ -17,11 +17,12 @@ import (
 	"slices"
 	"strings"
 
+	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/table"
 )
 
-// Table has a row for each commit that is withheld or taken back.
+// Table has a row for each commit that is withheld, or has lately been resolved.
 type Table struct {
 	rows    *table.Table[string, wire.UnconfirmedRow, *wire.UnconfirmedRow]
 	writers map[string][]string // the withheld workflows that have written each embedded record
@@ -55,6 +56,7 @@ func (t *Table) unindex(row *wire.UnconfirmedRow) {
 func (t *Table) Add(commit *wire.UnconfirmedRow) {
 	row := t.rows.Insert(commit.Workflow)
 	row.Workflow, row.Commit, row.Writes, row.Joins, row.Children = commit.Workflow, commit.Commit, commit.Writes, commit.Joins, commit.Children
+	row.Withheld = commit.Withheld
 	t.index(row)
 }
 
@@ -64,10 +66,21 @@ func (t *Table) Get(workflow string) *wire.UnconfirmedRow { return t.rows.Get(wo
 // IsWithheld takes a row, or nil.
 func IsWithheld(row *wire.UnconfirmedRow) bool { return row != nil && row.Commit.Outcome == nil }
 
-// LetStand takes a workflow that is withheld.
-func (t *Table) LetStand(workflow string) {
-	t.unindex(t.Get(workflow))
-	t.rows.Delete(workflow)
+// Stands takes a row, or nil.
+func Stands(row *wire.UnconfirmedRow) bool {
+	return row.GetCommit().GetOutcome().GetState() == api.Outcome_COMMITTED
+}
+
+// LetStand takes a workflow that is withheld. Its home may have forgotten the outcome by now, so the row answers until expiresUs.
+func (t *Table) LetStand(workflow string, expiresUs int64) {
+	row := t.rows.Edit(workflow)
+	t.unindex(row)
+	if row.Withheld == nil {
+		t.rows.Delete(workflow)
+		return
+	}
+	row.Commit.Outcome, row.Commit.ExpiresUs = row.Withheld, expiresUs
+	row.Writes, row.Joins, row.Children, row.Withheld = nil, nil, nil, nil
 }
 
 // TakeBack takes a workflow that is withheld, once all that it made has been unmade. The commits that it had overwritten can then follow.
@@ -84,11 +97,24 @@ func (t *Table) TakeBack(workflow string, failure *wire.OutcomeRow) {
 			}
 		}
 	}
+	t.forgetSubmitter(workflow)
 	row.Commit.Outcome, row.Commit.ExpiresUs = failure.Outcome, max(failure.ExpiresUs, row.Commit.TombstoneExpiresUs)
-	row.Writes, row.Joins, row.Children = nil, nil, nil
+	row.Writes, row.Joins, row.Children, row.Withheld = nil, nil, nil, nil
 }
 
-// Sweep forgets the commits that have been taken back, and that no home remembers.
+// forgetSubmitter has the children of earlier commits no longer wait for one that is taken back.
+func (t *Table) forgetSubmitter(workflow string) {
+	for row := range t.rows.All() {
+		for _, child := range row.Children {
+			if slices.Contains(child.AlsoBy, workflow) {
+				t.rows.Edit(row.Workflow)
+				child.AlsoBy = slices.DeleteFunc(child.AlsoBy, func(other string) bool { return other == workflow })
+			}
+		}
+	}
+}
+
+// Sweep forgets the commits that have been resolved, and whose time is over.
 func (t *Table) Sweep(nowUs int64) {
 	var expired []string
 	for row := range t.rows.All() {
@@ -108,6 +134,17 @@ func (t *Table) FollowedBy(born uint64) string {
 	for row := range t.rows.All() {
 		if slices.ContainsFunc(row.Joins, func(join *wire.Listener) bool { return join.Born == born }) ||
 			slices.ContainsFunc(row.Children, func(child *wire.UnconfirmedRow_Child) bool { return child.Born == born }) {
+			found = append(found, row.Workflow)
+		}
+	}
+	return first(found)
+}
+
+// ParentOf returns the withheld workflow that has made the submission with this birth, or "".
+func (t *Table) ParentOf(born uint64) string {
+	var found []string
+	for row := range t.rows.All() {
+		if slices.ContainsFunc(row.Children, func(child *wire.UnconfirmedRow_Child) bool { return child.Born == born }) {
 			found = append(found, row.Workflow)
 		}
 	}

@@ -46,10 +46,8 @@ type Host struct {
 	lastID  uint64
 	silent  int // ticks
 
-	completes  bool // its worker answers Invocation.complete
-	tolerated  atomic.Pointer[func(context.Context) bool]
+	completes  bool        // its worker answers Invocation.complete
 	readsUnset atomic.Bool // its worker is given the list of unset fields
-	old        atomic.Bool
 }
 
 // slots counts one worker's invocations of one function. Jobs and calls are counted apart, so that
@@ -170,7 +168,7 @@ func (h *Host) skipsCompletion(r *request) bool {
 // understood returns an invocation as the worker takes it, with its list of unset fields apart.
 func (h *Host) understood(stored *api.Invocation) *api.Invocation {
 	arguments, list := unset.Split(stored.ArgumentsJson)
-	if arguments == stored.ArgumentsJson || h.usesStoredForm() {
+	if arguments == stored.ArgumentsJson {
 		return stored
 	}
 	invocation := proto.CloneOf(stored)
@@ -238,7 +236,7 @@ func (h *Host) Return(returned *api.Return) (finished bool) {
 	}
 	h.release(returned.Invocation)
 	r.slots.avoidUntil = time.Time{}
-	if r.invocation.Complete && !h.usesStoredForm() && unset.Valid(returned.ValueJson, returned.UnsetJson) {
+	if r.invocation.Complete && unset.Valid(returned.ValueJson, returned.UnsetJson) {
 		returned.ValueJson, returned.UnsetJson = unset.Join(returned.ValueJson, returned.UnsetJson), ""
 	}
 	r.returned <- returned
@@ -263,9 +261,6 @@ func (w *Workers) run(ctx context.Context, r *request) (*api.Return, error) {
 	}
 	host := started.slots.host
 	if r.invocation.Complete && host.skipsCompletion(r) {
-		if !host.isTolerated(ctx) {
-			return nil, errNotOffered
-		}
 		return &api.Return{Invocation: r.invocation.Id, Kind: api.Return_DONE, ValueJson: "null"}, nil
 	}
 	if !host.stream.Invoke(host.understood(r.invocation)) {

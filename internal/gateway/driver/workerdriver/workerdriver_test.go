@@ -256,14 +256,13 @@ func TestACheckWaitsWhileItsOnlyWorkerIsPaused(t *testing.T) {
 	})
 }
 
-func TestAnOlderWorkerIsNotGivenTheListOfUnsetFields(t *testing.T) {
+func TestAWorkerIsGivenArgumentsWithoutTheListOfUnsetFields(t *testing.T) {
 	const filled, own = `{"$unset":[[["seat"],["meal"]]],"seat":{"row":12345678901234567890}}`, `{"$unset":{"meal":1}}`
 	for _, c := range []struct {
 		reads        bool
 		logged, want string
-	}{{false, filled, `{"seat":{"row":12345678901234567890}}`}, {true, filled, filled}, {false, own, own}} {
+	}{{false, filled, `{"seat":{"row":12345678901234567890}}`}, {true, filled, `{"seat":{"row":12345678901234567890}}`}, {false, own, own}} {
 		play(t, func(t *testing.T, r *rig) {
-			r.host.SetOld(true)
 			r.host.ReadsUnset(c.reads)
 			undo := &api.Invocation{Name: "post", Undo: true, ArgumentsJson: c.logged}
 			go r.run(t.Context(), &request{function: function{r.tool.Service.Name, r.tool.Service.Contract}, invocation: undo})

@@ -103,6 +103,7 @@ class Trial:
             assert (done := c.cli("restore", c.folder / "backup" / file, *flags, patience=60))[0], done
         remove(c.folder / "backup")
         c.start(*replicas, *GATEWAYS, *WORKERS)
+        c.open()
         return restored
 
     def lanes(self) -> list[Any]:

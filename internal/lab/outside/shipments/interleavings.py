@@ -214,6 +214,7 @@ def a_restore_parks_an_open_promise_and_keeps_its_rows(shop: Shop) -> None:
     assert (done := c.cli("restore", backup, "--id", 1, "--data", c.data("r1"), patience=60))[0], done
     c.start(*members(0), *GATEWAYS)
     eventually(lambda: all(c.cli("ready", c.address(name))[0] for name in GATEWAYS))
+    c.open()
     rivals = [lost.rival(tool, n=10) for tool in ("goods_take", "accounts_take")]
 
     def later() -> list[Json]:

@@ -1145,7 +1145,7 @@ class GetStatusRequest(_message.Message):
     def __init__(self, members: bool = ..., may_be_owed: bool = ...) -> None: ...
 
 class Status(_message.Message):
-    __slots__ = ("has_tokens", "leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "asleep_submissions", "shelf_bytes", "early_signals", "dropped_signals", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "finishing_upgrade", "outdated_workers", "prepared", "has_been_at_level3")
+    __slots__ = ("has_tokens", "leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "asleep_submissions", "shelf_bytes", "early_signals", "dropped_signals", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "closed", "unsettled", "lacks_markers", "short_of_disk", "prepared", "has_been_at_level3")
     HAS_TOKENS_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
@@ -1175,8 +1175,10 @@ class Status(_message.Message):
     BOUNDS_CONTRADICTED_FIELD_NUMBER: _ClassVar[int]
     HOMES_FIELD_NUMBER: _ClassVar[int]
     LEVEL_FIELD_NUMBER: _ClassVar[int]
-    FINISHING_UPGRADE_FIELD_NUMBER: _ClassVar[int]
-    OUTDATED_WORKERS_FIELD_NUMBER: _ClassVar[int]
+    CLOSED_FIELD_NUMBER: _ClassVar[int]
+    UNSETTLED_FIELD_NUMBER: _ClassVar[int]
+    LACKS_MARKERS_FIELD_NUMBER: _ClassVar[int]
+    SHORT_OF_DISK_FIELD_NUMBER: _ClassVar[int]
     PREPARED_FIELD_NUMBER: _ClassVar[int]
     HAS_BEEN_AT_LEVEL3_FIELD_NUMBER: _ClassVar[int]
     has_tokens: bool
@@ -1208,11 +1210,13 @@ class Status(_message.Message):
     bounds_contradicted: _containers.RepeatedScalarFieldContainer[str]
     homes: _containers.RepeatedCompositeFieldContainer[Home]
     level: int
-    finishing_upgrade: bool
-    outdated_workers: _containers.RepeatedScalarFieldContainer[str]
+    closed: bool
+    unsettled: _containers.RepeatedScalarFieldContainer[str]
+    lacks_markers: bool
+    short_of_disk: str
     prepared: _containers.RepeatedCompositeFieldContainer[PreparedTransaction]
     has_been_at_level3: bool
-    def __init__(self, has_tokens: bool = ..., leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., asleep_submissions: _Optional[int] = ..., shelf_bytes: _Optional[int] = ..., early_signals: _Optional[int] = ..., dropped_signals: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., finishing_upgrade: bool = ..., outdated_workers: _Optional[_Iterable[str]] = ..., prepared: _Optional[_Iterable[_Union[PreparedTransaction, _Mapping]]] = ..., has_been_at_level3: bool = ...) -> None: ...
+    def __init__(self, has_tokens: bool = ..., leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., asleep_submissions: _Optional[int] = ..., shelf_bytes: _Optional[int] = ..., early_signals: _Optional[int] = ..., dropped_signals: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., closed: bool = ..., unsettled: _Optional[_Iterable[str]] = ..., lacks_markers: bool = ..., short_of_disk: _Optional[str] = ..., prepared: _Optional[_Iterable[_Union[PreparedTransaction, _Mapping]]] = ..., has_been_at_level3: bool = ...) -> None: ...
 
 class PreparedTransaction(_message.Message):
     __slots__ = ("service", "name", "coordinator", "age_ms", "trouble")
@@ -1229,7 +1233,7 @@ class PreparedTransaction(_message.Message):
     def __init__(self, service: _Optional[str] = ..., name: _Optional[str] = ..., coordinator: _Optional[str] = ..., age_ms: _Optional[int] = ..., trouble: _Optional[str] = ...) -> None: ...
 
 class Home(_message.Message):
-    __slots__ = ("number", "in_use", "replicas", "answers", "lag_ms", "services", "feed_backlog", "trouble", "finishing_upgrade")
+    __slots__ = ("number", "in_use", "replicas", "answers", "lag_ms", "services", "feed_backlog", "trouble")
     NUMBER_FIELD_NUMBER: _ClassVar[int]
     IN_USE_FIELD_NUMBER: _ClassVar[int]
     REPLICAS_FIELD_NUMBER: _ClassVar[int]
@@ -1238,7 +1242,6 @@ class Home(_message.Message):
     SERVICES_FIELD_NUMBER: _ClassVar[int]
     FEED_BACKLOG_FIELD_NUMBER: _ClassVar[int]
     TROUBLE_FIELD_NUMBER: _ClassVar[int]
-    FINISHING_UPGRADE_FIELD_NUMBER: _ClassVar[int]
     number: int
     in_use: bool
     replicas: _containers.RepeatedCompositeFieldContainer[Replica]
@@ -1247,8 +1250,7 @@ class Home(_message.Message):
     services: _containers.RepeatedCompositeFieldContainer[ServiceStatus]
     feed_backlog: int
     trouble: str
-    finishing_upgrade: bool
-    def __init__(self, number: _Optional[int] = ..., in_use: bool = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., answers: bool = ..., lag_ms: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., feed_backlog: _Optional[int] = ..., trouble: _Optional[str] = ..., finishing_upgrade: bool = ...) -> None: ...
+    def __init__(self, number: _Optional[int] = ..., in_use: bool = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., answers: bool = ..., lag_ms: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., feed_backlog: _Optional[int] = ..., trouble: _Optional[str] = ...) -> None: ...
 
 class AddHomeRequest(_message.Message):
     __slots__ = ("number", "replicas")
@@ -1626,6 +1628,7 @@ class ResolveRequest(_message.Message):
         GIVE_UP_AND_DROP_FOLLOWERS: _ClassVar[ResolveRequest.Action]
         RESEND: _ClassVar[ResolveRequest.Action]
         REPLAY: _ClassVar[ResolveRequest.Action]
+        OPEN: _ClassVar[ResolveRequest.Action]
     ACTION_UNSPECIFIED: ResolveRequest.Action
     RETRY: ResolveRequest.Action
     DONE: ResolveRequest.Action
@@ -1634,6 +1637,7 @@ class ResolveRequest(_message.Message):
     GIVE_UP_AND_DROP_FOLLOWERS: ResolveRequest.Action
     RESEND: ResolveRequest.Action
     REPLAY: ResolveRequest.Action
+    OPEN: ResolveRequest.Action
     SERVICE_FIELD_NUMBER: _ClassVar[int]
     WITHOUT_HOLD_FIELD_NUMBER: _ClassVar[int]
     EFFECT_FIELD_NUMBER: _ClassVar[int]

@@ -75,6 +75,7 @@ class CuttableCluster(Cluster):
             n.start()
         for n in self.nodes:
             n.wait()
+        self.open()
 
     def commit_unanswered(self, **request):
         """Sends a Commit to the leader, which has been cut off."""

@@ -138,6 +138,7 @@ value = "value"
         n.start()
     for n in c.nodes:
         n.wait()
+    c.open()
     after = c.post("GetOutcome", workflow="top-up")["state"]
     attempt, answers = begin(c, "look", ("get", {"key": "ada"}))
     looked = c.post("Commit", workflow="look", attempt=attempt, calls=1)["outcome"]["state"]

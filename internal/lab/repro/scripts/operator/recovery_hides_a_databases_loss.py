@@ -114,6 +114,7 @@ request.path = "/mail"
             n.start()
         for n in c.nodes:
             n.wait()
+        c.open()
     assert c.post("GetOutcome", workflow="ada")["state"] == "COMMITTED"
     listed = until("", lambda: parked(c), 15, must=False) or []
     say("replay:", c.cli("replay", "db", check=False).text)
