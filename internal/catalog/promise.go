@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/tidwall/gjson"
+
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/record"
 )
@@ -23,17 +25,36 @@ type Promising struct {
 	SoleWriter, OwnKeys, NeverRefuses bool
 
 	AddedFields []string // by its tools
-	LeastMin    int64    // of the tools that add to HeldField, or 0 if that is less
+	LeastMin    int64    // the lowest value that its tools may leave in HeldField, or 0 if that is less
 }
 
-func (p *Promising) noteOperation(op *operation) {
+func (p *Promising) noteOperation(op *operation, arguments *schema) {
 	if op.kind != wire.Op_ADD {
 		return
 	}
 	p.AddedFields = append(p.AddedFields, op.field)
-	if op.min != nil && op.field == p.HeldField {
-		p.LeastMin = min(p.LeastMin, op.min.constant)
+	if op.field == p.HeldField {
+		p.LeastMin = min(p.LeastMin, op.leastLeft(arguments))
 	}
+}
+
+// leastLeft returns the lowest value to which an add may take its field. It takes an add with no min for a credit, unless it is written as a debit.
+func (o *operation) leastLeft(arguments *schema) int64 {
+	switch {
+	case o.min == nil && o.amount != nil && o.negate != (o.amount.constant < 0):
+		return -maxNumber
+	case o.min == nil:
+		return 0
+	case o.min.argument == "":
+		return o.min.constant
+	}
+	least := float64(-maxNumber)
+	for _, keyword := range []string{"minimum", "exclusiveMinimum"} {
+		if bound := gjson.Get(arguments.source, "properties").Get(o.min.argument).Get(keyword); bound.Type == gjson.Number {
+			least = max(least, min(0, bound.Num))
+		}
+	}
+	return int64(least)
 }
 
 // Declared reports whether the collection has any of those.

@@ -221,7 +221,7 @@ func (c *Catalog) parseRecordTool(tool *Tool, t *table) {
 		tool.Records.checkOperation(t, tool)
 	} else if tool.Records.Table != nil {
 		tool.Records.Table.checkOperation(t, tool.op)
-		tool.Records.Promising.noteOperation(tool.op)
+		tool.Records.Promising.noteOperation(tool.op, tool.schema)
 	}
 	switch {
 	case tool.op.kind == wire.Op_GET || tool.op.kind == wire.Op_CHECK:

@@ -87,6 +87,7 @@ func preparePromising(t *testing.T, url func(*pgtest.Database) string) promising
 	c := promising{prepare(t), pgtest.Start(t)}
 	c.db.Run(t, promisingSchema)
 	c.db.Run(t, pgdriver.Room{Table: "counts", Pins: "public.sluice_pins_counts", Column: "n", Limit: math.MaxInt32, IsOwnPin: "pin.key1 = new.k"}.Statements())
+	c.db.Run(t, pgdriver.GuardStatements("CURRENT_USER")+pgdriver.PinnedStatements("public", "public.sluice_pins_counts"))
 	c.text += strings.Replace(promisingConfig, "URL", url(c.db), 1)
 	c.configure()
 	return c

@@ -31,7 +31,8 @@ func addPins(table, reference string) []string {
 	if reference != "" {
 		reference = ", " + reference
 	}
-	return []string{fmt.Sprintf(create, table, reference), "CREATE INDEX ON sluice_pins_" + table + " (promise)"}
+	return []string{fmt.Sprintf(create, table, reference), "CREATE INDEX ON sluice_pins_" + table + " (promise)",
+		pgdriver.PinnedStatements("public", "public.sluice_pins_"+table)}
 }
 
 // checkNothingHeld follows a run in which every workflow has ended.

@@ -87,7 +87,7 @@ func causeOf(err error) cause {
 	if errors.Is(err, errMisfit) {
 		return causeIntent
 	}
-	if errors.Is(err, errTooSlow) {
+	if errors.Is(err, errTooSlow) || errors.Is(err, errUnguarded) {
 		return causeTransient
 	}
 	if errors.Is(err, errHeld) {

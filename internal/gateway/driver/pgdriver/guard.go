@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	_ "embed"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -39,18 +40,19 @@ const (
 	// outsideGuardSQL is true for a row of pg_proc that is not the guard's.
 	outsideGuardSQL = `pronamespace IS DISTINCT FROM to_regnamespace('sluice_guard') AND NOT starts_with(proname, '` + keeperPrefix + `')`
 
-	// subscribedSQL is true for a row of pg_trigger whose table logical replication writes. That fires only a trigger which is enabled ALWAYS.
-	subscribedSQL = `EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = tgrelid OR srrelid IN (SELECT relid FROM pg_partition_ancestors(tgrelid)))`
-	// firesSQL is true for a row of pg_trigger that fires for all the writers of its table.
-	firesSQL = `(tgenabled = 'A' OR tgenabled = 'O' AND NOT ` + subscribedSQL + `)`
+	// firesSQL is true for a row of pg_trigger that fires in every session, whatever its session_replication_role. It is false for those of 0.4.0.
+	firesSQL = `(tgenabled = 'A' AND NOT EXISTS (SELECT FROM pg_proc WHERE oid = tgfoid AND strpos(prosrc, 'AND current_setting') > 0))`
 
-	// keepersSQL lists the arguments of those of the guard's triggers that fire in all the `parts` of the table c.
-	keepersSQL = `ARRAY(SELECT encode(tgargs, 'hex') FROM pg_trigger g WHERE tgrelid = c.oid AND starts_with(tgname, 'sluice_room_keep_')
-		AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (parts) AND tgname = g.tgname AND NOT ` + firesSQL + `))`
+	// keepersSQL lists the arguments of the guard's triggers on the table c. keepersFireSQL is true if they fire in all its `parts`.
+	keepersSQL     = `ARRAY(SELECT encode(tgargs, 'hex') FROM pg_trigger WHERE tgrelid = c.oid AND starts_with(tgname, 'sluice_room_keep_'))`
+	keepersFireSQL = `NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (parts) AND starts_with(tgname, 'sluice_room_keep_') AND NOT ` + firesSQL + `)`
 
-	// guardInstalledSQL also returns the role. It asks for the event triggers only if that could make them.
-	guardInstalledSQL = `SELECT ` + guardUsableSQL + ` AND (current_setting('is_superuser') = 'off'
-		OR (SELECT count(*) = 2 FROM pg_event_trigger WHERE starts_with(evtname, 'sluice_guard_') AND evtenabled IN ('O', 'A'))), quote_ident(current_user)`
+	// guardVersion is the source of the function sluice_guard.version, which the guard of 0.4.0 lacks.
+	guardVersion     = "SELECT 2"
+	eventTriggersSQL = `FROM pg_event_trigger WHERE evtname IN ('sluice_guard_start', 'sluice_guard_end')`
+	// guardWholeSQL is true if the guard is no older than this one, and sees every session's migrations.
+	guardWholeSQL = `((SELECT count(*) = 2 ` + eventTriggersSQL + ` AND evtenabled = 'A') AND EXISTS (SELECT FROM pg_proc
+		WHERE proname = 'version' AND pronamespace = to_regnamespace('sluice_guard') AND prosrc >= '` + guardVersion + `'))`
 
 	openPromisesSQL = `INSERT INTO sluice_guard.kept SELECT unnest($1::text[]), unnest($2::int8[]), 0 WHERE (SELECT sluice_guard.admit_promise())`
 	admitInsertsSQL = `SELECT sluice_guard.admit_inserts($1::text::regclass, $2)`
@@ -58,12 +60,31 @@ const (
 	endOrphansSQL   = `DELETE FROM sluice_guard.kept WHERE promise < $1 AND cluster = $2`
 )
 
+// errUnguarded refuses a promise until an operator has run some SQL. So a submission is parked, and does not fail.
+var errUnguarded = errors.New("the deciding call cannot be sent yet")
+
+func unguardedf(format string, args ...any) error {
+	return fmt.Errorf("%w: "+format, append([]any{errUnguarded}, args...)...)
+}
+
+var errGuardNotWhole = unguardedf("the database's guard is missing or outdated, so nothing would stop a migration while the call is out" + runCheck + ", as a superuser")
+
+// requireWholeGuard is part of each transaction that opens a promise, since no description of a table shows the event triggers.
+var requireWholeGuard = query{sql: "SELECT sluice_unexpected() WHERE NOT " + guardWholeSQL, guards: errGuardNotWhole}
+
 var sqlComment = regexp.MustCompile(`(?m)^\s*--.*$`)
 
 // GuardStatements installs a database's guard, for a role whose name is as it would stand in SQL.
 func GuardStatements(role string) string {
-	return strings.Join(strings.Fields(sqlComment.ReplaceAllString(guardSQL, "")), " ") +
-		" GRANT SELECT, INSERT, DELETE ON sluice_guard.kept TO " + role + "; GRANT INSERT, UPDATE, DELETE ON sluice_guard.waiting TO " + role + ";"
+	return besidePromises(strings.Join(strings.Fields(sqlComment.ReplaceAllString(guardSQL, "")), " ") +
+		" CREATE OR REPLACE FUNCTION sluice_guard.version() RETURNS int LANGUAGE sql AS '" + guardVersion + "';" +
+		" GRANT SELECT, INSERT, DELETE ON sluice_guard.kept TO " + role + "; GRANT INSERT, UPDATE, DELETE ON sluice_guard.waiting TO " + role + ";")
+}
+
+// besidePromises makes one statement of several that can only strengthen the guard. It takes effect whole or not at all, and needs no drain.
+func besidePromises(statements string) string {
+	return "DO $guard$ DECLARE forced text := current_setting('sluice_guard.force', true); BEGIN PERFORM set_config('sluice_guard.force', 'on', true); " +
+		statements + " PERFORM set_config('sluice_guard.force', coalesce(forced, ''), true); END $guard$;"
 }
 
 func hasGuard(ctx context.Context, send sender) (bool, error) {
@@ -72,13 +93,14 @@ func hasGuard(ctx context.Context, send sender) (bool, error) {
 	return exists == "t", err
 }
 
-// missingGuard says what to run if the database's guard is missing or incomplete, or else returns "".
+// missingGuard says what to run if the database's guard is missing, incomplete or outdated, or else returns "".
 func missingGuard(ctx context.Context, conn *pgconn.PgConn) (string, error) {
 	var installed, role string
-	if _, err := exchange(ctx, conn, query{sql: guardInstalledSQL, onRow: scan(&installed, &role)}); err != nil || installed == "t" {
+	const ask = `SELECT ` + guardUsableSQL + ` AND ` + guardWholeSQL + `, quote_ident(current_user)`
+	if _, err := exchange(ctx, conn, query{sql: ask, onRow: scan(&installed, &role)}); err != nil || installed == "t" {
 		return "", err
 	}
-	return "nothing in its database guards promises against migrations and other programs' writes; run: " + GuardStatements(role), nil
+	return "its guard against migrations and other programs' writes is missing or outdated, and only a superuser can install it; run: " + GuardStatements(role), nil
 }
 
 // keeperFunction makes a function for a table's triggers. It stands in the table's schema, and does nothing in a database that has no guard,
@@ -94,8 +116,8 @@ func keeperFunction(signature, result, body string) string {
 //	a promise reads a product, and its trigger stamps that with now()     another does so in the same transaction, which changes nothing
 //	its second pass waits for the other's read                            and so does the other's
 const (
-	markPromiseSQL       = `SET LOCAL sluice_guard.promising = on` // until the rehearsal is rolled back
-	inPromisedTriggerSQL = `pg_trigger_depth() > 1 AND current_setting('sluice_guard.promising', true) = 'on'`
+	markPromiseSQL       = `SET LOCAL sluice_guard.promising = on`                                                         // until the rehearsal is rolled back
+	inPromisedTriggerSQL = `pg_trigger_depth() > 1 AND nullif(current_setting('sluice_guard.promising', true), '') = 'on'` // see settings.go
 )
 
 // passUnchanged starts a trigger's code. It returns from an update that changes nothing, and from one of the held column, which no workflow reads.
@@ -115,11 +137,10 @@ func inEachPartition(head, table, tail string) string {
 		"LOOP EXECUTE %[1]s || part || %[3]s; END LOOP; END $each$;", quoteText(head), quoteText(table), quoteText(tail))
 }
 
-// fireForSubscriptions has a function's triggers fire for logical replication, in the tables that it writes. To do so in every table would
-// stop a replica that is made from a dump of this database: it would be sent the guard's entries too, and refuse the lanes' writes for them.
-func fireForSubscriptions(signature string) string {
-	return "DO $each$ DECLARE g record; BEGIN FOR g IN SELECT tgrelid::regclass, tgname FROM pg_trigger WHERE tgfoid = " + quoteText(signature) + "::regprocedure AND " +
-		subscribedSQL + " LOOP EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', g.tgrelid, g.tgname); END LOOP; END $each$;"
+// fireAlways has a function's triggers fire in a session whose session_replication_role is replica too, as a subscription's or a bulk loader's is.
+func fireAlways(signature string) string {
+	return "DO $each$ DECLARE g record; BEGIN FOR g IN SELECT tgrelid::regclass, tgname FROM pg_trigger WHERE tgfoid = " + quoteText(signature) + "::regprocedure" +
+		" LOOP EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', g.tgrelid, g.tgname); END LOOP; END $each$;"
 }
 
 // partitionLacksSQL is true if a partition of the table $1 has no trigger named $2.
@@ -174,7 +195,7 @@ func (k KeptTable) Statements() string {
 			statements = append(statements, head+k.Table+tail)
 		}
 	}
-	return strings.Join(append(statements, fireForSubscriptions(keeper+"()")), " ")
+	return strings.Join(append(statements, fireAlways(keeper+"()")), " ")
 }
 
 // judgeGuard notes whether the table has the guard's triggers.
@@ -189,8 +210,12 @@ func (p *promising) judgeGuard(t *table) {
 	p.sql.keep = "INSERT INTO sluice_guard.kept SELECT u.cluster, u.promise, u.mask # sluice_guard.admit_entry(" + k.hash(values) + ") FROM " + unnest(inputs)
 	p.sql.owners = "SELECT cluster, promise FROM sluice_guard.kept WHERE what = (~(" + k.hash(params) + "))"
 	isOutdated := func(arguments string) bool { return !strings.HasPrefix(arguments, fmt.Sprintf("%x", k.version())) }
-	p.unkeptRemedy = "nothing keeps the rows that a promise has read; run: " + k.Statements()
-	if len(p.Keepers) < len(keptEvents) || slices.ContainsFunc(p.Keepers, isOutdated) {
+	statements, describesAnother := k.Statements(), slices.ContainsFunc(p.Keepers, isOutdated)
+	if !describesAnother { // or else the open promises' entries may have other hashes
+		statements = besidePromises(statements)
+	}
+	p.unkeptRemedy = "nothing keeps the rows that a promise has read; run: " + statements
+	if len(p.Keepers) < len(keptEvents) || describesAnother || !p.KeepersFire {
 		p.unkept = p.unkeptRemedy
 	}
 }
@@ -215,7 +240,11 @@ func checkGuard(intent *driver.Intent, rows []promisedRow) (at int, err error) {
 		case r.GuardUsable != nil && !*r.GuardUsable:
 			return i, r.refuse("the role needs SELECT, INSERT and DELETE on sluice_guard.kept" + runCheck)
 		case (r.unkept != "" || r.GuardUsable == nil) && keepsRow(intent, i):
-			return i, misfitf("nothing would keep %s as the workflow has read it while the deciding call is out"+runCheck, r.resource())
+			return i, unguardedf("nothing would keep %s as the workflow has read it while the call is out"+runCheck, r.resource())
+		case r.GuardUsable == nil && !r.records.Documents: // whose tables no migration changes
+			return i, errGuardNotWhole
+		case len(r.bypassed) > 0 && intent.Steps[i].ReservesRow():
+			return i, unguardedf("a replica's session could undo the reservation of %s while the call is out"+runCheck, r.resource())
 		}
 	}
 	return 0, nil

@@ -1,4 +1,5 @@
--- The guard of a database that makes promises: see guard.go. `sluice tools check` prints this on one line, without its comments.
+-- The guard of a database that makes promises: see guard.go. `sluice tools check` prints this as one statement, without its comments.
+-- It also upgrades an earlier guard in place, beside open promises. Raise guardVersion with each change.
 
 -- Its functions run with their owner's rights. So no other role may ever have been able to add to the schema or the table, not even by a default privilege.
 DO $$ DECLARE other text; BEGIN
@@ -95,8 +96,44 @@ SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off 
     RETURN sluice_guard.is_kept(hash) OR sluice_guard.is_kept(~hash) AND sluice_guard.in_lane();
 END $$;
 
+-- A subscriber that was made from a dump of this database may be sent its entries and pins too. They keep nothing from its workers.
+CREATE OR REPLACE FUNCTION sluice_guard.follows_publisher() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
+    RETURN current_setting('session_replication_role') = 'replica' AND EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = 'sluice_guard.kept'::regclass);
+END $$;
+
+-- Does the work of the pins' foreign keys in a session that has turned those off. Such a session may be a table's owner's, with no right to read the pins.
+-- So this has its owner's rights, and compares by hashes and texts, which run none of the user's operators or casts. An older snapshot could miss a pin.
+CREATE OR REPLACE FUNCTION sluice_guard.keep_pinned(written regclass, before anyelement, after anyelement) RETURNS void LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    k record;
+    pinned boolean;
+BEGIN
+    FOR k IN SELECT conrelid::regclass AS pins, relname,
+            (SELECT string_agg(format('($1).%I', attname), ', ' ORDER BY n) FROM unnest(confkey) WITH ORDINALITY u (attnum, n)
+                JOIN pg_attribute USING (attnum) WHERE attrelid = confrelid) AS was,
+            (SELECT string_agg(format('($2).%I', attname), ', ' ORDER BY n) FROM unnest(confkey) WITH ORDINALITY u (attnum, n)
+                JOIN pg_attribute USING (attnum) WHERE attrelid = confrelid) AS stays,
+            (SELECT string_agg(format('pin.%I', attname), ', ' ORDER BY n) FROM unnest(conkey) WITH ORDINALITY u (attnum, n)
+                JOIN pg_attribute USING (attnum) WHERE attrelid = conrelid) AS refers
+        FROM pg_constraint JOIN pg_class c ON c.oid = conrelid WHERE contype = 'f' AND confrelid = written AND starts_with(relname, 'sluice_pins_')
+    LOOP
+        EXECUTE format('SELECT CASE WHEN record_out(ROW(%1$s))::text = record_out(ROW(%2$s))::text THEN false '
+            || 'WHEN $3 <> ''read committed'' THEN sluice_guard.is_kept(0) ELSE EXISTS (SELECT FROM %4$s pin '
+            || 'WHERE record_out(ROW(%3$s))::text = record_out(ROW(%1$s))::text OR hash_record_extended(ROW(%3$s), 0) = hash_record_extended(ROW(%1$s), 0)) END',
+            k.was, k.stays, k.refers, k.pins) INTO pinned USING before, after, current_setting('transaction_isolation');
+        IF pinned AND NOT sluice_guard.follows_publisher() THEN
+            RAISE restrict_violation USING TABLE = k.relname, MESSAGE = 'a Sluice workflow has pinned a row of ' || written || ', and awaits the answer to its deciding call',
+                HINT = 'Try again, or start the transaction with SELECT sluice_guard.drain_promises().';
+        END IF;
+    END LOOP;
+END $$;
+
 -- A writer cannot wait instead. Its statement has already been judged without the promised writes. The error's column is the entry in its way.
 CREATE OR REPLACE FUNCTION sluice_guard.refuse_writer(written name, what bigint) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+    IF sluice_guard.follows_publisher() THEN
+        RETURN;
+    END IF;
     RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', COLUMN = what, HINT = 'Try again, or start the transaction with SELECT sluice_guard.drain_promises().',
         MESSAGE = 'a Sluice workflow has read from ' || written || ', and awaits the answer to its deciding call';
 END $$;
@@ -282,21 +319,35 @@ CREATE OR REPLACE FUNCTION sluice_guard.guarded_facts() RETURNS text[] LANGUAGE 
         UNION ALL SELECT xmin::text FROM pg_proc WHERE oid = object
         UNION ALL SELECT xmin::text FROM pg_type WHERE oid = object
         UNION ALL SELECT xmin::text FROM pg_sequence WHERE seqrelid = object) facts (fact)
-        UNION ALL SELECT p::text FROM pg_publication p);
+        UNION ALL SELECT p::text FROM pg_publication p
+        UNION ALL SELECT concat('+pins ', oid, ' ', xmin) FROM pg_trigger WHERE tgname = 'sluice_room_pinned'
+        -- A promise may have read through any view or function, so none may be replaced.
+        UNION ALL SELECT concat('+view ', (r.oid, r.xmin, relname, relnamespace, relowner, reloptions)) FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class
+            WHERE r.oid >= 16384 AND relkind = 'v' AND relpersistence <> 't'
+        UNION ALL SELECT concat('+function ', oid, ' ', xmin) FROM pg_proc WHERE oid >= 16384 AND proname <> 'sluice_unexpected'
+            AND pronamespace NOT IN ('sluice_guard'::regnamespace, pg_my_temp_schema()) AND NOT pg_is_other_temp_schema(pronamespace));
 END $$;
 
 -- The event trigger. It compares the facts before and after a command. One that runs CONCURRENTLY commits as it goes, so it is judged at its start, by its text.
+-- Another event trigger may run commands within a command. They are all compared with the facts from before the outermost.
 CREATE OR REPLACE FUNCTION sluice_guard.keep_schema() RETURNS event_trigger LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
     earlier text[] := nullif(current_setting('sluice_guard.facts', true), '');
+    depth int := coalesce(nullif(current_setting('sluice_guard.depth', true), ''), '0');
     present text[];
 BEGIN
-    IF current_setting('sluice_guard.force', true) = 'on' OR to_regclass('sluice_guard.kept') IS NULL
+    PERFORM set_config('sluice_guard.depth', (CASE tg_event WHEN 'ddl_command_start' THEN depth + 1 ELSE greatest(0, depth - 1) END)::text, true);
+    IF (tg_event, depth) IN (('ddl_command_start', 0), ('ddl_command_end', 1)) THEN
+        PERFORM set_config('sluice_guard.facts', '', true);
+    END IF;
+    IF nullif(current_setting('sluice_guard.force', true), '') = 'on' OR to_regclass('sluice_guard.kept') IS NULL
         OR tg_tag IN ('COMMENT', 'GRANT', 'CREATE TABLE AS', 'SELECT INTO', 'REFRESH MATERIALIZED VIEW', 'REINDEX') THEN
         RETURN;
     ELSIF tg_event = 'ddl_command_start' THEN
-        PERFORM set_config('sluice_guard.facts', sluice_guard.guarded_facts()::text, true);
+        IF depth = 0 OR earlier IS NULL THEN
+            PERFORM set_config('sluice_guard.facts', sluice_guard.guarded_facts()::text, true);
+        END IF;
         IF current_query() !~* 'concurrently' OR NOT EXISTS (SELECT FROM sluice_guard.guarded_objects() JOIN pg_class ON oid = object
             WHERE strpos(lower(current_query()), lower(relname)) > 0
             AND (relname ~ '[^[:alnum:]_]' OR lower(relname) = ANY (regexp_split_to_array(lower(current_query()), '[^[:alnum:]_]+')))) THEN
@@ -325,10 +376,12 @@ GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA sluice_guard TO PUBLIC;
 
 DO $$ BEGIN
     SET LOCAL client_min_messages = warning;
-    DROP EVENT TRIGGER IF EXISTS sluice_guard_start;
-    DROP EVENT TRIGGER IF EXISTS sluice_guard_end;
+    DROP EVENT TRIGGER IF EXISTS sluice_guard_start, sluice_guard_end;
     CREATE EVENT TRIGGER sluice_guard_end ON ddl_command_end EXECUTE FUNCTION sluice_guard.keep_schema();
     CREATE EVENT TRIGGER sluice_guard_start ON ddl_command_start EXECUTE FUNCTION sluice_guard.keep_schema();
+    ALTER EVENT TRIGGER sluice_guard_end ENABLE ALWAYS;
+    ALTER EVENT TRIGGER sluice_guard_start ENABLE ALWAYS;
 EXCEPTION WHEN insufficient_privilege THEN
-    RAISE WARNING 'nothing stops a migration that forgets sluice_guard.drain_promises(), since no superuser has installed the guard';
+    RAISE insufficient_privilege USING MESSAGE = 'the guard needs event triggers, or a migration could rule out the writes of a workflow whose deciding call has left',
+        HINT = 'Run this as a superuser, or as the administrator of a managed server. Otherwise give the deciding tool a hold.';
 END $$;

@@ -217,18 +217,24 @@ func TestAMigrationCannotBreakAPromise(t *testing.T) {
 			l.must(<-migrated)
 			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 2, puts[1]).Reason, "23514")
 		},
-		"the guard can be installed with no superuser": func(l *lab) {
+		"with no superuser there is no guard, and no promise": func(l *lab) {
 			l.start(keptSchema, keptConfig+heldUnits)
 			l.asRole("GRANT CREATE ON DATABASE " + l.db.Text(l, "SELECT current_database()") + " TO who; GRANT CREATE ON SCHEMA public TO who; ALTER TABLE t OWNER TO who")
-			owner := l.db.Text(l, "SELECT tableowner::text FROM pg_tables WHERE tablename = 't'")
+			asOwner := "SET LOCAL ROLE " + l.db.Text(l, "SELECT tableowner::text FROM pg_tables WHERE tablename = 't'") + ";"
 			for _, mistake := range l.driver.Check(l.Context(), l.catalog) {
-				_, sql, _ := strings.Cut(mistake, "run: ")
-				l.db.Run(l, "SET LOCAL ROLE "+owner+";"+sql)
+				if _, sql, _ := strings.Cut(mistake, "run: "); strings.HasPrefix(mistake, "services.") {
+					l.wantFailure(asOwner+sql, "the guard needs event triggers")
+				} else {
+					l.db.Run(l, asOwner+sql)
+				}
 			}
-			l.want("SELECT count(*) FROM pg_event_trigger", "0"+l.unmet())
-			l.pass("accepted", wire.Pass_PROMISE, 1, l.get("t/b"), shared(l.add("t/a", -1)))
-			l.wantFailure("INSERT INTO t VALUES ('b', 1)", "40001")
+			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, shared(l.add("t/a", -1))).Reason, "as a superuser")
+			l.db.Run(l, asOwner+"CREATE SCHEMA sluice_guard; CREATE TABLE sluice_guard.kept (); CREATE TABLE sluice_guard.waiting ()")
 			l.wantFailure(pgdriver.GuardStatements("CURRENT_USER"), "belongs to another role") // who may have left code in it
+			l.db.Run(l, "DROP SCHEMA sluice_guard CASCADE")
+			l.mend()
+			l.pass("accepted", wire.Pass_PROMISE, 2, l.get("t/b"), shared(l.add("t/a", -1)))
+			l.wantFailure("INSERT INTO t VALUES ('b', 1)", "40001")
 		},
 	})
 }
@@ -295,7 +301,7 @@ func TestTheTriggersOutliveTheGuard(t *testing.T) {
 	runAll(t, map[string]func(*lab){"and then refuse nothing": func(l *lab) {
 		order := l.startLooking("TABLE names")
 		l.db.Run(l, forced+"DROP SCHEMA sluice_guard CASCADE")
-		l.want("SELECT count(*) FROM pg_trigger WHERE tgrelid = 'customers'::regclass AND NOT tgisinternal", "6")
+		l.want("SELECT count(*) FROM pg_trigger WHERE tgrelid = 'customers'::regclass AND NOT tgisinternal", "7")
 		l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, order...).Reason, "tools check")
 		l.wantIn(l.pass("refused", wire.Pass_PROMISE, 2, l.get("customers/bob"), order[1]).Reason, "tools check")
 		l.db.Run(l, "UPDATE customers SET name = 'x'")
@@ -319,10 +325,7 @@ func TestASubscriptionCannotChangeWhatAPromiseHasRead(t *testing.T) {
 				l.startPromising(shopSchema+parts, shopConfig+collection("t", "n")+promisableRead("TABLE t"))
 				l.db.Run(l, asWorker+"UPDATE t SET n = 1")
 				l.db.Run(l, subscribe(table))
-				l.open()
 				take := func() driver.Step { return shared(l.add("stock/a", -1)) }
-				l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, read(l), take()).Reason, "nothing would keep")
-				l.mend()
 				l.pass("accepted", wire.Pass_PROMISE, 2, read(l), take())
 				l.wantFailure(asWorker+"UPDATE t SET n = 2", "40001")
 				l.wantFailure(asWorker+"TRUNCATE a", "40001")

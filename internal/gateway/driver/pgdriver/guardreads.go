@@ -31,7 +31,8 @@ const (
 				AND (tgrelid, tgname) IN ((c.oid, 'sluice_room_read'), (root.oid, 'sluice_room_read_truncate')))) ORDER BY root.oid), '[]')
 		FROM pg_locks JOIN pg_class c ON c.oid = relation JOIN pg_class root ON root.oid = coalesce(pg_partition_root(c.oid), c.oid)
 		WHERE pid = pg_backend_pid() AND c.oid >= 16384 AND c.relkind NOT IN ('v', 'i', 'I', 'S', 't', 'c')
-			AND NOT starts_with(c.relname, 'sluice_') AND c.relnamespace IS DISTINCT FROM to_regnamespace('sluice_guard')`
+			AND c.relname NOT IN ('sluice_calls', 'sluice_progress', 'sluice_verdicts') AND c.relnamespace IS DISTINCT FROM to_regnamespace('sluice_guard')
+			AND NOT (starts_with(c.relname, '` + pinsPrefix + `') AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = 'promise'))`
 
 	// mayUseSQL lists the tables and views that the statement $1 may use, once the session has parsed it: those that it has locked, and those that its functions mention.
 	mayUseSQL = `WITH RECURSIVE locked AS (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()),
@@ -76,10 +77,10 @@ func (u usedTable) hasTriggers() bool {
 func (u usedTable) statements() string {
 	function := fmt.Sprintf("%s.%s%x", u.Schema, keeperPrefix, u.id())
 	call := fmt.Sprintf("EXECUTE FUNCTION %s('%d', %s);", function, u.id(), quoteText(u.Held))
-	return keeperFunction(function+"()", "trigger", passUnchanged(u.Held)+"PERFORM sluice_guard.admit_writer(tg_argv[0]::int, tg_table_name);") +
+	return besidePromises(keeperFunction(function+"()", "trigger", passUnchanged(u.Held)+"PERFORM sluice_guard.admit_writer(tg_argv[0]::int, tg_table_name);") +
 		fmt.Sprintf(" CREATE OR REPLACE TRIGGER sluice_room_read AFTER INSERT OR UPDATE OR DELETE ON %s FOR EACH ROW %s", u, call) +
 		" " + inEachPartition("CREATE OR REPLACE TRIGGER sluice_room_read_truncate AFTER TRUNCATE ON ", u.String(), " "+call) +
-		" " + fireForSubscriptions(function+"()")
+		" " + fireAlways(function+"()"))
 }
 
 // usedTables returns those that a transaction has locked after some queries.
@@ -144,7 +145,7 @@ func (s *stepper) keepTables(ctx context.Context) (entries []query, err error) {
 		if guarded, err := hasGuard(ctx, s.send); err != nil {
 			return nil, err
 		} else if !guarded {
-			return nil, misfitf("nothing would keep what %s has found while the deciding call is out"+runCheck, step.Call.Tool.Name)
+			return nil, unguardedf("nothing would keep what %s has found while the call is out"+runCheck, step.Call.Tool.Name)
 		}
 		ids, err := s.lockTablesOf(ctx, step)
 		if err != nil {
@@ -175,7 +176,7 @@ func (s *stepper) lockTablesOf(ctx context.Context, step *driver.Step) (locked [
 			case !u.Stored:
 				return nil, misfitf(unkept, u, step.Call.Tool.Name, "read an ordinary table, or give the deciding tool a hold instead")
 			case !u.hasTriggers():
-				return nil, misfitf(unkept, u, step.Call.Tool.Name, "run: "+u.statements())
+				return nil, unguardedf(unkept, u, step.Call.Tool.Name, "run: "+u.statements())
 			case !slices.Contains(locked, u.id()):
 				locked = append(locked, u.id())
 				locks = append(locks, query{sql: admitReaderSQL, params: texts(fmt.Sprint(u.id()))})

@@ -15,6 +15,10 @@ import (
 // user's refuses anyway is told so, and does not wait for a promise.
 const heldCheck = "zz_sluice_held"
 
+// lowestFloor is for a column that nothing bounds. A promise holds all the units between the floor and its own min,
+// so promises that have a min take turns at a row. A bound in the tool's schema or in the table lets them share it.
+const lowestFloor = -1<<40 + 1
+
 // HeldCheck returns the clause of ALTER TABLE that adds that check. It binds only a row that has held units.
 func HeldCheck(field, held string, floor int64) string {
 	return fmt.Sprintf("ADD CONSTRAINT %s CHECK (%s = 0 OR %s - %[2]s >= %[4]d)", heldCheck, held, field, floor)
@@ -114,14 +118,23 @@ func (p *promising) findFloor(t *table) {
 	if len(floors) > 0 {
 		p.floor = slices.Max(floors)
 	}
+	wanted := low
+	if low == math.MinInt64 {
+		wanted = max(p.LeastMin, lowestFloor)
+	}
+	replaced = append(replaced, HeldCheck(field, held, wanted))
+	if p.held != nil && p.held.integerBits() < 64 && wanted < math.MinInt16 {
+		replaced = slices.Insert(replaced, 0, "ALTER "+held+" TYPE bigint")
+	}
 	if len(floors) == 0 || p.floor < low {
-		if low == math.MinInt64 {
-			low = p.LeastMin
-		}
-		clauses = slices.Concat(clauses, replaced, []string{HeldCheck(field, held, low)})
+		clauses = append(clauses, replaced...)
+	} else if low == math.MinInt64 && wanted < min(p.floor, 0) {
+		p.outdated = append(p.outdated, fmt.Sprintf("a tool may take the column %s below %d, where no units can be held; run: ALTER TABLE %s %s;",
+			field, p.floor, t.Qualified, strings.Join(replaced, ", ")))
 	} else if !isOwn {
+		replaced[len(replaced)-1] = HeldCheck(field, held, p.floor)
 		p.outdated = append(p.outdated, "a write that needs its held units is refused, where it should wait; run: ALTER TABLE "+t.Qualified+" "+
-			strings.Join(append(replaced, HeldCheck(field, held, p.floor)), ", ")+";")
+			strings.Join(replaced, ", ")+";")
 	}
 	if own := p.boundsOf(t, p.HeldColumn); len(clauses) > 0 {
 		p.unheld = "nothing keeps its held units; run: ALTER TABLE " + t.Qualified + " " + strings.Join(clauses, ", ") + ";"

@@ -262,7 +262,7 @@ func (d *Driver) failed(kind driver.Kind, err error) driver.Answer {
 		return driver.Answer{Kind: kind, Reason: fmt.Sprintf("%v: together they may take %v, a quarter of the timeout of service %s",
 			err, d.longLimit(), d.service.Name)}
 	}
-	if errors.Is(err, errMisfit) || errors.Is(err, errCancelUnseen) {
+	if errors.Is(err, errMisfit) || errors.Is(err, errUnguarded) || errors.Is(err, errCancelUnseen) {
 		return driver.Answer{Kind: kind, Reason: err.Error()}
 	}
 	if errors.Is(err, errBehind) {

@@ -1,6 +1,7 @@
 package pgdriver
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,6 +16,24 @@ import (
 
 // noUnitsSQL fails, and quotes its text, if one of the pins holds units. A forced change of configuration can leave such a pin.
 const noUnitsSQL = `SELECT (held || ' units are held, and their collection no longer declares held')::int FROM pins WHERE held > 0`
+
+// A foreign key is a trigger, which does not fire where session_replication_role is replica. So each table to which pins
+// refer has one of the guard's, which fires only there. See keep_pinned in guard.sql.
+
+// pinnedSQL lists those triggers for the table `pins`, with a NULL for each table or partition that lacks one.
+const pinnedSQL = `(SELECT (SELECT xmin FROM pg_trigger WHERE tgrelid = confrelid AND tgname = 'sluice_room_pinned' AND tgenabled IN ('R', 'A'))
+	FROM pg_constraint WHERE conrelid = pins AND contype = 'f' ORDER BY oid)`
+
+// PinnedStatements makes those triggers. schema and pins, which includes that, are as they would stand in SQL.
+func PinnedStatements(schema, pins string) string {
+	keeper := fmt.Sprintf("%s.%s%.8x()", schema, keeperPrefix, sha256.Sum256([]byte(pins)))
+	const each = "DO $each$ DECLARE t regclass; BEGIN FOR t IN SELECT DISTINCT confrelid FROM pg_constraint WHERE conrelid = %[1]s::regclass AND contype = 'f' %[2]s " +
+		"LOOP EXECUTE %[3]s; END LOOP; END $each$;"
+	create := "'CREATE OR REPLACE TRIGGER sluice_room_pinned AFTER UPDATE OR DELETE ON ' || t || " + quoteText(" FOR EACH ROW EXECUTE FUNCTION "+keeper)
+	return besidePromises(keeperFunction(keeper, "trigger", "PERFORM sluice_guard.keep_pinned(tg_relid, old, new);") + " " +
+		fmt.Sprintf(each, quoteText(pins), "AND conparentid = 0", create) + " " +
+		fmt.Sprintf(each, quoteText(pins), "", "'ALTER TABLE ' || t || ' ENABLE REPLICA TRIGGER sluice_room_pinned'"))
+}
 
 // pinStatements are one table's.
 type pinStatements struct{ make, makeForParents, keep, owners, end, endOrphans string }
@@ -185,7 +204,9 @@ func (r *reservations) makings() (queries []query) {
 	for _, c := range r.tables {
 		queries = c.kept.appendQuery(queries, query{sql: c.of.sql.keep})
 	}
-	queries = r.opened.appendQuery(queries, query{sql: openPromisesSQL})
+	if opening := r.opened.appendQuery(nil, query{sql: openPromisesSQL}); len(opening) > 0 {
+		queries = slices.Concat(queries, []query{requireWholeGuard}, opening)
+	}
 	for _, c := range r.tables {
 		if c.inserts > 0 {
 			queries = append(queries, query{sql: admitInsertsSQL, params: texts(c.of.own.Parent, fmt.Sprint(c.inserts))})

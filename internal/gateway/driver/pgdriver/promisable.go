@@ -25,10 +25,10 @@ const pinsUsableSQL = `(SELECT relpersistence = 'p' AND NOT relrowsecurity
 	FROM pg_class WHERE oid = pins)`
 
 // pinsStampSQL changes with all that a promise needs of the pins of c, and of the guard. The pins' keys to the parents of c do not depend on c.
-const pinsStampSQL = `concat((SELECT concat(` + pinsUsableSQL + `, ARRAY(SELECT oid FROM pg_constraint WHERE conrelid = pins ORDER BY 1))
+const pinsStampSQL = `concat((SELECT concat(` + pinsUsableSQL + `, ARRAY(SELECT oid FROM pg_constraint WHERE conrelid = pins ORDER BY 1), ARRAY` + pinnedSQL + `)
 		FROM to_regclass(` + pinsNameSQL + `) pins WHERE pins IS NOT NULL), ' ', ` + guardUsableSQL + `,
 	ARRAY(SELECT xmin FROM pg_trigger WHERE tgrelid = ANY (c.oid || CASE WHEN c.relkind = 'p' THEN ARRAY` + partitionsSQL + ` END)
-		AND (tgisinternal OR ` + ownTriggerSQL + `) ORDER BY oid), (SELECT sum(srrelid::int8) FROM pg_subscription_rel))`
+		AND (tgisinternal OR ` + ownTriggerSQL + `) ORDER BY oid))`
 
 // enforcedSQL is true unless the constraint k is NOT ENFORCED.
 const enforcedSQL = `to_json(k) ->> 'conenforced' IS DISTINCT FROM 'false'`
@@ -47,8 +47,9 @@ const foreignKeysSQL = `(SELECT json_agg(json_build_object('Parent', format('%s.
 
 // promisingSQL describes the table named $1, as a promising struct in JSON. $2 lists its key's columns, and $3 its configured ones.
 const promisingSQL = `SELECT json_build_object('Pins', ` + pinsNameSQL + `, 'PinsExist', pins IS NOT NULL,
-	'PinsUsable', ` + pinsUsableSQL + `,
-	'Schema', c.relnamespace::regnamespace, 'GuardUsable', ` + guardUsableSQL + `, 'Keepers', ` + keepersSQL + `,
+	'PinsUsable', ` + pinsUsableSQL + `, 'Unpinned', EXISTS (SELECT FROM ` + pinnedSQL + ` triggers (made) WHERE made IS NULL),
+	'Schema', c.relnamespace::regnamespace, 'GuardUsable', ` + guardUsableSQL + `, 'Keepers', ` + keepersSQL + `, 'KeepersFire', ` + keepersFireSQL + `,
+	'UpdateRule', (SELECT min(quote_ident(rulename)) FROM pg_rewrite WHERE ev_class = c.oid AND ev_type = '2' AND ev_enabled <> 'D' AND ev_action::text ~ ':commandType [1-4] '),
 	'Roomy', ` + roomySQL + `,
 	'Parents', (SELECT ` + foreignKeysSQL + ` FROM (SELECT c.oid) one (source)),
 	'PinKeys', (SELECT ` + foreignKeysSQL + ` FROM (SELECT pins) one (source)),
@@ -73,6 +74,7 @@ type promising struct {
 	Schema                string // quoted
 	Pins                  string // the name of its table of pins, quoted
 	PinsExist, PinsUsable bool
+	Unpinned              bool         // see pinnedSQL
 	Parents, PinKeys      []*pinnedKey // the foreign keys of the two tables
 	Checks                []struct {
 		Name, SQL string
@@ -84,6 +86,8 @@ type promising struct {
 	Roomy        map[string]bool // see room.go
 	GuardUsable  *bool           // or nil if there is none (guard.go)
 	Keepers      []string
+	KeepersFire  bool
+	UpdateRule   string // one that adds a query to each update
 	Filling      filling
 	Unsteady     bool // a check or a default may give another result the next time
 
@@ -99,6 +103,7 @@ type promising struct {
 	sql        pinStatements
 
 	unkeptRemedy string
+	bypassed     []string // how a replica's session could undo a reservation, with the remedy
 	outdated     []string // what should be changed in the schema, though promises can be made without
 
 	// Each is why something cannot be promised, with the remedy.
@@ -200,7 +205,7 @@ func (p *promising) missingPins() string {
 	}
 	switch {
 	case len(clauses) > 0:
-		return "its table of pins is missing or incomplete; run: " + strings.Join(append(ddl, "ALTER TABLE "+p.Pins+" "+strings.Join(clauses, ", ")+";"), " ")
+		return "its table of pins is missing or incomplete; run: " + strings.Join(append(ddl, "ALTER TABLE "+p.Pins+" "+strings.Join(clauses, ", ")+";", PinnedStatements(p.Schema, p.Pins)), " ")
 	case !p.PinsUsable:
 		return p.Pins + " must be a logged table with no trigger, rule or policy, on which the role has SELECT, INSERT and DELETE"
 	}
@@ -215,6 +220,12 @@ func (p *promising) judgeTable(t *table) {
 	}
 	if p.unknown != "" {
 		code = joinReasons(code, "Sluice cannot tell whether "+p.unknown+" could come to refuse a write; remove it, or give the deciding tool a hold instead")
+	}
+	if p.UpdateRule != "" && p.HeldColumn != "" { // PostgreSQL cannot rewrite the statement that changes pins and held units together
+		code = joinReasons(code, "no units can be held beside the rule "+p.UpdateRule+", which runs on each update; replace it with a trigger")
+	}
+	if p.Unpinned {
+		p.bypassed = append(p.bypassed, "a replica's session could delete a pinned row; run: "+PinnedStatements(p.Schema, p.Pins))
 	}
 	p.unshared, p.unexclusive = joinReasons(p.missingPins(), p.unheld, code), code
 	if len(p.Parents) > 0 || p.PinsExist { // which every second pass then uses
@@ -255,7 +266,7 @@ func (p *promising) judgeColumns(t *table) {
 			p.uncredited[c.Name] = mayOverflow(c.Name)
 		}
 		if isCurrent, exists := p.Roomy[c.Name]; exists && !isCurrent {
-			p.outdated = append(p.outdated, "the trigger that keeps room in the column "+c.quoted+" refuses more than it must; run: "+p.roomOf(t, c).Statements())
+			p.bypassed = append(p.bypassed, "the trigger that keeps room in the column "+c.quoted+" is outdated; run: "+p.roomOf(t, c).Statements())
 		} else if !exists && isInteger && !entangled && b.other == "" && p.uncredited[c.Name] == "" {
 			p.roomless[c.Name] = "nothing keeps room for credits to the column " + c.quoted + "; run: " + p.roomOf(t, c).Statements()
 		}
@@ -310,7 +321,7 @@ func (p *promising) refuse(reason string) error {
 
 // mistakes says what keeps a table from doing what its collection declares.
 func (p *promising) mistakes(t *table) (reasons []string) {
-	reasons = append([]string{p.unkept}, p.outdated...)
+	reasons = slices.Concat([]string{p.unkept}, p.bypassed, p.outdated)
 	if p.Pinned {
 		reasons = append(reasons, p.unshared, p.unadded[p.HeldField])
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -76,6 +77,35 @@ func (s *stepper) applyPromised(ctx context.Context, endings []query) error {
 		return misfitf("its held units do not end with its pins") // so it would wait for itself
 	}
 	return err
+}
+
+// waitOutRestore makes a second pass busy, where it would be parked, while the guard's event triggers are gone.
+// They were there when it was promised, and a restore drops them first and makes them last. Otherwise:
+//
+//	pg_restore --clean drops the event triggers, and then a table's key     the second pass is refused, and parked
+func (t *transaction) waitOutRestore(ctx context.Context, attempts []*attempt) error {
+	var turnedDown []*wire.Verdict
+	needsGuard := func(step driver.Step) bool { return step.Records == nil || !step.Records.Documents }
+	for i, v := range t.verdicts {
+		a := attempts[i]
+		isSecond := a.Pass.Kind == wire.Pass_APPLY || a.Pass.Kind == wire.Pass_RELEASE
+		if isSecond && a.Replay == nil && (v.Kind == wire.Verdict_REFUSED || v.Kind == wire.Verdict_STALE) && slices.ContainsFunc(a.Steps, needsGuard) {
+			turnedDown = append(turnedDown, v)
+		}
+	}
+	if len(turnedDown) == 0 {
+		return nil
+	}
+	var guarded string
+	t.pending = append(t.pending, query{sql: "SELECT count(*) = 2 " + eventTriggersSQL, onRow: scan(&guarded)})
+	if _, err := t.send(ctx); err != nil || guarded == "t" {
+		return err
+	}
+	for _, v := range turnedDown {
+		v.Kind, v.Found, v.Rows, v.Retryable = wire.Verdict_BUSY, nil, nil, false
+		v.Reason += "; it waits, since the guard's event triggers are gone, as during a restore. If none is under way" + strings.Replace(runCheck, ";", ",", 1)
+	}
+	return nil
 }
 
 // promise rehearses the steps, and leaves only their pins. To hold units changes their row, which a trigger

@@ -20,8 +20,9 @@ import (
 // ownTriggerSQL is true for the row of such a trigger in pg_trigger, and for those of the guard, which change nothing either.
 const ownTriggerSQL = `starts_with(tgname, 'sluice_room_')`
 
-// roomySQL lists the columns of the table c whose trigger is enabled in all its `parts`, and counts its present pins. It says of each whether that asks the guard.
-const roomySQL = `(SELECT json_object_agg(attname, strpos(prosrc, 'sluice_guard') > 0) FROM pg_trigger g JOIN pg_proc f ON f.oid = tgfoid JOIN pg_depend ON (classid, objid) = (g.tableoid, g.oid)
+// roomySQL lists the columns of the table c whose trigger is enabled in all its `parts`, and counts its present pins. It says of each whether that fires in every session.
+const roomySQL = `(SELECT json_object_agg(attname, strpos(prosrc, 'sluice_guard') > 0
+		AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (parts) AND tgname = g.tgname AND tgenabled <> 'A')) FROM pg_trigger g JOIN pg_proc f ON f.oid = tgfoid JOIN pg_depend ON (classid, objid) = (g.tableoid, g.oid)
 	JOIN pg_attribute ON (attrelid, attnum) = (refobjid, refobjsubid)
 	WHERE tgrelid = c.oid AND attrelid = c.oid AND ` + ownTriggerSQL + ` AND strpos(prosrc, ` + pinsNameSQL + ` || ' ') > 0
 	AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (parts) AND tgname = g.tgname AND tgenabled IN ('D', 'R')))`
@@ -43,10 +44,10 @@ func (r Room) Statements() string {
 	body := fmt.Sprintf("%s IF new.%s > %d - %d * pins THEN RAISE restrict_violation USING TABLE = '%s' || tg_table_name, "+
 		"MESSAGE = 'this value may leave no room for the credits that Sluice has promised'; END IF; RETURN NULL; END",
 		count, r.Column, r.Limit, half/maxSharers, pinsPrefix)
-	return fmt.Sprintf("CREATE OR REPLACE FUNCTION %[1]s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $%[1]s$ %[2]s $%[1]s$; "+
+	return besidePromises(fmt.Sprintf("CREATE OR REPLACE FUNCTION %[1]s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $%[1]s$ %[2]s $%[1]s$; "+
 		"REVOKE EXECUTE ON FUNCTION %[1]s() FROM PUBLIC; "+
-		"CREATE OR REPLACE TRIGGER %[1]s AFTER UPDATE ON %[3]s FOR EACH ROW WHEN (new.%[4]s > %[5]d AND new.%[4]s > old.%[4]s) EXECUTE FUNCTION %[1]s();",
-		name, body, r.Table, r.Column, half)
+		"CREATE OR REPLACE TRIGGER %[1]s AFTER UPDATE ON %[3]s FOR EACH ROW WHEN (new.%[4]s > %[5]d AND new.%[4]s > old.%[4]s) EXECUTE FUNCTION %[1]s(); ",
+		name, body, r.Table, r.Column, half) + fireAlways(name+"()"))
 }
 
 func (p *promising) roomOf(t *table, c *column) Room {

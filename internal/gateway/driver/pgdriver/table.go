@@ -37,7 +37,7 @@ const typeSchemaSQL = `CASE WHEN b.typnamespace <> 'pg_catalog'::regnamespace AN
 
 // usersTypesSQL lists the user's types in the table c, and those below its domains.
 const usersTypesSQL = `WITH RECURSIVE chain (type) AS (SELECT atttypid FROM pg_attribute WHERE attrelid = c.oid AND atttypid >= 16384
-	UNION ALL SELECT (SELECT typbasetype FROM pg_type WHERE oid = type) FROM chain WHERE type >= 16384) SELECT type FROM chain`
+	UNION ALL SELECT (SELECT typbasetype FROM pg_type WHERE oid = type) FROM chain WHERE type >= 16384) SELECT type FROM chain WHERE type <> 0`
 
 // familyPartsSQL changes with the constraints and indexes of a partitioned table c, and of its partitions. There may be thousands, so it is a sum.
 const familyPartsSQL = `CASE WHEN c.relkind = 'p' THEN (SELECT sum(objid::int8) FROM pg_depend WHERE refclassid = c.tableoid

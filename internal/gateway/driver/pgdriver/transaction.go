@@ -268,6 +268,13 @@ func (t *transaction) handlersOf(a *attempt) (n int) {
 // decide appends verdicts for the attempts, in order. It stops early, without an error,
 // if an intent cannot be applied now but those before it may still commit, or if the batch has taken long.
 func (t *transaction) decide(ctx context.Context, attempts []*attempt) error {
+	if err := t.decideEach(ctx, attempts); err != nil {
+		return err
+	}
+	return t.waitOutRestore(ctx, attempts)
+}
+
+func (t *transaction) decideEach(ctx context.Context, attempts []*attempt) error {
 	if slices.ContainsFunc(attempts, (*attempt).mayRunUserCode) {
 		t.lockLimit = t.driver.locks.laneLimit
 	}
