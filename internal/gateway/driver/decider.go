@@ -78,6 +78,13 @@ type Subordinate struct {
 	Name              string // in its database
 	Coordinator, Lane string
 	Age               time.Duration
+	HoldsReads        bool // it has written nothing, and only a LockHolder ends it
+}
+
+// LockHolder is a Joiner that keeps the rows which a joint batch has only read locked, in a prepared transaction of their own.
+type LockHolder interface {
+	// ReleaseReads ends one of this database's, once its batch has committed in all of the databases or never will. Those include its coordinator.
+	ReleaseReads(ctx context.Context, deadline time.Time, holder Subordinate, databases map[string]Driver) Answer
 }
 
 // Hindrance is a reason for a database to be a joint intent's coordinator, which prepares nothing. Its zero value is none.

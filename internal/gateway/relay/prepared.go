@@ -44,7 +44,9 @@ func resolveIn(ctx context.Context, service *catalog.Service, drivers map[string
 			break
 		}
 		asked, answer := time.Now(), noSuchDatabase(s.Coordinator)
-		if coordinator, ok := drivers[s.Coordinator].(driver.Joiner); ok {
+		if coordinator, ok := drivers[s.Coordinator].(driver.Joiner); ok && s.HoldsReads {
+			answer = participant.(driver.LockHolder).ReleaseReads(ctx, asked.Add(service.Timeout), s, drivers)
+		} else if ok {
 			answer = coordinator.Finish(ctx, asked.Add(service.Timeout), s.Lane, participant)
 		}
 		prepared := &api.PreparedTransaction{Service: service.Name, Name: s.Name, Coordinator: s.Coordinator, AgeMs: (s.Age + time.Since(asked)).Milliseconds()}

@@ -29,42 +29,59 @@ func TestADeclineMayBeCoordinatedByADatabaseThatItOnlyRead(t *testing.T) {
 }
 
 // A coordinator commits first, so its guard would let other programs in before the promised rows exist.
-func TestADatabaseThatOnlyKeepsReadsDoesNotCoordinateWrites(t *testing.T) {
+func TestAPromiseCommitsItsWritesBeforeItLetsGoOfItsReads(t *testing.T) {
 	cannot, mayNot := driver.Hindrance{Certain: true, Reason: "it cannot"}, driver.Hindrance{Reason: "it may notify"}
+	type hindered = map[string]driver.Hindrance
+	const needsSetting, noOrder = "set max_prepared_transactions", "only one of their databases can commit first"
 	for _, c := range []struct {
-		orders     catalog.Tier
-		hindrances map[string]driver.Hindrance
+		calls      string // each is a verb, a database and a row. Only Sluice writes the row "own"
+		hindrances hindered
 		want       string
 	}{
-		{catalog.Bufferable, nil, "[orders]"},
-		{catalog.Bufferable, map[string]driver.Hindrance{"accounts": mayNot}, "[orders]"},
-		{catalog.Bufferable, map[string]driver.Hindrance{"accounts": mayNot, "orders": mayNot}, "[orders]"},
-		{catalog.Bufferable, map[string]driver.Hindrance{"orders": cannot}, "[orders]"},
-		{catalog.Bufferable, map[string]driver.Hindrance{"accounts": cannot}, "set max_prepared_transactions"},
-		{catalog.Read, nil, "[accounts orders]"},
-		{catalog.Read, map[string]driver.Hindrance{"accounts": cannot}, "[accounts]"},
+		{"get:a:1 put:b:1", nil, "[b]"},
+		{"get:a:1 put:b:1", hindered{"a": mayNot}, "[b]"},
+		{"get:a:1 put:b:1", hindered{"a": mayNot, "b": mayNot}, "[b]"},
+		{"get:a:1 put:b:1", hindered{"b": cannot}, "[b]"},
+		{"get:a:1 put:b:1", hindered{"a": cannot}, needsSetting},
+		{"get:a:1 get:b:1", nil, "[a b]"},
+		{"get:a:1 get:b:1", hindered{"a": cannot}, "[a]"},
+		{"get:a:1 get:b:2 get:c:1 put:b:1", nil, "[b]"},
+		{"get:a:1 put:a:2 put:b:1", nil, "[b]"},
+		{"get:a:1 put:a:2 put:b:1", hindered{"a": cannot}, needsSetting},
+		{"get:a:1 put:a:2 put:b:1", hindered{"a": mayNot}, "notify only from"},
+		{"get:a:1 put:a:1 get:b:1 put:b:1", nil, "[a b]"},
+		{"get:a:1 put:a:2 get:b:1 put:b:2", nil, noOrder},
+		{"get:a:own put:a:2 get:b:1 put:b:2", nil, "[a]"},
+		{"get:a:1 put:b:1 put:c:1", nil, noOrder},
 	} {
 		tools := &catalog.Catalog{Tools: map[string]*catalog.Tool{}}
-		seal := &wire.Seal{Decider: &wire.Decider{Service: "accounts", CallMs: 1}}
+		seal := &wire.Seal{Decider: &wire.Decider{Service: "a", CallMs: 1}}
+		attempt := &Attempt{runner: new(Runner), hindrances: hindered{}}
 		var calls []*Call
-		for name, tier := range map[string]catalog.Tier{"accounts": catalog.Read, "orders": c.orders} {
-			database := &catalog.Service{Name: name, Decides: true, HasLane: true}
-			tools.Tools[name] = &catalog.Tool{Name: name, Service: database, Tier: tier, Records: &catalog.Records{Service: database}}
-			calls = append(calls, &Call{Call: &catalog.Call{Tool: tools.Tools[name]}})
-			if tier == catalog.Read {
+		for name := range strings.FieldsSeq(c.calls) {
+			words := strings.Split(name, ":")
+			database := &catalog.Service{Name: words[1], Decides: true, HasLane: true}
+			tool := &catalog.Tool{Name: name, Service: database, Tier: catalog.Bufferable, Records: &catalog.Records{Service: database}}
+			tool.Records.Promising.SoleWriter = words[2] == "own"
+			if words[0] == "get" {
+				tool.Tier = catalog.Read
+			}
+			if !strings.Contains(c.calls, "put:"+words[1]) {
 				seal.Decider.KeptRoutes = append(seal.Decider.KeptRoutes, wire.ToolRoute(name))
 			}
+			tools.Tools[name], attempt.hindrances[name] = tool, c.hindrances[words[1]]
+			calls = append(calls, &Call{Call: &catalog.Call{Tool: tool, Op: &wire.Op{}, Resources: []string{words[1] + "/" + words[2]}}})
 		}
-		attempt := &Attempt{runner: new(Runner), hindrances: c.hindrances}
 		attempt.runner.View = new(view.View)
 		attempt.runner.View.Use(tools)
 		attempt.nameDatabases(seal, calls)
+		orderCommits(seal.Decider, calls)
 		got := fmt.Sprint(seal.Decider.Coordinators)
 		if err := attempt.checkPreparable(seal, calls); err != nil {
 			got = err.Error()
 		}
 		if !strings.Contains(got, c.want) {
-			t.Errorf("with the hindrances %v: got %s, want %s", c.hindrances, got, c.want)
+			t.Errorf("%s, with the hindrances %v: got %s, want %s", c.calls, c.hindrances, got, c.want)
 		}
 	}
 }

@@ -206,6 +206,7 @@ func (t *Attempt) addDecider(ctx context.Context, seal *wire.Seal) (calls []*Cal
 		t.nameDecider(seal, calls, steps)
 		seal.Decider.ReadCollections = readCollections(calls)
 		seal.Decider.CallMs = max(1, t.calls[i].Tool.Service.Timeout.Milliseconds())
+		orderCommits(seal.Decider, calls)
 	}
 	return calls
 }

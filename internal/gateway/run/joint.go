@@ -17,7 +17,6 @@ import (
 // How much a database needs to be the coordinator.
 const (
 	onlyRead = iota + 1
-	onlyKept
 	written
 	mayNotPrepare
 	cannotPrepare
@@ -58,9 +57,7 @@ func (t *Attempt) needToCoordinate(seal *wire.Seal, c *Call) int {
 	switch hindrance := t.hindrances[c.Tool.Name]; {
 	case hindrance.Certain:
 		return cannotPrepare
-	case t.onlyKeepsReads(seal, c): // its second pass runs none of the user's code
-		return onlyKept
-	case hindrance.Reason != "":
+	case hindrance.Reason != "" && !t.onlyKeepsReads(seal, c): // or else its second pass runs none of the user's code
 		return mayNotPrepare
 	}
 	return written

@@ -138,21 +138,61 @@ func (t *Attempt) checkPreparable(seal *wire.Seal, calls []*Call) error {
 				first.Tool.Name, c.Tool.Name, t.hindrances[first.Tool.Name].Reason, t.hindrances[c.Tool.Name].Reason)
 		}
 	}
-	if first != nil && t.onlyKeepsReads(seal, first) {
-		return t.checkOnlyReads(calls, first)
-	}
-	return nil
+	return t.checkOrderOfCommits(calls, first)
 }
 
-// checkOnlyReads fails a promise that writes, given a read whose database only keeps reads and yet must coordinate. Otherwise:
+// firstToCommit returns a write whose database must coordinate a promise, and the read that needs this. A rival is a write that would have to come first too.
+// A database lets go of what a promise has read when it commits the second pass, and only the coordinator is sure to commit before another. Otherwise:
 //
-//	the coordinator commits, and its guard lets go of an account     another program closes it, and deletes its orders in the participant
-//	the participant commits an order
-func (t *Attempt) checkOnlyReads(calls []*Call, read *Call) error {
-	i := slices.IndexFunc(calls, (*Call).writesToDecider)
-	if i < 0 {
-		return nil
+//	one database commits, and its guard lets go of an account     another program closes it, and deletes its orders in the other
+//	the other commits an order
+func firstToCommit(calls []*Call) (first, read, rival *Call) {
+	for _, c := range calls {
+		if !isOnlyRead(c, calls) {
+			continue
+		}
+		for _, write := range calls {
+			switch database := write.Tool.Service.Name; {
+			case !write.writesToDecider() || database == c.Tool.Service.Name:
+			case first == nil:
+				first, read = write, c
+			case database != first.Tool.Service.Name:
+				return first, read, write
+			}
+		}
 	}
-	return api.Errorf(api.Error_INVALID, "what %s has read must be kept until %s has committed in another database, which takes a prepared transaction, "+
-		"but %s; set max_prepared_transactions there, or give the deciding tool a hold", read.Tool.Name, calls[i].Tool.Name, t.hindrances[read.Tool.Name].Reason)
+	return first, read, nil
+}
+
+// orderCommits leaves a promise only the coordinator that its reads allow.
+func orderCommits(decider *wire.Decider, calls []*Call) {
+	if first, _, _ := firstToCommit(calls); first != nil {
+		decider.Service, decider.Coordinators = first.Tool.Service.Name, []string{first.Tool.Service.Name}
+	}
+}
+
+// isOnlyRead reports whether c reads something that another program may write, and that its run does not.
+func isOnlyRead(c *Call, calls []*Call) bool {
+	records := cmp.Or(c.Tool.Records, c.Tool.Searches)
+	if c.writesToDecider() || !c.Tool.ReadsWhatOthersWrite() || records != nil && records.Promising.SoleWriter {
+		return false
+	}
+	return c.Op == nil || !slices.ContainsFunc(calls, func(write *Call) bool {
+		return write.Op != nil && write.writesToDecider() && write.Resources[0] == c.Resources[0]
+	})
+}
+
+// checkOrderOfCommits fails a promise for which no coordinator will do. unprepared is a call whose database may be unable to prepare, or nil.
+func (t *Attempt) checkOrderOfCommits(calls []*Call, unprepared *Call) error {
+	switch first, read, rival := firstToCommit(calls); {
+	case rival != nil:
+		return api.Errorf(api.Error_INVALID, "what the workflow has only read, as with %s, must be kept until %s and %s have committed, and only one of their "+
+			"databases can commit first; make such reads in one database and write in at most one other, declare sole_writer on each collection that only "+
+			"record tools write, or give the deciding tool a hold", read.Tool.Name, first.Tool.Name, rival.Tool.Name)
+	case first != nil && unprepared != nil && unprepared.Tool.Service.Name != first.Tool.Service.Name:
+		return api.Errorf(api.Error_INVALID, "what %s has read must be kept until %s has committed in another database, which takes a prepared transaction, "+
+			"but %s; set max_prepared_transactions there and notify only from irreversible statements, or give the deciding tool a hold",
+			read.Tool.Name, first.Tool.Name, t.hindrances[unprepared.Tool.Name].Reason)
+	}
+	return nil
 }

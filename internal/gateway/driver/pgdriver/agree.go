@@ -31,7 +31,7 @@ const (
 
 func (j *joint) agree(ctx context.Context) error {
 	lane := j.parts[0].session
-	j.size = min(j.size, cmp.Or(lane.agreeable, j.size))
+	j.size = min(j.size, cmp.Or(lane.agreeable, j.size), holdable(j.batch.Intents[:j.size]))
 	if err := j.fit(ctx); err != nil {
 		return err
 	}

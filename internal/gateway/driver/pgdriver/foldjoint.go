@@ -50,6 +50,11 @@ func (r *foldRun) commitAcross(ctx context.Context) error {
 	for _, p := range r.parts {
 		copy(p.verdicts, verdicts)
 	}
+	if j.holdReads(ctx, verdicts, false) {
+		if i := slices.IndexFunc(j.parts, func(p *part) bool { return p.err != nil }); i >= 0 {
+			return j.parts[i].err
+		}
+	}
 	decision := append(j.decisions(), r.record()...)
 	err := r.inEach(func(p *foldPart) error {
 		writes := append(p.write(r.doubts, r.logged), p.unaltered()...)

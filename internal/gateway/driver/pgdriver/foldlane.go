@@ -71,6 +71,7 @@ func (d *Driver) decideFolded(ctx context.Context, s *laneSession, batch *driver
 	}
 	first := *batch
 	first.Intents = batch.Intents[:min(len(batch.Intents), max(s.folds.limit(), leastFolded(batch.Intents)))]
+	first.Intents = first.Intents[:holdable(first.Intents)]
 	r := &foldRun{fold: &fold{}, joint: d.newJoint(s, &first, false), session: s, request: batch, batch: &first}
 	began := time.Now()
 	if err := r.end(ctx, r.try(ctx)); err != nil {

@@ -40,6 +40,7 @@ func (r *foldRun) grow(ctx context.Context) (bool, error) {
 	r.request.Grow()
 	r.waited += time.Since(began)
 	r.batch.Intents = r.request.Intents[:min(len(r.request.Intents), r.session.folds.limit())]
+	r.batch.Intents = r.batch.Intents[:holdable(r.batch.Intents)]
 	r.joint.takeNewIntents()
 	next := &fold{}
 	for _, p := range r.parts {

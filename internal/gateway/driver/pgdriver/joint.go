@@ -21,6 +21,7 @@ import (
 //  4. The coordinator commits that token with the verdicts. This is the decision.
 //  5. The participants commit.
 //
+// The rows that an intent has only read stay locked until after the last step (jointreads.go).
 // Whoever finds a prepared subordinate can end it from the two databases alone (prepared.go).
 
 // joint is one try at a batch.
@@ -230,6 +231,11 @@ func (j *joint) recall(ctx context.Context) ([]*wire.Verdict, driver.Answer, err
 }
 
 func (j *joint) prepare(ctx context.Context) error {
+	if j.holdReads(ctx, j.verdicts(), j.size == 1) {
+		if err := j.failure(ctx); err != nil {
+			return err
+		}
+	}
 	inEach(j.parts[1:], func(p *part) error { return p.prepare(ctx) })
 	return j.failure(ctx)
 }
@@ -268,6 +274,9 @@ func (j *joint) commitSubordinates(ctx context.Context, verdicts []*wire.Verdict
 		}
 		return p.endPrepared(ctx, "COMMIT")
 	})
+	if err != nil && !errors.Is(err, errRedo) || slices.ContainsFunc(prepared, func(p *part) bool { return p.err != nil }) {
+		j.leaveReadsHeld()
+	}
 	for _, p := range prepared {
 		for i, v := range verdicts {
 			if p.err != nil && p.wrote(i) {
@@ -319,6 +328,7 @@ func (j *joint) endSubordinates(ctx context.Context) {
 		p.end(ctx)
 		return nil
 	})
+	j.releaseReads(ctx)
 	lane := j.parts[0].session
 	if lane.subordinates == nil {
 		lane.subordinates = map[*Driver]*laneSession{}

@@ -154,10 +154,10 @@ func testJointBatches(t *testing.T) {
 			r := all.relay(t, 1, nil)
 			r.decide("refused stale", steps{r.add("p/a", 50), r.add("s/a", 51)}, steps{r.add("p/a", -150), r.add("s/a", 51)})
 		},
-		"a database that is only read prepares nothing": func(t *testing.T, all databases) {
+		"a database that is only read prepares no subordinate": func(t *testing.T, all databases) {
 			var prepared atomic.Bool
 			r := all.relay(t, 1, func(_ string, data []byte, _ bool) bool {
-				prepared.CompareAndSwap(false, strings.Contains(string(data), "PREPARE TRANSACTION"))
+				prepared.CompareAndSwap(false, strings.Contains(string(data), "PREPARE TRANSACTION 'sluice "))
 				return true
 			}, statementIn("p", "total", "read", "SELECT sum(n) FROM stock"))
 			old, total := r.saw("p/a", `{"n":100}`), r.readIn("p", "total")

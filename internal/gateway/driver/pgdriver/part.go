@@ -29,6 +29,8 @@ type part struct {
 
 	singly  bool // each intent needs a transaction of its own here
 	applied bool // it has a savepoint to go back to
+	// holdsReads says that it has a lock holder, which the try must end (jointreads.go).
+	holdsReads bool
 
 	// Of a subordinate.
 	decision *progress // the coordinator's last, or nil if it has no such row

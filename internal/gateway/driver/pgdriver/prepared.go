@@ -1,11 +1,13 @@
 package pgdriver
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,9 +27,11 @@ const (
 	fenceSQL = `INSERT INTO sluice_progress (lane) SELECT $1 FROM sluice_progress WHERE lane = $2
 		ON CONFLICT (lane) DO UPDATE SET decided = sluice_progress.decided`
 
+	rowDigestSQL   = `left(encode(sha256(convert_to(lane, 'UTF8')), 'hex'), 32)`
+	preparedAgeSQL = `greatest(0, extract(epoch FROM clock_timestamp() - prepared) * 1000)::int8`
 	// preparedSQL lists each subordinate's name, vote, token and age in milliseconds.
-	preparedSQL = `SELECT gid, lane, split_part(gid, ' ', 3), greatest(0, extract(epoch FROM clock_timestamp() - prepared) * 1000)::int8
-		FROM pg_prepared_xacts JOIN sluice_progress ON starts_with(gid, 'sluice ' || left(encode(sha256(convert_to(lane, 'UTF8')), 'hex'), 32) || ' ')
+	preparedSQL = `SELECT gid, lane, split_part(gid, ' ', 3), ` + preparedAgeSQL + `
+		FROM pg_prepared_xacts JOIN sluice_progress ON starts_with(gid, 'sluice ' || ` + rowDigestSQL + ` || ' ')
 		WHERE database = current_database() ORDER BY prepared`
 
 	// durableSessionSQL is durableSQL for a COMMIT PREPARED, which cannot share a transaction.
@@ -104,10 +108,11 @@ func (d *Driver) Prepared(ctx context.Context, deadline time.Time) (subordinates
 			age := time.Duration(parseNumber(c[3])) * time.Millisecond
 			subordinates = append(subordinates, driver.Subordinate{Name: string(c[0]), Coordinator: path.Base(path.Dir(lane)), Lane: lane, Age: age})
 		}
-	}})
+	}}, d.listHolders(&subordinates))
 	if err != nil && !hasCode(err, undefinedTable) {
 		return nil, d.failed(driver.Retry, err)
 	}
+	slices.SortStableFunc(subordinates, func(a, b driver.Subordinate) int { return cmp.Compare(b.Age, a.Age) })
 	return subordinates, driver.Answer{Kind: driver.Done}
 }
 

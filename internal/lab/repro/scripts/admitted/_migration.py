@@ -2,6 +2,7 @@
 
 import _lab
 import _shop
+import psycopg
 
 SCHEMA = """CREATE TABLE stock (sku text PRIMARY KEY, qty bigint NOT NULL); INSERT INTO stock VALUES ('pallet', 10);
 CREATE TABLE orders (id text PRIMARY KEY, qty bigint NOT NULL)"""
@@ -18,11 +19,20 @@ orders = { service = "a", table = "orders", key_columns = ["id"], columns = ["qt
 
 def story(lab, superuser):
     db, web = _lab.Postgres(lab), _shop.Services()
+    superusers = db.url
     if not superuser:
         db.sql("CREATE ROLE shop LOGIN; ALTER DATABASE postgres OWNER TO shop")
         db.url = db.url.replace("postgres@", "shop@")
     db.sql(SCHEMA)
-    lab.configure(CONFIG + web.config, a=db)
+    try:
+        lab.configure(CONFIG + web.config, a=db)
+    except psycopg.errors.InsufficientPrivilege as refusal:  # whose advice is to have a superuser run the SQL
+        assert not superuser and "as a superuser" in str(refusal), refusal
+        config, owners = CONFIG + web.config + _lab.database("a", db), db.url
+        db.url = superusers
+        db.sql("ALTER DEFAULT PRIVILEGES IN SCHEMA public GRANT SELECT, INSERT, DELETE ON TABLES TO shop")
+        lab.configure(config, a=db)
+        db.url = owners
     gateway = _lab.Cluster(lab).gateway()
 
     def ship(tx):
