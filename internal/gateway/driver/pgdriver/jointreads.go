@@ -27,8 +27,8 @@ import (
 const (
 	holderPrefix = "sluice-reads "
 
-	// holdersSQL is preparedSQL for the lock holders. Each is named for a vote or a decision, and so for its lane.
-	holdersSQL = `SELECT gid, lane, ` + preparedAgeSQL + ` FROM pg_prepared_xacts JOIN sluice_progress ON starts_with(gid, '` + holderPrefix + `' || ` + rowDigestSQL + ` || ' ')
+	// lockHoldersSQL is preparedSQL for the lock holders. Each is named for a vote or a decision, and so for its lane.
+	lockHoldersSQL = `SELECT gid, lane, ` + preparedAgeSQL + ` FROM pg_prepared_xacts JOIN sluice_progress ON starts_with(gid, '` + holderPrefix + `' || ` + rowDigestSQL + ` || ' ')
 		WHERE database = current_database()`
 	// decisionsSQL lists the participants of the lane $1, each with its last token.
 	decisionsSQL = `SELECT split_part(lane, ' ', 2), intent_id FROM sluice_progress WHERE lane = 'decision ' || split_part(lane, ' ', 2) || ' ' || $1`
@@ -209,7 +209,7 @@ func (d *Driver) endHolder(ctx context.Context, name string) error {
 
 // listHolders returns a query that appends those of this service.
 func (d *Driver) listHolders(into *[]driver.Subordinate) query {
-	return query{sql: holdersSQL, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
+	return query{sql: lockHoldersSQL, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
 		kind, names, _ := strings.Cut(string(c[1]), " ")
 		participant, lane, _ := strings.Cut(names, " ")
 		coordinator := path.Base(path.Dir(lane))
