@@ -59,12 +59,12 @@ func wantCounts(t *testing.T, want string, databases ...*pgtest.Database) {
 	}
 }
 
-// The setting is missing in b and c, so b coordinates, and c can only be read beside it.
+// The setting is missing in b and d, so b coordinates, and d can be neither written nor kept as it was read. c is only read.
 func TestAWorkflowUsesThreeDatabases(t *testing.T) {
 	t.Parallel()
 	a, b := pgtest.Start(t), pgtest.StartWithoutPrepare(t)
-	third := b.Another(t)
-	c := withDatabases(t, nil, a, b, third)
+	third := a.Another(t)
+	c := withDatabases(t, nil, a, b, third, b.Another(t))
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	move := func(w attempt, n string) {
 		w.call("get_c", "{'key':'x'}").has("answer.kind", "OK")
@@ -81,13 +81,21 @@ func TestAWorkflowUsesThreeDatabases(t *testing.T) {
 	}
 	wantCounts(t, "5 5", a, b)
 	move(w, "2")
-	w.call("add_c", "{'key':'x','n':1}").fails(http.StatusBadRequest, "INVALID", "service c has max_prepared_transactions = 0")
+	w.call("add_d", "{'key':'x','n':1}").fails(http.StatusBadRequest, "INVALID", "service d has max_prepared_transactions = 0")
 	w.commit().has("outcome.state", "COMMITTED")
 	wantCounts(t, "7 4 9", a, b, third)
 
 	w = c.begin("refused")
 	move(w, "4")
 	w.commit().has("outcome.state", "ABORTED", "outcome.error.code", "REFUSED_AT_COMMIT")
+	wantCounts(t, "7 4 9", a, b, third)
+
+	w = c.begin("unkept")
+	w.call("get_d", "{'key':'x'}").has("answer.kind", "OK")
+	move(w, "3")
+	if r := w.commit(); !strings.Contains(r.Get("outcome.error.message").Str, "service d has max_prepared_transactions = 0") {
+		t.Fatalf("got %s", r.Raw)
+	}
 	wantCounts(t, "7 4 9", a, b, third)
 	c.delivered("mail 2")
 

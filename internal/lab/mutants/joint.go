@@ -21,6 +21,9 @@ func init() {
 		one("lost-subordinate-is-finished", postgres+"prepared.go", "after.decided < decision.decided", "false"),
 		one("unlocked-read-is-not-confirmed", postgres+"agree.go", "!p.accepted(i) || len(a.Participants) == 0", "!p.accepted(i) || true"),
 		one("refusal-rests-on-a-withdrawn-intent", postgres+"agree.go", "j.size = j.wellFounded()", "_ = j.wellFounded()"),
+		one("joint-commit-holds-no-read", postgres+"jointreads.go", "if writesElsewhere && !overwritten {", "if writesElsewhere && !overwritten && false {"),
+		one("reads-are-released-before-a-late-commit", postgres+"joint.go", "j.leaveReadsHeld()", "_ = j"),
+		one("sweep-releases-reads-before-their-writes", postgres+"jointreads.go", "range decided {", "range decided[:0] {"),
 		one("lane-ignores-a-prepared-one", postgres+"beside.go", "!t.accompanied ||", "true ||"),
 	)
 }

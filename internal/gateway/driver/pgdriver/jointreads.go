@@ -177,8 +177,8 @@ func (p *part) holdersName() string {
 func (d *Driver) unheld(err error, read *driver.Step) *wire.Verdict {
 	if hasCode(err, notInPrerequisiteState) {
 		return &wire.Verdict{Kind: wire.Verdict_REFUSED, Retryable: true, Reason: fmt.Sprintf("%s/%s must stay as it was read until the workflow's writes have committed "+
-			"in another database, which takes a prepared transaction, but service %s has max_prepared_transactions = 0; set max_prepared_transactions there, "+
-			"or declare sole_writer if only record tools write that table", read.Records.Name, read.Key, d.service.Name)}
+			"in another database, which takes a prepared transaction, but service %s has max_prepared_transactions = 0; set max_prepared_transactions there",
+			read.Records.Name, read.Key, d.service.Name)}
 	}
 	return &wire.Verdict{Kind: wire.Verdict_BUSY, Reason: "what it read in service " + d.service.Name + " could not be kept locked: " + d.reason(err)}
 }
