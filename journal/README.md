@@ -29,6 +29,8 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [folded-lane](folded-lane.md) | a batch is judged in the driver, and each row is written once |
 | [tables-with-triggers](tables-with-triggers.md) | the stepper runs against a forecast; a trigger that only logs can fold; loads leave together |
 | [several-databases](several-databases.md) | two-phase commit in which the last database decides, and lanes that take turns |
+| [reads-outlast-writes](reads-outlast-writes.md) | what a commit over several databases has only read stays locked until its last write has appeared |
+| [a-whole-guard](a-whole-guard.md) | no promise without event triggers; replicas' sessions, nested commands and restores; upgrading a guard in place |
 | [kept-promises](kept-promises.md) | a promise rests on a list of what is safe, on locks over all that its steps reach, and on a guard in its database |
 | [promises](promises.md) | beside a call that may refuse, a database promises its writes first, and applies them after the yes |
 | [postgres-sessions](postgres-sessions.md) | a session left on a standby, a cancelled wait for one, and the names of statements |

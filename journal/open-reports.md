@@ -22,9 +22,7 @@ Models that tested e5696c85 saw these, most of them once, and had no time for a 
 
 | where | what is reported |
 | --- | --- |
-| the guard | `CREATE OR REPLACE VIEW` passes while a promise has read through that view. A user's table whose name begins with `sluice_` is never kept |
 | a service's name that was dropped under 0.2.0 | If it is given to an empty database after the upgrade, that is barred for "lost" commits. It was not compared with a cluster that began at level 5 |
-| a rule on a held table | With `DO ALSO UPDATE`, every promise fails with "WITH cannot be used in a query that is rewritten by rules", though `tools check` finds no mistake |
 | N160 | A purchase whose answers are lost until its hold expires should be parked. While its venue granted new holds, it was sent again under each, and was not parked in 90 s |
 | a Python step's result, in a later build | A workflow was parked whose step returned a model with bytes, a set and a `Decimal` in an `Any` |
 | an MCP service that answers 307 | It is reported as "the connection was lost, or spoke another protocol" |

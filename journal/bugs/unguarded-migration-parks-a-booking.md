@@ -1,6 +1,6 @@
-# unguarded-migration-parks-a-booking: with no superuser, a migration still breaks a promise
+# unguarded-migration-parks-a-booking: with no superuser, a migration breaks a promise
 
-**Open.** Found by a model that mended [migration-parks-a-booked-workflow](migration-parks-a-booked-workflow.md).
+**Fixed** by a refusal. Found by a model that mended [migration-parks-a-booked-workflow](migration-parks-a-booked-workflow.md).
 
 **How it showed.** The same story, in a database whose owner is no superuser. The migration does not call `drain_promises()`.
 
@@ -20,6 +20,6 @@ Three more obstacles that an open promise could leave were built in SQL, and not
 None stops the last two, and the lock leaves the second pass queued behind the migration, as before. Nor can Sluice wait for a safe moment.
 Until the call leaves, a history with a later migration is the same as one without, so it must send the call in both or in neither.
 
-To refuse every promise without an event trigger would stop each shop that has no superuser.
+**Fix.** No promise is made without the event triggers, and the guard's SQL fails whole for a role that cannot make them. A shop with no such role gives its deciding tool a hold. See [a-whole-guard](../a-whole-guard.md).
 
-**Test.** The script `admitted/unguarded-migration-parks-a-booking.py`, which CI expects to fail.
+**Test.** `TestAMigrationCannotBreakAPromise`, and `admitted/unguarded-migration-parks-a-booking.py`, which follows the refusal's advice.

@@ -10,7 +10,6 @@ var racy = []string{
 	"purchase-waits-behind-its-own-writes",
 	"refusal-after-a-credit-collapses",
 	"reports-stall-the-whole-cluster",
-	"written-databases-guard-opens-early",
 }
 
 // slow has the scripts that take over 12 s, or need PostgreSQL 18. CI plays one only while its bug is open.
@@ -54,6 +53,7 @@ var slow = []string{
 	"holds-trigger-starves-behind-readers",
 	"home-outage-makes-a-timely-signal-late",
 	"join-hears-a-commit-that-was-taken-back",
+	"joint-commit-frees-its-read-early",
 	"idle-trigger-stalls-booked-checks",
 	"kept-read-ends-before-its-writes",
 	"kept-read-stops-a-replay",
@@ -139,5 +139,6 @@ var slow = []string{
 	"unvalidated-not-null",
 	"wait-in-a-snapshot-counts-as-lost",
 	"withheld-submission-is-not-found",
+	"written-databases-guard-opens-early",
 	"yes-is-spoiled-by-a-lookup",
 }
