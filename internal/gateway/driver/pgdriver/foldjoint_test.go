@@ -38,10 +38,10 @@ func TestFoldsAcrossDatabases(t *testing.T) {
 		"a batch that grows has one transaction, whose folds see each other": func(t *testing.T, all databases) {
 			r := all.relay(t, 1, nil)
 			r.piece = 1
-			r.fold("accepted stale refused accepted", steps{r.add("s/a", 1), r.add("p/a", 1)}, steps{r.saw("p/a", `{"n":100}`), r.add("s/b", 9)},
-				steps{r.add("p/b", 9), r.add("s/a", 60)}, steps{r.saw("p/a", `{"n":101}`), r.add("s/b", 2)})
+			r.fold("accepted stale refused accepted", steps{r.add("s/a", 1), r.add("p/a", 1)}, steps{r.saw("p/a", `{"n":100}`), r.add("p/a", 1), r.add("s/b", 9)},
+				steps{r.add("p/b", 9), r.add("s/a", 60)}, steps{r.saw("p/a", `{"n":101}`), r.add("p/a", 1), r.add("s/b", 2)})
 			r.wantStock("s", "a,101;b,102")
-			r.wantStock("p", "a,101;b,100")
+			r.wantStock("p", "a,102;b,100")
 			newLab(t, all["s"]).want("SELECT count(DISTINCT xmin::text) FROM stock", "1")
 		},
 		"a rehearsal shares a fold, unless one of its rows is absent": func(t *testing.T, all databases) {
