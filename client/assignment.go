@@ -30,6 +30,7 @@ type assignment struct {
 	*api.Assignment
 	branches uint32            // that its handler has, though fewer may run
 	recorded map[string][]byte // by key
+	freeSlot func()            // is called at a commit too, since what follows that may wait for a child, which needs the slot
 
 	mu       sync.Mutex
 	attempt  uint32 // the one whose end is the assignment's

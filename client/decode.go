@@ -1,11 +1,13 @@
 package client
 
 import (
+	"bytes"
 	"encoding"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -42,12 +44,17 @@ func isLongExponent(rest []byte) bool {
 func isDigit(c byte) bool { return '0' <= c && c <= '9' }
 
 // decode is json.Unmarshal that rounds no number and resizes no array, so that a value can be written back unchanged.
-// A number that a float64 would round becomes a json.Number in an `any`. It is an error in a float that would round it.
+// A number may be money, so in an `any` it is a json.Number. It is an error in a float that would round it.
 func decode(data []byte, into any) error {
-	if !isNarrow(reflect.TypeOf(into)) && !hasLongNumber(data) {
-		return json.Unmarshal(data, into)
+	switch held := kindsIn(reflect.TypeOf(into)); {
+	case held&narrowKinds != 0 || hasLongNumber(data):
+		return jsonv2.Unmarshal(data, into, exactOptions)
+	case held&(1<<reflect.Interface) != 0 && slices.ContainsFunc(data, isDigit) && json.Valid(data):
+		decoder := json.NewDecoder(bytes.NewReader(data))
+		decoder.UseNumber()
+		return decoder.Decode(into)
 	}
-	return jsonv2.Unmarshal(data, into, exactOptions)
+	return json.Unmarshal(data, into)
 }
 
 var exactOptions = jsonv2.JoinOptions(
@@ -56,29 +63,28 @@ var exactOptions = jsonv2.JoinOptions(
 	jsonv2.WithUnmarshalers(exactNumbers),
 )
 
-var exactNumbers = jsonv2.JoinUnmarshalers(jsonv2.UnmarshalFromFunc(decodeUntypedNumber), jsonv2.UnmarshalFromFunc(decodeFloat))
+var exactNumbers = jsonv2.JoinUnmarshalers(jsonv2.UnmarshalFromFunc(decodeUntypedNumber), jsonv2.UnmarshalFromFunc(decodeNumber), jsonv2.UnmarshalFromFunc(decodeFloat))
 
-// decodeUntypedNumber leaves any other kind of value to the default rules.
-func decodeUntypedNumber(d *jsontext.Decoder, into *any) error {
+// decodeNumber is needed since jsonv2 takes the standard library's Number for a string.
+func decodeNumber(d *jsontext.Decoder, into *json.Number) error {
 	if d.PeekKind() != '0' {
 		return errors.ErrUnsupported
 	}
 	token, err := d.ReadToken()
-	if err != nil {
-		return err
+	if err == nil {
+		*into = json.Number(token.String())
 	}
-	number := token.String()
-	if rounded, exact := parseFloat(number, 64); exact && !isOtherInteger(number, rounded) {
-		*into = rounded
-	} else {
-		*into = json.Number(number)
-	}
-	return nil
+	return err
 }
 
-// isOtherInteger finds an id such as 1790112233445566700, whose float is spelled alike, but converts to 1790112233445566720.
-func isOtherInteger(number string, rounded float64) bool {
-	return !strings.ContainsAny(number, ".eE") && number != strconv.FormatFloat(rounded, 'f', 0, 64)
+// decodeUntypedNumber leaves any other kind of value to the default rules.
+func decodeUntypedNumber(d *jsontext.Decoder, into *any) error {
+	var number json.Number
+	err := decodeNumber(d, &number)
+	if err == nil {
+		*into = number
+	}
+	return err
 }
 
 // decodeFloat is offered a pointer to every value. It takes the floats of either size, named types included.
@@ -119,34 +125,37 @@ func significantDigits(number string) string {
 	return strings.Trim(strings.Replace(mantissa, ".", "", 1), "-0")
 }
 
-var narrowTypes sync.Map // from reflect.Type to bool
+// kinds has a bit for each reflect.Kind.
+type kinds uint32
 
-// isNarrow reports whether a type holds a float32 or an array, which can lose part of even a short answer.
-func isNarrow(t reflect.Type) bool {
-	narrow, known := narrowTypes.Load(t)
+// narrowKinds can lose part of even a short answer.
+const narrowKinds kinds = 1<<reflect.Float32 | 1<<reflect.Array
+
+var kindsByType sync.Map // from reflect.Type to kinds
+
+// kindsIn returns the kinds of a type and of all that it holds.
+func kindsIn(t reflect.Type) kinds {
+	held, known := kindsByType.Load(t)
 	if !known {
-		narrow = holdsNarrow(t, map[reflect.Type]bool{})
-		narrowTypes.Store(t, narrow)
+		held = findKinds(t, map[reflect.Type]bool{})
+		kindsByType.Store(t, held)
 	}
-	return narrow.(bool)
+	return held.(kinds)
 }
 
-func holdsNarrow(t reflect.Type, seen map[reflect.Type]bool) bool {
+func findKinds(t reflect.Type, seen map[reflect.Type]bool) kinds {
 	if seen[t] {
-		return false
+		return 0
 	}
 	seen[t] = true
+	held := kinds(1) << t.Kind()
 	switch t.Kind() {
-	case reflect.Float32, reflect.Array:
-		return true
-	case reflect.Pointer, reflect.Slice, reflect.Map:
-		return holdsNarrow(t.Elem(), seen)
+	case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
+		held |= findKinds(t.Elem(), seen)
 	case reflect.Struct:
 		for field := range t.Fields() {
-			if holdsNarrow(field.Type, seen) {
-				return true
-			}
+			held |= findKinds(field.Type, seen)
 		}
 	}
-	return false
+	return held
 }

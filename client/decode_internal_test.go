@@ -2,6 +2,7 @@ package client
 
 import (
 	"encoding/json"
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
@@ -34,28 +35,16 @@ func BenchmarkLongNumber(b *testing.B) {
 	})
 }
 
-func TestAnUntypedIntegerIsAFloatOnlyIfThatIsTheSameNumber(t *testing.T) {
-	for text, want := range map[string]any{"1790112233445566700": json.Number("1790112233445566700"), "1000000000000000000": 1e18} {
-		var got any
-		if err := decode([]byte(text), &got); err != nil || got != want {
-			t.Errorf("%s is a %T, %[2]v, with the error %v", text, got, err)
-		}
+func TestEachNumberInAnAnyKeepsItsDigits(t *testing.T) {
+	type row struct {
+		Price json.Number
+		Rest  map[string]any
 	}
-}
-
-func TestALargeFloatInAnAnyComesBackAsThatFloat(t *testing.T) {
-	given := map[string]any{"mass": 1.7995054071234568e18, "round": 1e18, "id": json.Number("1799505407123456800")}
-	data, err := encodeAs(given)
-	if err != nil {
-		t.Fatal(err)
-	}
-	var back map[string]any
-	if err := decode(data, &back); err != nil {
-		t.Fatal(err)
-	}
-	for name, want := range given {
-		if back[name] != want {
-			t.Errorf("%s came back from %s as a %T", name, data, back[name])
+	for _, number := range []json.Number{"100.10", "7", "0.5", "1790112233445566700", "1e400"} {
+		var got row
+		err := decode(fmt.Appendf(nil, `{"Price":%s,"Rest":{"price":%[1]s}}`, number), &got)
+		if err != nil || got.Price != number || got.Rest["price"] != number {
+			t.Errorf("%s is read as %#v, with the error %v", number, got, err)
 		}
 	}
 }

@@ -50,7 +50,7 @@ func (in *inspection) marshal(value any) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return withFloatsMarked(value, data), in.check(reflect.ValueOf(value), "value")
+	return data, in.check(reflect.ValueOf(value), "value")
 }
 
 func (in *inspection) check(v reflect.Value, path string) error {

@@ -61,7 +61,7 @@ func TestAValueComesBackAsItWasOrIsRefused(t *testing.T) {
 			return nil
 		})
 	}
-	want, got := entry{map[string]any{"stops": []any{"Oslo", 2.5, nil}}}, entry{}
+	want, got := entry{map[string]any{"stops": []any{"Oslo", json.Number("2.50"), nil}}}, entry{}
 	err := run(func(ctx context.Context, tx *client.Tx) (err error) {
 		if err = entries.Set(ctx, tx, "2", want); err == nil {
 			got, _, err = entries.Get(ctx, tx, "2")

@@ -93,6 +93,7 @@ type Server struct {
 	handlers   map[string]Handler
 	ctx        context.Context // ends when it stops
 	cancel     context.CancelCauseFunc
+	slots      *slots
 	heard      uint64 // the highest grant
 	taking     sync.WaitGroup
 	running    sync.WaitGroup
@@ -111,7 +112,7 @@ var errUnfit = errors.New("its worker cannot parse its input")
 
 var errRepeat = errors.New("its id had committed already")
 
-// Serve offers workflows by name, and runs up to slots of them at once, or 100 if slots is 0.
+// Serve offers workflows by name, and runs up to slots of them at once, or 100 if slots is 0. A function keeps its slot until it returns or commits.
 // It returns once the names are known to the cluster, so that they can be submitted. A client has one Server at a time.
 func (c *Client) Serve(ctx context.Context, handlers map[string]Handler, slots int) (*Server, error) {
 	for name, h := range handlers {
@@ -122,14 +123,14 @@ func (c *Client) Serve(ctx context.Context, handlers map[string]Handler, slots i
 	if slots < 0 || !c.serving.CompareAndSwap(false, true) {
 		return nil, api.Errorf(api.Error_INVALID, "slots must not be negative, and a client may have one Server at a time")
 	}
-	s := &Server{client: c, handlers: maps.Clone(handlers)}
+	s := &Server{client: c, handlers: maps.Clone(handlers), slots: newSlots(cmp.Or(slots, defaultSlots))}
 	if _, err := s.take(ctx, 0); err != nil {
 		c.serving.Store(false)
 		return nil, err
 	}
 	s.ctx, s.cancel = context.WithCancelCause(c.ctx)
 	s.releasing, s.stopReleasing = context.WithCancel(c.ctx)
-	s.taking.Go(func() { s.keepTaking(cmp.Or(slots, defaultSlots)) })
+	s.taking.Go(s.keepTaking)
 	return s, nil
 }
 
@@ -147,14 +148,15 @@ func (s *Server) Stop() {
 	s.running.Wait()
 }
 
-func (s *Server) keepTaking(slots int) {
+func (s *Server) keepTaking() {
 	defer s.goroutines.Close()
 	for s.ctx.Err() == nil {
 		if s.outdated() {
 			sleep(s.ctx, heartbeatInterval)
 			continue
 		}
-		assignments, err := s.take(s.ctx, slots)
+		s.slots.waitIfOverdue(s.ctx)
+		assignments, err := s.take(s.ctx, cap(s.slots.taken))
 		if err != nil && s.ctx.Err() == nil {
 			s.client.config.Logger.Warn("could not ask for submitted workflows", "worker", s.client.config.Name, "error", err)
 			sleep(s.ctx, heartbeatInterval)
@@ -218,6 +220,13 @@ func (s *Server) run(given *api.Assignment) {
 		failure = ErrStopping
 		return
 	}
+	free, err := s.slots.take(s.ctx)
+	if err != nil {
+		failure = err
+		return
+	}
+	defer free()
+	a.freeSlot = free
 	// A worker may wake after a function's contract has changed, and its calls would then fail for good.
 	for s.isRegistering() && !s.outdated() {
 		if !sleep(s.ctx, registrationPoll) {

@@ -187,3 +187,44 @@ func TestTheBranchesOfASubmittedWorkflowEndInOneRelease(t *testing.T) {
 		})
 	}
 }
+
+func TestAFunctionThatOutlivesItsGrantKeepsItsSlot(t *testing.T) {
+	play(t, func(s *script) {
+		started, finish := make(chan string, 3), make(chan struct{})
+		defer close(finish)
+		hang := client.Handler{Run: func(_ context.Context, _ *client.Client, w client.Workflow) (bool, error) {
+			started <- w.ID
+			<-finish
+			return false, nil
+		}}
+		go s.client.Serve(s.Context(), map[string]client.Handler{"job": hang}, 1)
+		grant := func(take *request, number int) {
+			take.reply(`assignments{assignments{workflow:"w%d" name:"job" grant:%[1]d}}`, number)
+			synctest.Wait()
+		}
+		(<-s.requests).reply(`assignments{}`)
+		grant(<-s.requests, 1)
+		grant(<-s.requests, 2) // the first is past its deadline
+		take := <-s.requests
+		if len(started) != 1 {
+			s.Fatalf("%d functions run in one slot", len(started))
+		}
+		release := <-s.requests
+		if r := release.GetRelease(); r.GetWorkflow() != "w2" || r.Kind != api.Release_RETRY {
+			s.Fatalf("got %v, want the second workflow to be handed back", release.Request)
+		}
+		release.reply(``)
+		grant(take, 3)
+		if len(s.requests) > 0 {
+			s.Fatalf("a worker with no free slot sent %v", (<-s.requests).Request)
+		}
+		finish <- struct{}{}
+		if first, second := <-started, <-started; first != "w1" || second != "w3" {
+			s.Errorf("it ran %s and %s", first, second)
+		}
+		finish <- struct{}{}
+		if next := <-s.requests; next.GetTake() == nil {
+			s.Errorf("got %v, want a Take for the free slot", next.Request)
+		}
+	})
+}

@@ -28,7 +28,7 @@ func encodeAs[T any](value T) ([]byte, error) {
 }
 
 // checkSameTypes finds a struct, a []byte or a map's key that has lost its type in an interface.
-// Numbers, strings, and lists and maps of them come back in the types that encoding/json documents.
+// Numbers, strings, and lists and maps of them come back as json.Number, string, []any and map[string]any.
 func checkSameTypes(given, back reflect.Value, path string) error {
 	given, back = concrete(given), concrete(back)
 	if !given.IsValid() || !back.IsValid() || isPlain(given) || given.Type() == back.Type() && (isSimple(given.Type()) || marshalsItself(given)) {

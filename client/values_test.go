@@ -79,7 +79,7 @@ func TestStepInputsOfDifferentTypesAreDifferent(t *testing.T) {
 	})
 }
 
-func TestOnlyNumbersThatAFloatWouldRoundAreKeptAsText(t *testing.T) {
+func TestAnUntypedAnswerHasNoFloat(t *testing.T) {
 	const numbers = `[1790112233445566771,12345678901234567.89,1e400,1e-400,0.30000000000000004,2.50000000000000000,7,"1790112233445566771"]`
 	play(t, func(s *script) {
 		r := s.start(func(ctx context.Context, tx *client.Tx) (int, error) {
@@ -88,7 +88,7 @@ func TestOnlyNumbersThatAFloatWouldRoundAreKeptAsText(t *testing.T) {
 			for _, value := range values {
 				types = append(types, fmt.Sprintf("%T", value))
 			}
-			if got := strings.Join(types, " "); got != strings.Repeat("json.Number ", 4)+"float64 float64 float64 string" {
+			if got := strings.Join(types, " "); got != strings.Repeat("json.Number ", 7)+"string" {
 				s.Errorf("got %v as %s", values, got)
 			}
 			return 1, err

@@ -274,6 +274,9 @@ func (w *workflow) runBranch(ctx context.Context, branch int) ending {
 		}
 		awaitStart()
 		end := w.runAttempt(ctx, Attempt{ID: id, Branch: branch, Number: number})
+		if end.err == nil && w.assignment != nil {
+			w.assignment.freeSlot()
+		}
 		repairs += end.repairs
 		end.repairs = repairs
 		after, retryable := Retryable(end.err)

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -229,7 +230,8 @@ func TestNoUpdateIsLostOnAHotRecord(t *testing.T) {
 		want = append(want, fmt.Sprint("a=", 11+i))
 		group.Go(func() error {
 			_, err := run(t, workers[i%2], client.Workflow{ID: fmt.Sprint(i)}, func(s *script) any {
-				n, _ := s.call("get", "a", 0).(float64)
+				read, _ := s.call("get", "a", 0).(json.Number)
+				n, _ := read.Int64()
 				return s.call("put", "a", int(n)+1)
 			})
 			return err
