@@ -9,6 +9,7 @@ import os
 import queue
 import sys
 import threading
+from decimal import Decimal
 from functools import partial
 
 import pydantic
@@ -31,9 +32,13 @@ app, steps, declaring = sluice.App(), {}, threading.Lock()  # it only declares s
 background = []  # asyncio does not keep its tasks alive
 
 
+def as_json(value):
+    return float(value) if isinstance(value, Decimal) else str(value)
+
+
 def write(event, **members):
     with writing:
-        print(json.dumps({"event": event, **members}, default=str), flush=True)
+        print(json.dumps({"event": event, **members}, default=as_json), flush=True)
 
 
 def describe(error):

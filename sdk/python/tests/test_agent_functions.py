@@ -124,7 +124,9 @@ def test_a_static_interrupt_pauses_a_submitted_workflow(app, submit, order, answ
 
     graph = StateGraph(MessagesState).add_node("model", think).add_node("tools", ToolNode(middleware.tools))
     agent = looping(graph, lambda _: middleware.finish()).compile(interrupt_after=["tools"])
-    handle = submit(lambda tx: middleware.invoke(tx, agent, {"messages": "Charge."})["messages"][-1].text)
+    handle = submit(
+        lambda tx: middleware.invoke(tx, agent, {"messages": "Charge."}, require=["charge"])["messages"][-1].text
+    )
     app.answer(paused(handle), answer)
     if answer:
         assert (handle.result(MAX_WAIT_SECONDS), order.settled()) == ("Charged.", (10, ["charge()"]))
@@ -189,7 +191,7 @@ def test_a_static_interrupt_after_the_tools_shows_their_calls_despite_a_router(a
     graph.add_edge(START, "model").add_edge("model", "tools").add_edge("tools", "end")
 
     def work(tx):
-        middleware.invoke(tx, graph.compile(interrupt_after=["tools"]), {"messages": "Charge."})
+        middleware.invoke(tx, graph.compile(interrupt_after=["tools"]), {"messages": "Charge."}, require=["charge"])
 
     handle = submit(work)
     status = paused(handle)

@@ -57,8 +57,8 @@ def sequence(*nodes):
     return StateGraph(MessagesState).add_sequence(steps).add_edge(START, "0").compile()
 
 
-def play(app, graph):
-    app.run(lambda tx: middleware.invoke(tx, graph, {"messages": "Go."}) and None)
+def play(app, graph, **settings):
+    app.run(lambda tx: middleware.invoke(tx, graph, {"messages": "Go."}, **settings) and None)
 
 
 HALF_DONE = {
@@ -166,9 +166,27 @@ def test_a_models_later_call_needs_another_finish(app, add):
 
 def test_a_bare_finish_does_not_commit_a_loop_that_was_cut_off(app, add):
     clerk = create_react_agent(chat_model([ADD, ADD_MORE, "Done."]), tools(add))
-    with pytest.raises(sluice.SluiceError, match="last call, of add, was never made"):
+    with pytest.raises(sluice.SluiceError, match="has called add, and has not answered"):
         play(app, sequence(lambda state: clerk.invoke(state, {"recursion_limit": 4}), lambda _: middleware.finish()))
     assert count_of(app, add) == 0
+
+
+@pytest.mark.parametrize("case", ["finish-commits-half", "a writer comes first", "its model is not LangChain's"])
+def test_a_bare_finish_does_not_commit_a_loop_that_was_cut_off_after_its_calls(app, add, case):
+    def by_hand(state):
+        return {"messages": [AIMessage("", tool_calls=[{"name": "add", "args": {"amount": 1}, "id": "1"}])]}
+
+    nodes = [by_hand if "LangChain" in case else asking(ADD), ToolNode(tools(add))]
+    nodes += [asking("Dear customer")] if "writer" in case else []
+    with pytest.raises(sluice.SluiceError, match="has called add, and has not answered"):
+        play(app, sequence(*nodes, lambda _: middleware.finish()))
+    assert count_of(app, add) == 0
+
+
+def test_a_bare_finish_commits_a_loop_whose_model_has_answered(app, add):
+    clerk = create_react_agent(chat_model([ADD, ADD_MORE, "Done."]), tools(add))
+    play(app, sequence(clerk, asking("Dear customer"), lambda _: middleware.finish()))
+    assert count_of(app, add) == 3
 
 
 WHOLE = {
@@ -178,13 +196,13 @@ WHOLE = {
 
 
 @pytest.mark.parametrize("bug", WHOLE)
-def test_a_graph_that_gives_its_word_commits(app, add, bug):
+def test_a_graph_that_names_its_tools_commits_without_an_answer(app, add, bug):
     def write(state):
         rewritten = json.dumps([json.loads(state["messages"][-1].text)], indent=2)
         middleware.finish()
         return {"messages": [chat_model(["Dear Ada"]).invoke(rewritten)]}
 
-    play(app, sequence(asking(WHOLE[bug]), ToolNode([*tools(add), credit]), write))
+    play(app, sequence(asking(WHOLE[bug]), ToolNode([*tools(add), credit]), write), require=[add])
     assert count_of(app, add) == 1
 
 

@@ -43,8 +43,10 @@ def middleware(client):
 
 @pytest.fixture(params=["invoke", "ainvoke"])
 def run(request, middleware, order):
-    def invoke(agent, config=None, input=None):
-        state = getattr(middleware, request.param)(agent, input or {"messages": "Ship it."}, config, id=order.id)
+    def invoke(agent, config=None, input=None, **settings):
+        state = getattr(middleware, request.param)(
+            agent, input or {"messages": "Ship it."}, config, id=order.id, **settings
+        )
         return asyncio.run(state) if request.param == "ainvoke" else state
 
     return invoke
@@ -161,7 +163,7 @@ def test_a_graph_that_ends_after_its_tools_commits_only_if_its_code_says_so(run,
     steps = [("model", lambda state: {"messages": [model.invoke(state["messages"])]})]
     steps += [("tools", ToolNode(middleware.tools)), ("last", lambda _: middleware.finish() if declares else None)]
     if declares:
-        run(graph.add_sequence(steps).compile())
+        run(graph.add_sequence(steps).compile(), require=["charge"])
     else:
         with pytest.raises(sluice.SluiceError, match=r"finish\(\)"):
             run(graph.add_sequence(steps).compile())

@@ -57,17 +57,18 @@ def test_an_amount_that_only_looks_rounded_is_taken_from_its_text(adapter, play)
     assert paid == ["1.1234567890123457"]
 
 
-def test_a_model_whose_client_keeps_no_text_is_asked_for_a_long_amount_as_a_string(app):
+def test_a_model_whose_client_keeps_no_text_is_asked_for_an_amount_as_a_string(app):
     paid = []
 
     def pay(tx, amount: Decimal, share: float) -> None:
         paid.append(str(amount))
 
-    turns = [[("pay", {"amount": amount, "share": 1 / 3})] for amount in (float(AMOUNTS[0]), AMOUNTS[0], 19.99)]
+    amounts = float(AMOUNTS[0]), AMOUNTS[0], float("1.0000000000000000001"), "0.5", 7
+    turns = [[("pay", {"amount": amount, "share": 0.5})] for amount in amounts]
     middleware = SluiceMiddleware()
     agent = create_agent(chat_model([*turns, "Done."]), tools(pay), middleware=[middleware])
     told = app.run(lambda tx: middleware.invoke(tx, agent, {"messages": "Pay."})["messages"][2].content).value
-    assert paid == [AMOUNTS[0], "19.99"]
+    assert paid == [AMOUNTS[0], "0.5", "7"]
     assert "write it as a string" in told
 
 

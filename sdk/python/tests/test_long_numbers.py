@@ -1,4 +1,4 @@
-"""A number that a float would round arrives as a `Decimal`. It must still be a number when a model passes it on."""
+"""A fraction is a `Decimal` unless a type says otherwise. It must still be a number when a model passes it on."""
 
 import dataclasses
 from datetime import datetime
@@ -7,7 +7,8 @@ from typing import Annotated, Any
 
 import pydantic
 import pytest
-from support import GATEWAYS, app, unique  # noqa: F401
+from conftest import MAX_WAIT_SECONDS, until
+from support import GATEWAYS, REVERSIBLE, app, paused, unique  # noqa: F401
 
 import sluice
 from sluice._values.codec import Codec
@@ -49,7 +50,6 @@ def test_other_decimals_are_still_strings():
         decorated: Any
         either: Decimal | dict[str, Any]
         nested: Any
-        short: Any
 
         @pydantic.field_serializer("decorated")
         def spell(self, value):
@@ -57,13 +57,17 @@ def test_other_decimals_are_still_strings():
 
     third = Decimal(THIRD)
     thirds = dict.fromkeys(["annotated", "declared", "decorated", "either"], third)
-    order = Order(**thirds, nested=Price(amount=third), short=Decimal("9.90"))
+    order = Order(**thirds, nested=Price(amount=third))
     assert decode(encode(order)) == order.model_dump(mode="json")
 
 
-def test_a_decimal_keeps_its_scale_and_other_numbers_stay_floats():
+def test_only_a_type_makes_a_float():
     loaded = Codec(tuple[Decimal | None, dict[str, Decimal], float, Any]).load('[10.50, {"a": 2.0}, 10.50, 10.50]')
-    assert repr(loaded) == "(Decimal('10.50'), {'a': Decimal('2.0')}, 10.5, 10.5)"
+    assert repr(loaded) == "(Decimal('10.50'), {'a': Decimal('2.0')}, 10.5, Decimal('10.50'))"
+    loaded = Codec(tuple[pydantic.StrictFloat, int | float, Decimal | float, pydantic.JsonValue]).load(
+        "[0.5, 2.0, 0.1, [0.5]]"
+    )
+    assert repr(loaded) == "(0.5, 2.0, Decimal('0.1'), [0.5])"
 
 
 def test_an_update_keeps_the_text_of_other_numbers(app):  # noqa: F811
@@ -118,3 +122,71 @@ def test_a_steps_result_keeps_its_scale():
 
     with own:
         assert own.run(lambda tx: str(price(tx))).value == "10.50"
+
+
+@pytest.mark.parametrize("kind", [dict, dict[str, Any], Any, Loose])
+def test_money_with_no_type_is_exact_in_an_answer_a_record_and_a_search(app, kind):  # noqa: F811
+    prices = app.records(
+        unique(), pydantic.create_model("Row", __base__=Loose, __config__={"frozen": True}) if kind is Loose else kind
+    )
+
+    def read(tx):
+        tx.call(f"{prices.name}.put", {"key": "1", "value": {"paid": Decimal("100.10"), "each": Decimal("11.06")}})
+        rows = tx.call(f"{prices.name}.get", {"key": "1"}), prices.get(tx, "1"), prices.find(tx)["1"]
+        return [str(row["paid"] - 3 * row["each"]) for row in map(dict, rows)]
+
+    assert app.run(read).value == ["66.92"] * 3
+
+
+def test_a_float_and_a_decimal_with_no_type_each_reach_other_code_as_they_were():
+    own, given = (
+        sluice.App(GATEWAYS),
+        {"due": Decimal("66.92"), "paid": Decimal("100.10"), "scores": [0.8, 2.0, 1e-07, 1e22]},
+    )
+    seen = []
+
+    def note(value):
+        seen.append(value)
+        return value
+
+    step = own.recorded(note)
+    hosted = own.reversible(name=unique(), undo=lambda *values: seen.extend(values), **REVERSIBLE)(note)
+
+    @own.workflow(name=unique())
+    def pass_on(tx, value):
+        recorded = note(tx.step("plain", None, lambda: value, pure=True))
+        return note(step(tx, note(tx.snapshot(lambda tx: recorded))))
+
+    with own:
+        handle = pass_on.start(given)
+        seen += [handle.result(MAX_WAIT_SECONDS), own.result(handle.id, MAX_WAIT_SECONDS)]
+        id = unique()
+        seen += [own.run(lambda tx: given, id=id).value for _ in range(2)]
+        with pytest.raises(ZeroDivisionError):
+            own.run(lambda tx: [note(hosted(tx, given)), 1 / 0])
+        until(lambda: len(seen) >= 12)
+    assert list(map(repr, seen)) == [repr(given)] * 12
+
+
+def test_a_steps_model_with_a_decimal_in_an_any_is_reused():
+    class Quote(pydantic.BaseModel):
+        label: bytes
+        lanes: set[str]
+        details: Any
+
+    own, quote = sluice.App(GATEWAYS), Quote(label=b"\xff", lanes={"a", "b"}, details={"price": Decimal("10.50")})
+    runs = []
+
+    @own.recorded
+    def ask() -> Quote:
+        runs.append(quote)
+        return quote
+
+    @own.workflow(name=unique())
+    def book(tx) -> bool:
+        return ask(tx) == quote and tx.pause("Book?")
+
+    with own:
+        handle = book.start()
+        own.answer(paused(handle), True)
+        assert (handle.result(MAX_WAIT_SECONDS), len(runs)) == (True, 1)

@@ -143,11 +143,6 @@ def test_an_undo_takes_an_argument_that_has_lapsed(app):
     [
         (pydantic.FutureDate, "2020-01-02", date(2020, 1, 2)),
         (list[pydantic.FutureDate] | None, ["2020-01-02"], [date(2020, 1, 2)]),
-        (
-            Annotated[pydantic.FutureDate, pydantic.AfterValidator(lambda day: day.replace(day=1))],
-            "2020-01-02",
-            date(2020, 1, 1),
-        ),
     ],
 )
 def test_an_undo_with_no_hints_takes_a_time_that_has_passed(kind, given, loaded):
@@ -159,6 +154,70 @@ def test_an_undo_with_no_hints_takes_a_time_that_has_passed(kind, given, loaded)
     arguments = json.dumps({"day": given})
     app._handlers["charge"](sluice.sluice_pb2.Invocation(undo=True, arguments_json=arguments, result_json="null"))
     assert refunded == [loaded]
+
+
+class Pickup(pydantic.BaseModel):
+    day: pydantic.FutureDate
+
+
+class Voucher(pydantic.BaseModel):
+    code: str
+
+    @pydantic.field_validator("code")
+    @classmethod
+    def in_lower_case(cls, code):
+        return code.lower()
+
+
+@pytest.mark.parametrize(
+    "kind", [Annotated[str, pydantic.AfterValidator(str.lower)], list[Voucher], Pickup, Counted, pydantic.FilePath]
+)
+def test_an_undo_that_would_need_a_validator_is_refused_when_it_is_declared(kind):
+    def charge(given: kind) -> None: ...
+
+    def alike(_, given: kind) -> None: ...
+
+    for undo in alike, lambda _, given: None:
+        with pytest.raises(TypeError, match="give the undo a hint"):
+            sluice.App().reversible(undo=undo, **REVERSIBLE)(charge)
+
+
+def test_an_undo_that_needs_only_pydantics_own_checks_is_accepted():
+    def charge(url: pydantic.HttpUrl, code: pydantic.constr(max_length=3), page: Page, id: pydantic.UUID4) -> None: ...
+
+    sluice.App().reversible(undo=lambda *_: None, **REVERSIBLE)(charge)
+
+
+@pytest.mark.parametrize("lapses", [False, True])
+def test_an_undo_gets_what_a_validator_has_made_of_an_argument(app, lapses):
+    charged, refunded = [], []
+
+    def unused(voucher):
+        assert not (lapses and charged), "it has been used"
+        return voucher
+
+    def refund(_, voucher: dict) -> None:
+        refunded.append(voucher["code"])
+
+    @app.reversible(name=unique(), undo=refund, **REVERSIBLE)
+    def charge(voucher: Annotated[Voucher, pydantic.AfterValidator(unused)]) -> None:
+        charged.append(voucher.code)
+
+    with pytest.raises(ZeroDivisionError):
+        app.run(lambda tx: [charge(tx, {"code": "SPRING"}), 1 / 0])
+    until(lambda: refunded)
+    assert refunded == charged == ["spring"]
+
+
+def test_a_call_is_refused_if_its_undo_would_get_another_value(app):
+    def refund(_, dollars: int) -> None: ...
+
+    @app.reversible(name=unique(), undo=refund, **REVERSIBLE)
+    def charge(cents: Annotated[int, pydantic.AfterValidator(lambda dollars: 100 * dollars)]) -> None:
+        raise AssertionError("it has run")
+
+    with pytest.raises(sluice.RefusedError, match="a validator changes cents to 500"):
+        app.run(lambda tx: charge(tx, 5))
 
 
 def test_a_refusal_of_the_arguments_is_marked_as_the_sdks():

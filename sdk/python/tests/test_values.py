@@ -70,11 +70,11 @@ CHANGED = [
     (Any, {"due": DAY}),
     (Any, [(1, "a")]),
     (Any, {"a"}),
-    (Any, Decimal("0.1")),
     (Any, Deposit(1)),
     (Any, b"label"),
 ]
 KEPT = [
+    (Any, Decimal("0.1"), None),
     (Parcel, Parcel(tracking_number="TRK-1"), None),
     (dict[int, tuple[datetime.date, Decimal]], {1: (DAY, Decimal("0.10"))}, None),
     (Deposit, Deposit("7"), Deposit(7)),
@@ -238,14 +238,10 @@ class Visit(pydantic.BaseModel):
 def test_an_undo_gets_the_value_that_took_the_place_of_its_calls_null():
     app, name, seen, today[0] = new_app(), unique(), [], DAY
 
-    @app.reversible(
-        name=name,
-        undo_leaves_trace=False,
-        undo=lambda _, visit: seen.append(visit.day),
-        dedupe="key",
-        key_lifetime=86400,
-        resources=[],
-    )
+    def release(_, visit: dict[str, datetime.date]) -> None:
+        seen.append(visit["day"])
+
+    @app.reversible(name=name, undo_leaves_trace=False, undo=release, dedupe="key", key_lifetime=86400, resources=[])
     def hold(visit: Visit) -> None:
         seen.append(visit.day)
         today[0] += datetime.timedelta(days=1)
@@ -261,9 +257,9 @@ def test_a_null_is_refused_if_no_argument_can_stand_for_what_takes_its_place():
     app, name = new_app(), unique()
     Weekday = Annotated[datetime.date | None, pydantic.AfterValidator(lambda day: (day or today[0]).strftime("%A"))]
 
-    @app.reversible(
-        name=name, undo_leaves_trace=False, undo=lambda _, day: None, dedupe="key", key_lifetime=86400, resources=[]
-    )
+    def release(_, day: str | None) -> None: ...
+
+    @app.reversible(name=name, undo_leaves_trace=False, undo=release, dedupe="key", key_lifetime=86400, resources=[])
     def hold(day: Weekday) -> None:
         pass
 

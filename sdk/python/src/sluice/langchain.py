@@ -79,14 +79,14 @@ class SluiceMiddleware(AgentMiddleware[Any, Any, Any]):
         """Says that the work of a graph of your own is done. Call it from the node or tool that decides so.
 
         Given a model's message, it raises unless that is a whole answer, made in view of every earlier call's result.
-        With no message, Sluice takes your word, unless a model that has changed something is still waiting for a call.
+        With no message, each model that has changed something must have answered, unless `require` names the tools.
         In a subgraph it only checks, since other work may be half done.
         """
         run = current("finish")
         if answer is not None:
             run.require_final(answer)
         else:
-            run.require_no_dropped_call()
+            run.require_evidence()
         run.finished |= not run.is_nested()
 
     def wrap_model_call(self, request: ModelRequest[Any], handler: Callable[[ModelRequest[Any]], Any]) -> Any:

@@ -28,7 +28,7 @@ from ._agents.run import NothingChanged, current_use, is_listed, tell_refusal, w
 from ._errors import Code, MissingTx, SluiceError
 from ._tx.handle import AsyncTx, Tx
 from ._types import Options, Result, Tool
-from ._values.json import decode
+from ._values.json import decode_floats
 from ._wire.style import AWAITING, BLOCKING, Blocking, Job, Style, finish
 from ._worker.client import BaseClient
 
@@ -214,7 +214,7 @@ def _arguments(call: agents.ToolApprovalItem) -> Any:
     if members.get("type") not in ("function_call", "mcp_approval_request"):
         return {name: value for name, value in members.items() if name not in _BOOKKEEPING}
     try:
-        return decode(call.arguments or "{}", unique_names=True)
+        return decode_floats(call.arguments or "{}", unique_names=True)
     except ValueError:
         return call.arguments
 

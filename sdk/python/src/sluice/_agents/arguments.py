@@ -3,7 +3,7 @@
 import inspect
 import json
 import math
-import sys
+from collections import Counter
 from contextlib import suppress
 from decimal import Decimal
 from typing import Any
@@ -12,7 +12,7 @@ import pydantic
 
 from .._errors import Refused
 from .._values.binary import Places, Schemas, with_parts
-from .._values.json import decode
+from .._values.json import decode_floats
 from .._values.parts import members, parts
 from .._values.signature import kind_of
 
@@ -20,7 +20,7 @@ from .._values.signature import kind_of
 def as_written(arguments: Any) -> dict[str, Any]:
     """Takes a call's arguments as text or as an object. Malformed ones, which its framework refuses, count as none."""
     with suppress(ValueError):
-        arguments = decode(arguments) if isinstance(arguments, str) else arguments
+        arguments = decode_floats(arguments) if isinstance(arguments, str) else arguments
     return arguments if isinstance(arguments, dict) else {}
 
 
@@ -78,21 +78,21 @@ def restore_scales_of_fields(bound: inspect.BoundArguments, name: str, text: Any
         bound.arguments[name] = _scaled(bound.arguments[name], _with_decimals(text))
 
 
-def float_loses_digits(text: str) -> bool:
-    numbers = (part for _, part in parts(_with_decimals(text)) if isinstance(part, Decimal))
-    return any(str(number) != str(_by_float(number)) for number in numbers)
+def has_float(value: Any) -> bool:
+    return bool(_floats(value))
 
 
-def long_floats(parsed: Any) -> list[Decimal]:
-    """Lists the floats with more digits than every float keeps. A parser may have made each of a longer number."""
-    floats = (part for _, part in parts(parsed) if type(part) is float and math.isfinite(part))
-    return [Decimal(repr(number)) for number in floats if float(f"{number:.{sys.float_info.dig}g}") != number]
+def _floats(value: Any) -> Counter[float]:
+    return Counter(part for _, part in parts(value) if type(part) is float and math.isfinite(part))
 
 
 def require_exact_amounts(parsed: Any, validated: Any) -> None:
-    """Is for a provider's client that keeps no text. Only its model knows the digits, and a string carries them."""
-    for number in long_floats(parsed):
-        if any(isinstance(part, Decimal) and part == number for _, part in parts(validated)):
+    """Is for a provider's client that keeps no text. It may have made any float, even 1.0, of a longer number.
+
+    Only its model knows the digits, and a string carries them.
+    """
+    for number in _floats(parsed) - _floats(validated):
+        if any(isinstance(part, Decimal) and part == Decimal(repr(number)) for _, part in parts(validated)):
             raise Refused(f"The number {number} may have been rounded. Call again, and write it as a string")
 
 

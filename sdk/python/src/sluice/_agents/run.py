@@ -18,7 +18,7 @@ from .._errors import BadKey, CallError, Code, Fail, MissingTx, Refused, Refused
 from .._tx.held import explain, held_in, with_explanations
 from .._types import Placeholder
 from .._values.codec import contents_of, plain
-from .._values.json import encode
+from .._values.json import decode_floats, encode
 from .._wire.event import Event
 from .._wire.style import Style
 from .arguments import as_written, require_exact_amounts
@@ -200,7 +200,7 @@ class AgentRun:
     def pause(self, question: Any) -> Any:
         self.require_pausable()
         self.responses.keep()
-        return self.loan.tx.pause(question)
+        return decode_floats(encode(self.loan.tx.pause(question), ordered=True))
 
     def ask_approval(self, tool: str, arguments: Any, **owner: str) -> str | None:
         """Returns None if the answer is true, and otherwise what to tell the model.

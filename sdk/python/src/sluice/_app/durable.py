@@ -15,7 +15,7 @@ from .._runs.submissions import Signalled, Status, Submissions, SubmitOptions, c
 from .._tx.handle import AsyncTx, BaseTx, Tx, refuse_inside_a_workflow, require_tx
 from .._types import Options, Result
 from .._values.codec import DoesNotFit, plain
-from .._values.json import decode, encode
+from .._values.json import Verbatim, decode, encode
 from .._values.signature import Sent, Signature, signature_of, with_own_defaults
 from .._wire.style import Awaiting, Blocking, Job, Style, finish
 from .._worker.client import Client
@@ -221,6 +221,7 @@ class Workflow(Generic[P, T]):
         if args and isinstance(args[0], BaseTx):
             raise TypeError(f"start takes no tx. As a part of a workflow, use {self.function.__name__}.submit(tx, ...)")
         input, _ = self._signature.dump(args, kwargs)
+        input = Sent(self._signature.parameters.marked(input.members), input.unset)
         self._parse(encode(input.members), input.unset)  # so that a mistake is the caller's error
         return input
 
@@ -241,7 +242,7 @@ class Workflow(Generic[P, T]):
     def _dump_result(self, value: Any) -> Any:
         with contextlib.suppress(DoesNotFit):  # which `Handle.result` reports. It is not taken for another value
             self._signature.result.round_trip(value)
-        return self._signature.result.shortened(value)
+        return Verbatim(self._signature.result.dump(value))
 
     def _offer(self, options: Options, terms: pb.Offer) -> Offer:
         def call(tx: BaseTx, given: pb.Assignment) -> Any:

@@ -21,7 +21,7 @@ from .._tx.calls import Asked
 from .._tx.handle import BaseTx
 from .._values.codec import plain
 from .._values.difference import difference, has_made_default, replaces_null
-from .._values.json import decode, encode
+from .._values.json import decode, decode_floats, encode
 from .._values.salvage import restore, salvage
 from .._values.signature import Sent, Signature, signature_of
 from .._wire.style import on_own_thread
@@ -29,7 +29,7 @@ from .._worker.host import MAX_RESULT_BYTES, ResultLost, Unrun, current_invocati
 from .base import BaseApp
 from .declared import Declared, Decorator, Function, Kind, refuse_generator, refuse_tx, taking_tx
 from .resources import holes_of, respelled
-from .undo import arguments_for_undo
+from .undo import UndoArguments
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -192,7 +192,9 @@ class HostedTool:
         self._app, self._function, self._undo = app, function, undo
         self._holes = holes_of(o.get("resources") or ())
         needed = {name for hole in self._holes for name in hole[1:]}
-        self._signature = Signature(function.__name__, signature_of(function), needed=needed)
+        self._signature = Signature(
+            function.__name__, signature_of(function), needed=needed, is_held=tier == "irreversible"
+        )
         self.declaration = pb.ToolDeclaration(
             name=o.get("name", function.__name__),
             version=o.get("version", 1),
@@ -217,20 +219,24 @@ class HostedTool:
         self.declared = Declared(self.name, tier, function, repeat=o.get("repeat", False))
         if undo:
             _check_undo(function, undo)
+            self._for_undo = UndoArguments(self._signature, undo, function.__name__)
             self.declaration.undo_leaves_trace = bool(o.get("undo_leaves_trace"))
 
     def call(self, tx: BaseTx, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
         _ = self._app.client  # which raises if the cluster has refused this contract
         arguments, unset = self._arguments(args, kwargs)
-        asked = Asked(self.name, encode(arguments), unset, self.declared.repeat, "declare it with repeat=True")
+        asked = Asked(self.name, self._spell(arguments), unset, self.declared.repeat, "declare it with repeat=True")
         return tx._call(asked, self._signature.result.load)
+
+    def _spell(self, arguments: dict[str, Any]) -> str:
+        return encode(self._signature.parameters.marked(arguments))
 
     def _arguments(self, args: Sequence[Any], kwargs: dict[str, Any]) -> Sent:
         sent, misfit = self._signature.dump(args, kwargs)
         if misfit and self.declaration.tier == "irreversible":  # whose function could say so only after the commit
             raise CallError(self.name, SluiceError(f"an argument does not fit its type hint: {misfit}", Code.INVALID))
         if self._undo:
-            sent = self._signature.with_defaults(sent)
+            sent = self._signature.with_defaults(sent, validated=self._for_undo.validated)
         for *_, changed in respelled(self._signature, self._holes, sent.members):
             sent = Sent(changed, sent.unset)
         return sent
@@ -261,10 +267,10 @@ class HostedTool:
             return done("null")
         given = Sent(decode(invocation.arguments_json), invocation.unset_json)
         try:
-            filled = self._signature.with_defaults(given, whole=True)
+            filled = self._signature.with_defaults(given, whole=True, validated=self._for_undo.validated)
         except Exception:  # the call itself will say what is wrong
             return done("null")
-        return done("null") if filled == given else done(encode(filled.members), filled.unset)
+        return done("null") if filled == given else done(self._spell(filled.members), filled.unset)
 
     def _prepare(self, invocation: pb.Invocation, lost: _LostParts) -> Callable[[], Any]:
         """Refuses what the function cannot be given."""
@@ -278,7 +284,7 @@ class HostedTool:
             if not invocation.result_json:
                 raise Refused(f"the undo of {self.name} needs the call's result, which was lost")
             assert self._undo is not None
-            bound = arguments_for_undo(self._signature, self._undo, invocation)
+            bound = self._for_undo.load(invocation.arguments_json, invocation.unset_json)
             result = restore(self._signature.result, invocation.result_json, lost.refuse)
             return functools.partial(self._undo, result, *bound.args, **bound.kwargs)
         except ValueError as error:
@@ -287,7 +293,7 @@ class HostedTool:
             raise Unrun(str(refusal), refusal.data) from refusal
 
     def _require_one_spelling(self, invocation: pb.Invocation) -> None:
-        for hole, spelling, _ in respelled(self._signature, self._holes, decode(invocation.arguments_json)):
+        for hole, spelling, _ in respelled(self._signature, self._holes, decode_floats(invocation.arguments_json)):
             raise Refused(f"{hole} names a resource of {self.name}, so it must be spelled {encode(spelling)}")
 
     def _require_same_for_undo(self, invocation: pb.Invocation, bound: inspect.BoundArguments) -> None:
@@ -300,6 +306,7 @@ class HostedTool:
                 raise Refused(
                     f"the undo of {self.name} would get other arguments: give those that have no fixed default"
                 )
+            self._for_undo.require_same(invocation.arguments_json, invocation.unset_json, bound)
 
     def _result_of(self, invocation: pb.Invocation, value: Any) -> pb.Return:
         parts = _parts_of(value)

@@ -12,7 +12,7 @@ from typing import Any
 
 from .._values.codec import plain
 from .._values.difference import difference
-from .._values.json import decode, encode
+from .._values.json import decode_floats, encode
 from .._values.signature import Signature
 
 _HOLE = re.compile(r"\{\{|\}\}|\{([\w-]+(?:\.[\w-]+)*)(?:\.\.\.)?\}")
@@ -29,7 +29,7 @@ def respelled(signature: Signature, holes: list[list[str]], arguments: Any) -> I
             codec, changed = signature.parameters.codecs[name], copy.deepcopy(arguments)
             loaded = codec.load(encode(arguments[name]))
             holder, last = _place(changed, [name, *path])
-            spelled, _ = _place({name: decode(encode(plain(loaded, models=True)))}, [name, *path])
+            spelled, _ = _place({name: decode_floats(encode(plain(loaded, models=True)))}, [name, *path])
             given, holder[last] = holder[last], spelled[last]
             differs = given != holder[last] and str(given) != str(holder[last])
             if differs and not difference(loaded, codec.load(encode(changed[name])), name, plain):

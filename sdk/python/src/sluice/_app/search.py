@@ -10,14 +10,14 @@ from typing import Any
 import pydantic
 
 from .._values.codec import plain
-from .._values.json import decode, encode
+from .._values.json import decode_floats, encode
 
 
 def as_stored(kind: Any, field: str, value: Any) -> Any:
     """Raises a `TypeError` if a record that has an equal value may be stored with another spelling."""
     models = [each for each in choices_in(kind) if _is_model(each) and field in each.model_fields]
     spellings = {encode(_dumped(model, field, value)) for model in models} or {encode(plain(value))}
-    spelled = decode(min(spellings))
+    spelled = decode_floats(min(spellings))
     has_offset = isinstance(value, datetime | time) and value.tzinfo is not None
     is_decimal = any(_may_hold_decimal(model.model_fields[field].annotation, value) for model in models)
     if len(spellings) > 1 or (isinstance(spelled, str) and (has_offset or (is_decimal and not isinstance(value, str)))):

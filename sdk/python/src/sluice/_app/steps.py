@@ -78,7 +78,7 @@ class _RecordedFunction:
         (arguments, unset), misfit = self._signature.dump(args, kwargs)
         if misfit:
             raise TypeError(f"an argument of {self._name} does not fit its type hint: {misfit}")
-        text = encode(arguments, ordered=True)
+        text = encode(self._signature.parameters.marked(arguments), ordered=True)
 
         async def run() -> Any:
             with Step(tx._frame, self._name, text + unset, self._pure, arguments) as step:
@@ -125,7 +125,7 @@ class _RecordedFunction:
         sent, misfit = self._result.dump({"result": value})
         if misfit:
             raise TypeError(f"the result of {self._name} does not fit its return hint: {misfit}")
-        return encode([sent.members["result"], sent.unset], ordered=True)
+        return encode([self._result.marked(sent.members)["result"], sent.unset], ordered=True)
 
     def _reuse(self, record: str) -> tuple[Any] | None:
         """Returns a record's value, unless a release has changed its type. A renamed field would get its default."""

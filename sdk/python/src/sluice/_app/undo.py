@@ -1,37 +1,89 @@
-"""Loads a call's arguments for its undo, which may run long after they were valid."""
+"""Loads a call's arguments for its undo, which may run long after they were valid.
 
+    a validator takes a quote until it has been used     the charge uses it     the workflow aborts     no refund loads
+
+So an undo needs no validator. It has a hint of its own for each argument that has one, and the call is logged with
+what its validators have made of those arguments.
+"""
+
+import contextlib
 import inspect
 from collections.abc import Callable
 from typing import Annotated, Any
 
 import pydantic
 
-from .. import sluice_pb2 as pb
 from .._errors import Refused
-from .._values.json import decode_stored, encode
+from .._values.classes import nodes_of
+from .._values.codec import plain
+from .._values.json import Verbatim, decode_stored, encode
 from .._values.signature import Signature
+from .._values.unset import agrees
+
+_TIMES = ("date", "datetime")
 
 
-def arguments_for_undo(call: Signature, undo: Callable[..., Any], invocation: pb.Invocation) -> inspect.BoundArguments:
-    """An argument that the call's hint now refuses, such as a `FutureDatetime` that has passed, goes by the undo's.
+class UndoArguments:
+    """Making it raises a `TypeError` if the undo could be refused its arguments later."""
 
-    If the undo has none, it goes by the call's without the checks against the clock.
-    """
-    text, unset = invocation.arguments_json, invocation.unset_json
-    try:
-        return call.load(text, unset)
-    except (ValueError, Refused):
-        own = call.counterparts(inspect.signature(undo, eval_str=True))
-    lapsed = [name for name, value in decode_stored(text).items() if call.parameters.misfit(encode({name: value}), "")]
-    untyped = [name for name in lapsed if name not in own or own[name].annotation is inspect.Parameter.empty]
-    hints = {name: own[name].annotation for name in lapsed if name not in untyped}
-    hints |= {name: _at_any_time(codec.kind) for name, codec in call.parameters.codecs.items() if name in untyped}
-    try:
-        return call.retyped(hints).load(text, unset)
-    except (ValueError, Refused) as error:
-        if untyped:
-            raise ValueError(f"give the undo a hint of its own for {', '.join(untyped)}, since {error}") from error
-        raise
+    def __init__(self, call: Signature, undo: Callable[..., Any], function: str):
+        codecs, hints = call.parameters.codecs, {}
+        self.validated = [name for name, codec in codecs.items() if _may_refuse_later(codec.core_schema)]
+        own = call.counterparts(inspect.signature(undo, eval_str=True)) if self.validated else {}
+        for name in self.validated:
+            has_hint = name in own and own[name].annotation is not inspect.Parameter.empty
+            kind = own[name].annotation if has_hint else codecs[name].kind
+            if _may_refuse_later(pydantic.TypeAdapter(kind).core_schema, but_for_the_clock=True):
+                raise TypeError(
+                    f"a validator of {function} may refuse {name} by the time that its undo runs: give the undo a hint "
+                    "for it that has no validator or __post_init__, such as str, dict or a plain class"
+                )
+            hints[name] = _at_any_time(kind)
+        self._call, self._own = call, call.retyped(hints) if hints else call
+
+    def load(self, text: str, unset: str) -> inspect.BoundArguments:
+        with contextlib.suppress(ValueError, Refused):  # a worker of 0.4.0 logs the arguments as they were given
+            text = self._as_validated(text, self._call.load(text, unset)) if self.validated else text
+        return self._own.load(text, unset)
+
+    def require_same(self, text: str, unset: str, bound: inspect.BoundArguments) -> None:
+        """Refuses a call, whose function is about to get `bound`, unless its undo would act on the same values."""
+        if not self.validated:
+            return
+        logged, meant = (self._own.load(each, unset).arguments for each in (text, self._as_validated(text, bound)))
+        for name in self.validated:
+            if not agrees(plain(logged[name], models=True), changed := plain(meant[name], models=True)):
+                raise Refused(
+                    f"a validator changes {name} to {changed!r:.200}, and the undo runs none: "
+                    "give a value that it leaves as it is, or convert the value inside the function"
+                )
+
+    def _as_validated(self, text: str, bound: inspect.BoundArguments) -> str:
+        members = decode_stored(text)
+        for name in members.keys() & self.validated:
+            with contextlib.suppress(TypeError, ValueError):  # a validator may make something that has no JSON
+                members[name] = Verbatim(self._call.parameters.codecs[name].dump(bound.arguments[name], whole=True))
+        return encode(members, ordered=True)
+
+
+def _may_refuse_later(schema: Any, but_for_the_clock: bool = False) -> bool:
+    """`but_for_the_clock` excuses the checks that `_at_any_time` takes out. A class keeps its compiled validator."""
+    for owner, node in nodes_of(schema):
+        if node["type"] in _TIMES and "now_op" in node and not (but_for_the_clock and owner is dict):
+            return True
+        if node["type"] in _TIMES and node.keys() & {"gt", "ge", "lt", "le"}:  # which each process may work out anew
+            return True
+        if node.get("post_init") or node.get("custom_init") or _is_users_validator(node):
+            return True
+    return False
+
+
+def _is_users_validator(node: dict[str, Any]) -> bool:
+    if node["type"] not in ("no-info", "with-info"):
+        return False
+    function = getattr(node["function"], "func", node["function"])  # of a partial
+    is_pydantics = (getattr(function, "__module__", None) or "").partition(".")[0] == "pydantic"
+    return not is_pydantics or getattr(function, "__qualname__", "").startswith("PathType")  # which looks at the disk
 
 
 def _at_any_time(kind: Any) -> Any:
@@ -44,5 +96,5 @@ def _without_clock(schema: Any) -> Any:
         return list(map(_without_clock, schema))
     if type(schema) is not dict:
         return schema
-    is_time = schema.get("type") in ("date", "datetime")
+    is_time = schema.get("type") in _TIMES
     return {key: _without_clock(part) for key, part in schema.items() if not (is_time and key == "now_op")}

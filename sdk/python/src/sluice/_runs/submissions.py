@@ -92,9 +92,10 @@ class Status:
 def submit_request(name: str, input: Any, options: SubmitOptions, level: int) -> pb.SubmitRequest:
     """The request has no id unless the options do."""
     check_options(options)
-    input, unset = input if isinstance(input, Sent) else (input, list_unset(input))
+    is_typed = isinstance(input, Sent)
+    input, unset = input if is_typed else (input, list_unset(input))
     request = pb.SubmitRequest(workflow=options.get("id"), name=name, unset_json=unset)
-    request.input_json = "" if input is None else encode(input)
+    request.input_json = "" if input is None else encode(input, marked=not is_typed)
     request.delay_ms, request.at_ms = milliseconds(options.get("delay") or 0), _unix_ms(options.get("at"))
     request.first_tried_ms = _unix_ms(options.get("first_tried"))
     request.key = options.get("key") or ""
@@ -186,12 +187,12 @@ class Submissions:
         if paused.state != "PAUSED":
             raise SluiceError(f"workflow {paused.id!r} is {paused.state}, and has no question", Code.INVALID)
         steer = pb.SteerRequest(
-            workflow=paused.id, action="ANSWER", key=paused.question_key, answer_json=encode(answer)
+            workflow=paused.id, action="ANSWER", key=paused.question_key, answer_json=encode(answer, marked=True)
         )
         await ask(self._link, self._style, pb.Request(steer=steer))
 
     async def signal(self, id: str, value: Any) -> Signalled:
-        request = pb.Request(signal=pb.SignalRequest(workflow=id, value_json=encode(value)))
+        request = pb.Request(signal=pb.SignalRequest(workflow=id, value_json=encode(value, marked=True)))
         result = (await ask(self._link, self._style, request)).signal.result
         return cast(Signalled, pb.SignalResponse.Result.Name(result))
 

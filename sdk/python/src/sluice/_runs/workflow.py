@@ -244,7 +244,7 @@ class Workflow:
                 run.withdraw()
 
     def _result_json(self, value: Any) -> str:
-        return encode(value).encode().decode()  # bad Unicode must fail here, not on resend
+        return encode(value, marked=True).encode().decode()  # bad Unicode must fail here, not on resend
 
     async def _decline(self, state: AttemptState, error: Exception) -> None:
         """Has a run that raised validated, so that an error which follows from a stale answer gets a repair."""

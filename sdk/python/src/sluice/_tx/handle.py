@@ -35,7 +35,7 @@ P = ParamSpec("P")
 T = TypeVar("T")
 Arguments = Mapping[str, Any] | None
 
-_ANY = Codec(Any, "the result of a step", ordered=True)
+_ANY = Codec(Any, "the result of a step", ordered=True, for_code=True)
 # For each function with a tx from which the context comes, a list that holds its workflow's id until it ends.
 _inside: ContextVar[tuple[list[str], ...]] = ContextVar("sluice.inside", default=())
 
@@ -292,7 +292,7 @@ class BaseTx:
                     self._frame.refuse(
                         f"step {name} changed its input, which a run that reuses it would not: change a copy"
                     )
-                result = encode(value, ordered=True) if is_plain(value) else _ANY.round_trip(value)[0]
+                result = encode(value, ordered=True, marked=True) if is_plain(value) else _ANY.round_trip(value)[0]
                 step.store(result.encode().decode())  # bad Unicode must fail here, and not on the stream
                 return decode(result)
 

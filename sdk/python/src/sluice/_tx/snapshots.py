@@ -73,4 +73,4 @@ def _return_type(function: Callable[[Any], Any]) -> Any:
 
 @lru_cache(maxsize=256)
 def _codec_of(kind: Any) -> Codec:
-    return Codec(kind, "the result of a snapshot", ordered=True)
+    return Codec(kind, "the result of a snapshot", ordered=True, for_code=True)

@@ -56,7 +56,7 @@ class Step:
 
     def emit(self, event: Any) -> Any:
         """Records an event, from any thread, and returns the copy that a later run would get."""
-        text = encode(plain(event), ordered=True).encode().decode()
+        text = encode(plain(event), ordered=True, marked=True).encode().decode()
         with self.lock:
             if not self._is_open:
                 raise SluiceError(f"step {self._name} has ended, so it can emit no more", Code.INVALID)

@@ -4,6 +4,7 @@ import contextlib
 import copy
 import dataclasses
 import functools
+import re
 from collections import Counter, deque
 from collections.abc import Mapping
 from datetime import datetime
@@ -15,15 +16,17 @@ import pydantic_core
 
 from .binary import WithBase64, places_in, to_base64
 from .classes import fields_in, nodes_of
-from .decimals import decimals_in
-from .difference import as_declared, difference, rounded_number
-from .json import Omit, decode, decode_stored, dump_model, encode, is_plain
+from .decimals import Fractions
+from .difference import as_declared, difference, has_long_number, rounded_number
+from .json import Omit, decode, dump_model, encode, is_plain
 from .parts import holds_itself, parts, unset_fields
 
 HOW_TO_KEEP = (
     "use plain JSON, or a type that restores it. The members of a union need a Literal field to tell them apart, "
     "and a validator must leave its own result as it is"
 )
+
+_FRACTION = re.compile(r"\d[.eE]")
 
 Aliases = Mapping[tuple[type, str], str]
 """By its class and its name, each field that has another name in JSON."""
@@ -42,6 +45,8 @@ class Codec:
 
     A field has one name in JSON. That is its alias where others have chosen the names, as in a record or a
     service's answer. Where Sluice publishes the schema, it is the field's own name.
+
+    With `for_code` the JSON goes only to other code, and not to a store, so a float with no type is marked.
     """
 
     def __init__(
@@ -52,7 +57,9 @@ class Codec:
         omit: Omit | None = None,
         ordered: bool = False,
         by_alias: bool = False,
+        for_code: bool = False,
     ):
+        self._for_code = for_code
         self.kind, self.what, self._omit, self._ordered, self._by_alias = kind, what, omit, ordered, by_alias
         try:
             self._adapter: pydantic.TypeAdapter[Any] = pydantic.TypeAdapter(kind)
@@ -64,7 +71,7 @@ class Codec:
             ) from error
         self.core_schema = self._adapter.core_schema
         self._bytes = places_in(self.core_schema, by_alias)
-        self._decimals = decimals_in(self.core_schema, by_alias)
+        self.fractions = Fractions(self.core_schema, by_alias)
         self.has_bytes = self._bytes is not None
         if self._bytes:
             self._bytes.require_unambiguous(what)
@@ -77,7 +84,10 @@ class Codec:
 
     def dump(self, value: Any, *, whole: bool = False) -> str:
         """Raises a `TypeError` or a `ValueError` if JSON would lose a part of the value. `whole` omits no field."""
-        text = encode(self.whole(value) if whole else self.shortened(value), ordered=self._ordered)
+        document = self.whole(value) if whole else self.shortened(value)
+        text = encode(document, ordered=self._ordered)
+        if self._for_code and _FRACTION.search(text):
+            text = encode(self.fractions.marked(document), ordered=self._ordered)
         return text.encode().decode()  # bad Unicode must fail here, and not on the stream
 
     def whole(self, value: Any) -> Any:
@@ -107,7 +117,7 @@ class Codec:
         if any(f'"{name}"' in text for name in self._right_names):
             for name in sorted(self._unknown_names(text) & self._right_names.keys()):
                 raise Misnamed(f"it has the member {name}, whose name in JSON is {self._right_names[name]}")
-        if (number := rounded_number(text, loaded)) is not None:
+        if has_long_number(text) and (number := rounded_number(self._document(text), loaded)) is not None:
             raise ValueError(f"a float would round {number}: declare it as a Decimal")
         return loaded
 
@@ -130,7 +140,7 @@ class Codec:
         return set()
 
     def _document(self, text: str) -> Any:
-        document = self._decimals.scaled(decode(text), decode_stored(text)) if self._decimals else decode(text)
+        document = self.fractions.as_typed(decode(text)) if _FRACTION.search(text) else decode(text)
         return self._bytes.decoded(document) if self._bytes else document
 
     def _validate(self, document: Any, **options: Any) -> Any:

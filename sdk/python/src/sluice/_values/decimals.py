@@ -1,38 +1,58 @@
-"""Gives a `Decimal` the digits that its JSON has. By way of a float, 10.50 would arrive as 10.5."""
+"""Tells where a type wants a float. Everywhere else a fraction stays a `Decimal`, with the digits that its JSON has."""
 
+from collections.abc import Callable, Mapping
 from decimal import Decimal
 from typing import Any
 
 from .binary import Places, Schemas, WithOwnSpellings
-from .classes import nodes_of
-from .json import Verbatim
+from .json import EXACT_SCALARS, Verbatim, encode, float_if_exact
 
 
 class _WithDecimals(WithOwnSpellings):
     def decimal_schema(self, schema: Any) -> dict[str, Any]:
-        return {"type": "string", "decimal": True}
+        return {"decimal": True}
+
+    def json_or_python_schema(self, schema: Any) -> dict[str, Any]:
+        is_json_value = schema["json_schema"]["type"] == "any"  # which takes no `Decimal`, at any depth
+        return {"type": "number", "throughout": True} if is_json_value else super().json_or_python_schema(schema)
 
     def ser_schema(self, schema: Any) -> None:
         return None
 
 
-class DecimalPlaces(Places):
-    """Where one type has a `Decimal`, and no float beside it."""
+class Fractions(Places):
+    """A place is *exact* if it may hold a `Decimal`, or has no type."""
 
     generator = _WithDecimals
 
-    def scaled(self, document: Any, stored: Any, schemas: Schemas | None = None) -> Any:
-        """Takes what `decode` and `decode_stored` have made of one text."""
-        schemas = self._root if schemas is None else schemas
-        if isinstance(document, dict):
-            return {name: self.scaled(each, stored[name], self._at(schemas, name)) for name, each in document.items()}
+    def as_typed(self, document: Any) -> Any:
+        """Takes what `decode` has made, and converts the fractions in the places that are not exact."""
+        return self._map(document, self._root, _as_typed)
+
+    def marked(self, document: Any) -> Any:
+        """Takes what is about to be encoded, and marks the floats in the exact places. The others need no mark."""
+        return self._map(document, self._root, _marked)
+
+    def _map(self, document: Any, schemas: Schemas, convert: Callable[[Any, bool], Any]) -> Any:
+        if isinstance(document, float | Decimal):
+            return convert(
+                document, not schemas or not all({"type", "enum", "const"} & each.keys() for each in schemas)
+            )
+
+        def at(step: str | int, part: Any) -> Any:
+            return part if type(part) in EXACT_SCALARS else self._map(part, self._at(schemas, step), convert)
+
         if isinstance(document, list):
-            return [self.scaled(item, stored[index], self._at(schemas, index)) for index, item in enumerate(document)]
-        kinds = {"decimal" if "decimal" in schema else str(schema.get("type")) for schema in schemas}
-        is_decimal = isinstance(stored, Verbatim) and "decimal" in kinds and "number" not in kinds
-        return Decimal(stored.text) if is_decimal else document
+            return [at(index, item) for index, item in enumerate(document)]
+        return {name: at(name, each) for name, each in document.items()} if isinstance(document, Mapping) else document
+
+    def _at(self, schemas: Schemas, step: str | int) -> Schemas:
+        return [schema for schema in schemas if "throughout" in schema] or super()._at(schemas, step)
 
 
-def decimals_in(core_schema: Any, by_alias: bool) -> DecimalPlaces | None:
-    has_any = any(node["type"] == "decimal" for _, node in nodes_of(core_schema))
-    return DecimalPlaces(core_schema, by_alias) if has_any else None
+def _as_typed(number: float | Decimal, is_exact: bool) -> Any:
+    return number if is_exact or isinstance(number, float) else float_if_exact(number)
+
+
+def _marked(number: float | Decimal, is_exact: bool) -> Any:
+    return Verbatim(encode(number, marked=True)) if is_exact else number

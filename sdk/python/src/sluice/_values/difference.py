@@ -12,7 +12,7 @@ from typing import Any
 
 import pydantic
 
-from .json import EXACT_SCALARS, decode
+from .json import EXACT_SCALARS
 from .parts import has_fields, parts
 
 _LONG_NUMBER = re.compile(r"[\d.]{16}|\d[eE][-+]?\d{3}")  # a float never rounds a number of 15 digits
@@ -77,11 +77,13 @@ def _has_zone_rules(value: Any) -> bool:
     return isinstance(value, datetime) and value.tzinfo is not None and value.tzinfo.utcoffset(None) is None
 
 
-def rounded_number(text: str, loaded: Any) -> int | Decimal | None:
+def has_long_number(text: str) -> bool:
+    return bool(_LONG_NUMBER.search(text))
+
+
+def rounded_number(document: Any, loaded: Any) -> int | Decimal | None:
     """Returns a number in some JSON of which its type has made a float with other digits."""
-    if not _LONG_NUMBER.search(text):
-        return None
-    numbers = [part for _, part in parts(decode(text)) if type(part) in (int, float, Decimal)]
+    numbers = [part for _, part in parts(document) if type(part) in (int, float, Decimal)]
     floats = Counter(part for _, part in parts(loaded) if isinstance(part, float))
     floats.subtract(number for number in numbers if isinstance(number, float))
     for number in numbers:

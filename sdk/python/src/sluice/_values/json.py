@@ -2,6 +2,9 @@
 
 A workflow's input and a step's input are recognised by their JSON. If two different values had the same JSON,
 a repair would reuse a step that was made from stale data, and an id would report another input's commit.
+
+A fraction may be money, so it is decoded as a `Decimal`. A float that code hands to other code is *marked*, as in
+`0.5e0`, and comes back as a float. See journal/exact-decimals.md.
 """
 
 import dataclasses
@@ -21,9 +24,10 @@ from .untyped import is_untyped
 Omit = Callable[[pydantic.BaseModel, str], bool]
 """Says whether a model's field that is not set is left out of its JSON, so that it is loaded as not set."""
 
-_PLAIN_SCALARS = (type(None), str, int, float, bool)
+_PLAIN_SCALARS = (type(None), str, int, float, bool, Decimal)
 EXACT_SCALARS = frozenset({str, int, bool})
 """Most parts of a large value have one of these types, and need none of the checks."""
+_FLOAT_MARK = "e0"
 _scalar = json.JSONEncoder(ensure_ascii=False, allow_nan=False).encode
 _string = json.encoder.encode_basestring
 
@@ -35,10 +39,10 @@ class Verbatim:
         self.text = text
 
 
-def encode(value: Any, *, ordered: bool = False) -> str:
+def encode(value: Any, *, ordered: bool = False, marked: bool = False) -> str:
     """Returns JSON that is the same for equal values, so that a repair recognises its calls.
 
-    With `ordered` a mapping keeps its order, which code that gets it back can see.
+    With `ordered` a mapping keeps its order, which code that gets it back can see. With `marked` a float is marked.
     """
     if isinstance(value, str):
         return _string(value)
@@ -47,34 +51,36 @@ def encode(value: Any, *, ordered: bool = False) -> str:
     if type(value) is int:
         return str(value)
     if type(value) is dict:
-        return _object(value, ordered)
+        return _object(value, ordered, marked)
     if isinstance(value, int | float):
-        return _scalar(value)
+        text = _scalar(value)
+        return f"{Decimal(text):f}{_FLOAT_MARK}" if marked and isinstance(value, float) else text
     if isinstance(value, Decimal):
         if not value.is_finite():
             raise ValueError(f"{value!r} cannot be sent as JSON")
         return str(value)
     if isinstance(value, list | tuple):
-        return "[" + ",".join(encode(item, ordered=ordered) for item in value) + "]"
+        return "[" + ",".join(encode(item, ordered=ordered, marked=marked) for item in value) + "]"
     if isinstance(value, Mapping):
-        return _object(value, ordered)
+        return _object(value, ordered, marked)
     if isinstance(value, Verbatim):
         return value.text
     if isinstance(value, bytes):
         return _string(to_base64(value))
-    return encode(fields_of(value), ordered=ordered)
+    return encode(fields_of(value), ordered=ordered, marked=marked)
 
 
-def _object(value: Mapping[Any, Any], ordered: bool) -> str:
+def _object(value: Mapping[Any, Any], ordered: bool, marked: bool) -> str:
     for key in value:
         if not isinstance(key, str):
             raise TypeError("the keys of a JSON object must be strings: convert them with str()")
-    texts = [f"{_string(key)}:{encode(value[key], ordered=ordered)}" for key in (value if ordered else sorted(value))]
+    keys = value if ordered else sorted(value)
+    texts = [f"{_string(key)}:{encode(value[key], ordered=ordered, marked=marked)}" for key in keys]
     return "{" + ",".join(texts) + "}"
 
 
 def is_plain(value: Any) -> bool:
-    """Reports whether JSON gives a value back with the very same types, frozen or not."""
+    """Reports whether JSON gives a value back with the very same types, frozen or not. Its floats need marks."""
     if type(value) in _PLAIN_SCALARS:
         return True
     value = value._thawed() if hasattr(type(value), "_thawed") else value
@@ -109,11 +115,11 @@ def _tidy(value: Any, dumped: Any, omit: Omit | None, field: tuple[Any, str] | N
     """Sorts the sets in Pydantic's dump of a value, so that every process spells it alike, and applies `omit`.
 
     `field` is the nearest model or dataclass around the value, and the name under which that has it. Pydantic makes a
-    string of every `Decimal`. One that `decode` may have made is a number again if no type would convert it back.
+    string of every `Decimal`. It is a number again if no type would convert it back.
     """
     if type(value) in EXACT_SCALARS:
         return dumped
-    if isinstance(value, Decimal) and field and dumped == str(value) and _is_long(value) and is_untyped(*field):
+    if isinstance(value, Decimal) and field and dumped == str(value) and is_untyped(*field):
         return value
     if not isinstance(dumped, list | dict):
         return dumped
@@ -140,10 +146,6 @@ def _tidy(value: Any, dumped: Any, omit: Omit | None, field: tuple[Any, str] | N
     return dumped
 
 
-def _is_long(number: Decimal) -> bool:
-    return number.is_finite() and isinstance(_fraction(str(number)), Decimal)
-
-
 def _check_dump(value: Any, dumped: Any, path: str) -> None:
     """Refuses a Pydantic model whose dump leaves something out, as it does for secrets and for excluded fields."""
     if type(value) in EXACT_SCALARS and dumped is not None:
@@ -166,9 +168,19 @@ def _check_dump(value: Any, dumped: Any, path: str) -> None:
             _check_dump(item, dumped_item, f"{path}[{index}]")
 
 
-def decode(text: str, *, unique_names: bool = False) -> Any:
-    """Parses JSON. A number that a float would round becomes a `Decimal`, so writing it back does not change it."""
-    return _parse(_strict_decoder if unique_names else _decoder, text) if text and text != "null" else None
+def decode(text: str) -> Any:
+    """Parses JSON. A fraction becomes a `Decimal` with the digits that it has, unless it is marked as a float."""
+    return _parse(_decoder, text)
+
+
+def decode_floats(text: str, *, unique_names: bool = False) -> Any:
+    """Is `decode` for a framework, which expects floats. Only a number that a float would round is a `Decimal`."""
+    return _parse(_strict_float_decoder if unique_names else _float_decoder, text)
+
+
+def float_if_exact(number: str | Decimal) -> float | Decimal:
+    rounded, exact = float(number), Decimal(number)
+    return rounded if Decimal(repr(rounded)) == exact else exact
 
 
 def decode_stored(text: str) -> Any:
@@ -204,16 +216,17 @@ def _unique_members(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
 
 
 def _fraction(text: str) -> float | Decimal:
-    rounded, exact = float(text), Decimal(text)
-    return rounded if Decimal(repr(rounded)) == exact else exact
+    return float_if_exact(text) if text.endswith(_FLOAT_MARK) else Decimal(text)
 
 
 def _parse(decoder: json.JSONDecoder, text: str) -> Any:
+    if not text or text == "null":
+        return None
     try:
         return decoder.decode(text)
     except ValueError:  # `int` refuses over 4,300 digits, which would hide the commit of another language's result
         hook = decoder.object_pairs_hook
-        return json.loads(text, parse_float=_fraction, parse_int=_whole_number, object_pairs_hook=hook)
+        return json.loads(text, parse_float=decoder.parse_float, parse_int=_whole_number, object_pairs_hook=hook)
 
 
 def _whole_number(text: str) -> int | Decimal:
@@ -224,4 +237,5 @@ def _whole_number(text: str) -> int | Decimal:
 
 
 _decoder = json.JSONDecoder(parse_float=_fraction)
-_strict_decoder = json.JSONDecoder(parse_float=_fraction, object_pairs_hook=_unique_members)
+_float_decoder = json.JSONDecoder(parse_float=float_if_exact)
+_strict_float_decoder = json.JSONDecoder(parse_float=float_if_exact, object_pairs_hook=_unique_members)

@@ -31,7 +31,7 @@ def salvage(codec: Codec, result: Any, max_bytes: int) -> str:
 def _without(kinds: tuple[type, ...], codec: Codec, result: Any, max_bytes: int) -> str:
     try:
         kept = _keep(result, kinds, max_bytes)
-        text, back = encode(kept), codec.load(encode(_blanked(kept)))
+        text, back = encode(kept, marked=True), codec.load(encode(_blanked(kept), marked=True))
         # A part with no hint only stays plain JSON. A field that a validator derives from a blank would be wrong.
         changed = difference(_replaced(result, kept, None), _replaced(back, kept, None), "", plain, is_its_json)
     except Exception:  # of the type's own validators
@@ -46,7 +46,7 @@ def restore(codec: Codec, text: str, on_use: Callable[[str], NoReturn]) -> Any:
     if not reasons:
         return codec.load(text)
     lost = type("Lost", (), {f"__{use}__": lambda *_: on_use(reasons[0]) for use in _USES})()
-    return _replaced(codec.load(encode(_blanked(kept))), kept, lost)
+    return _replaced(codec.load(encode(_blanked(kept), marked=True)), kept, lost)
 
 
 def _keep(part: Any, but: tuple[type, ...], max_bytes: int) -> Any:
@@ -54,7 +54,7 @@ def _keep(part: Any, but: tuple[type, ...], max_bytes: int) -> Any:
         return {LOST: "it would not come back from JSON", "blank": _blank_like(part)}
     reason = "it is too large"
     try:
-        text = encode(plain(part, models=True))
+        text = encode(plain(part, models=True), marked=True)
         if len(text.encode()) <= max_bytes and not any(isinstance(each, but) for _, each in parts(part)):
             return decode(text)
     except (TypeError, ValueError) as error:

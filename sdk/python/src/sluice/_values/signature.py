@@ -12,7 +12,7 @@ import typing_extensions  # Pydantic needs its TypedDict before Python 3.12
 from .classes import require_sendable
 from .codec import Codec, DoesNotFit, plain
 from .difference import difference, has_empty_default, is_none, with_defaults
-from .json import decode, encode
+from .json import decode, decode_stored, encode
 from .parts import mark_unset, parts, unset_fields
 from .unset import list_unset, parse_unset, put_back, still_unset
 
@@ -45,7 +45,8 @@ class Members:
             return field not in kept and has_empty_default(model, field)
 
         self.codecs = {
-            key: Codec(kind, what.replace("{}", key), omit=omit, ordered=ordered) for key, kind in kinds.items()
+            key: Codec(kind, what.replace("{}", key), omit=omit, ordered=ordered, for_code=True)
+            for key, kind in kinds.items()
         }
         fields = {key: typing.NotRequired[kind] if key in optional else kind for key, kind in kinds.items()}
         self.codec = Codec(_closed_object(name, fields))
@@ -64,7 +65,12 @@ class Members:
         if not unset_fields(values):
             return Sent(members), misfit
         unset = list_unset(values, members, _whole(values))
-        return Sent(members, unset), misfit or self.misfit(encode(members), unset)
+        return Sent(members, unset), misfit or self.misfit(encode(members, marked=True), unset)
+
+    def marked(self, members: dict[str, Any]) -> dict[str, Any]:
+        """Prepares members for `encode`, so that a float with no type is loaded as a float."""
+        marked: dict[str, Any] = self.codec.fractions.marked(members)
+        return marked
 
     def load(self, text: str, unset_json: str) -> dict[str, Any]:
         """Raises a `ValueError` if the JSON does not fit the types."""
@@ -74,9 +80,10 @@ class Members:
         """Says why some JSON would not load, whatever its placeholders stand for."""
 
         def load_one(text: str) -> dict[str, Any]:
-            return {name: self.codecs[name].load(encode(value, ordered=True)) for name, value in decode(text).items()}
+            stored = decode_stored(text).items()
+            return {name: self.codecs[name].load(encode(value, ordered=True)) for name, value in stored}
 
-        for name, value in decode(text).items():
+        for name, value in decode_stored(text).items():
             try:
                 if _PLACEHOLDER not in (spelled := encode({name: value}, ordered=True)):
                     self._load(load_one, spelled, unset_json)
@@ -91,7 +98,7 @@ class Members:
             (unset, omitted), sent, whole = parse_unset(unset_json), decode(text), _whole(loaded)
             were_unset = unset_fields(loaded)
             if put_back(sent, omitted, whole):  # this process has another default
-                loaded = load(encode(sent, ordered=True))
+                loaded = load(encode(sent, ordered=True, marked=True))
                 whole = _whole(loaded)
             mark_unset(loaded, still_unset(unset, sent, whole) + were_unset)
         return loaded
@@ -100,7 +107,16 @@ class Members:
 class Signature:
     """`signature` has the parameters that a caller gives, with their resolved hints: see `signature_of`."""
 
-    def __init__(self, name: str, signature: inspect.Signature, *, needed: Collection[str] = (), ordered: bool = False):
+    def __init__(
+        self,
+        name: str,
+        signature: inspect.Signature,
+        *,
+        needed: Collection[str] = (),
+        ordered: bool = False,
+        is_held: bool = False,
+    ):
+        """If the function `is_held`, a placeholder puts its result into other calls' text, so that has no marks."""
         self._signature, parameters = signature, signature.parameters.values()
         for parameter in parameters:
             if parameter.kind in (parameter.VAR_POSITIONAL, parameter.VAR_KEYWORD):
@@ -114,7 +130,9 @@ class Signature:
             ordered=ordered,
         )
         self.schema = self.parameters.codec.schema
-        self.result = Codec(kind_of(signature.return_annotation), f"the result of {name}", omit=is_none)
+        self.result = Codec(
+            kind_of(signature.return_annotation), f"the result of {name}", omit=is_none, for_code=not is_held
+        )
         require_sendable(self.result.core_schema, self.result.what)
 
     def dump(self, args: Sequence[Any], kwargs: Mapping[str, Any]) -> tuple[Sent, str | None]:
@@ -139,21 +157,23 @@ class Signature:
         given = undo.bind(None, *names.args, **names.kwargs).arguments
         return {name: undo.parameters[own] for own, name in given.items() if isinstance(name, str)}
 
-    def with_defaults(self, sent: Sent, *, whole: bool = False) -> Sent:
+    def with_defaults(self, sent: Sent, *, whole: bool = False, validated: Collection[str] = ()) -> Sent:
         """Fills in the defaults, so that a call and its undo get the same ones, even if they are made at random.
 
-        With `whole` that includes the empty ones of a model's fields.
+        With `whole` that includes the empty ones of a model's fields. The arguments in `validated` are replaced by
+        what their validators make of them, if that loads as the same.
         """
         members, unset = sent
         with contextlib.suppress(TypeError, ValueError):  # a default need not be JSON
-            loaded = self.load(encode(members), unset).arguments
+            loaded = self.load(encode(members, marked=True), unset).arguments
             for name, value in loaded.items():
                 with contextlib.suppress(TypeError, ValueError):
                     codec = self.parameters.codecs[name]
                     complete = decode(codec.dump(value, whole=whole))
                     filled = with_defaults(members[name], complete) if name in members else complete
-                    if not difference(value, codec.load(encode(filled)), name, plain):
-                        members = {**members, name: filled}
+                    for choice in [filled, complete] if name in validated else [filled]:
+                        if not difference(value, codec.load(encode(choice, marked=True)), name, plain):
+                            members = {**members, name: choice}
             unset = list_unset(loaded, members, _whole(loaded)) if unset_fields(loaded) else ""
         return Sent(members, unset)
 

@@ -6,6 +6,7 @@ reader needs, and this list has the rest. "Unset fields" in api/sluice.proto giv
 """
 
 from collections.abc import Iterator, Mapping
+from decimal import Decimal
 from typing import Any
 
 from .json import decode, encode
@@ -54,13 +55,13 @@ def still_unset(unset: Unset, sent: Any, whole: Any) -> Unset:
             ours, theirs = _at(sent, path[:depth]), _at(whole, path[:depth])
             if not isinstance(ours, list) or not isinstance(theirs, list):
                 continue
-            if len(ours) != len(theirs) or not _agrees(_at(sent, path[: depth + 1]), _at(whole, path[: depth + 1])):
+            if len(ours) != len(theirs) or not agrees(_at(sent, path[: depth + 1]), _at(whole, path[: depth + 1])):
                 raise ValueError(
                     f"a validator changes or rearranges {'.'.join(map(str, path[:depth]))}, whose items have unset "
                     "fields: do that before the call or inside the function, or give every field"
                 )
     return [
-        (path, [n for n in names if _agrees(_at(sent, [*path, n]), _at(whole, [*path, n]))]) for path, names in unset
+        (path, [n for n in names if agrees(_at(sent, [*path, n]), _at(whole, [*path, n]))]) for path, names in unset
     ]
 
 
@@ -78,12 +79,14 @@ def put_back(sent: Any, omitted: Omitted, whole: Any) -> bool:
     return changed
 
 
-def _agrees(sent: Any, whole: Any) -> bool:
+def agrees(sent: Any, whole: Any) -> bool:
     """Reports whether two JSON values are alike wherever both have a member."""
     if isinstance(sent, dict) and isinstance(whole, dict):
-        return all(_agrees(member, whole[name]) for name, member in sent.items() if name in whole)
+        return all(agrees(member, whole[name]) for name, member in sent.items() if name in whole)
     if isinstance(sent, list) and isinstance(whole, list):
-        return len(sent) == len(whole) and all(map(_agrees, sent, whole))
+        return len(sent) == len(whole) and all(map(agrees, sent, whole))
+    if isinstance(sent, float | Decimal) and isinstance(whole, float | Decimal):
+        return Decimal(str(sent)) == Decimal(str(whole))
     return bool(sent == whole)
 
 

@@ -17,7 +17,7 @@ from .._runs.submissions import Signalled, Status, Submissions, SubmitOptions
 from .._runs.workflow import Workflow
 from .._tx.handle import AsyncTx, BaseTx, Tx, refuse_inside_a_workflow
 from .._types import TLS, Observer, Options, Outcome, Result, Tool, outcome_from_wire
-from .._values.json import decode
+from .._values.json import decode, decode_floats
 from .._wire.event import Event
 from .._wire.link import Link
 from .._wire.request import ask
@@ -76,7 +76,7 @@ class BaseClient:
     def tools(self) -> list[Tool]:
         """The tools that the cluster had when the client connected, by name."""
         tools = (self._tools[name] for name in sorted(self._tools))
-        return [Tool(t.name, t.description, t.tier, decode(t.schema_json) or {}, t.held) for t in tools]
+        return [Tool(t.name, t.description, t.tier, decode_floats(t.schema_json) or {}, t.held) for t in tools]
 
     @property
     def lease(self) -> int:

@@ -9,7 +9,7 @@ from typing import Any
 from langchain_core.messages import AIMessage
 from langchain_core.output_parsers import openai_tools
 
-from ..arguments import as_written, float_loses_digits, long_floats
+from ..arguments import as_written, has_float
 from ..run import running
 
 _WRITTEN = "sluice_arguments"  # in a response's metadata, so that it is recorded too
@@ -40,9 +40,9 @@ def parsed_texts() -> Iterator[list[str]]:
 
 
 def keep_long_numbers(response: AIMessage, texts: Sequence[str]) -> None:
-    """Notes in a response the text of each call's arguments, if any has a number that a float may have shortened."""
+    """Notes in a response the text of each call's arguments, if any has a number that becomes a float."""
     left = [text for text in texts or _texts_in(response) if as_written(text)]
-    if not any(float_loses_digits(text) or long_floats(as_written(text)) for text in left):
+    if not any(has_float(json.loads(text)) for text in left):
         return
     written = response.response_metadata[_WRITTEN] = []
     for call in response.tool_calls:

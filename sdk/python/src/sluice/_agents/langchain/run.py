@@ -32,7 +32,7 @@ NEW_LINE = "middleware.invoke(tx, agent, input)"
 
 _NO_EVIDENCE = (
     "nothing has said so. In a graph of your own, call middleware.finish(answer) where its model has answered, "
-    "or middleware.finish() where your code knows that the work is done. A subgraph's does not count. "
+    "or middleware.finish() where your code has done the work. A subgraph's does not count. "
     "Give create_agent the middleware"
 )
 
@@ -43,14 +43,6 @@ class Heard:
 
     response: AIMessage
     turn: Turn
-
-
-tool_names: set[str] = set()
-"""The names of the tools that this process has made of Sluice's. A run cannot see which of them its graph has."""
-
-
-def _has_changed(turns: set[Turn]) -> bool:
-    return any(call.changed for turn in turns for call in turn.calls)
 
 
 def run_in(config: RunnableConfig) -> "GraphRun | None":
@@ -262,19 +254,23 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         if left_open := self.open_calls.why_left_open(heard.turn):
             self.fail(left_open)
 
-    def require_no_dropped_call(self) -> None:
-        """Raises if a loop has run out of turns: its model has changed something, and its next change was never made.
+    def require_evidence(self) -> None:
+        """Is for a bare `finish()`. A graph that has run out of turns calls that too, with half of its work done.
 
-        Only Sluice's tools count, since a structured answer is a call that is never made too.
+        So each node whose model has changed something must have had that model's answer since, unless `require` says
+        what the work is. Another node's answer shows nothing: a writer may sum up a loop that was cut off.
         """
-        turns = [heard.turn for heard in self._heard.values()]
-        for turn in turns:
-            if turn.begun or not _has_changed(turn.earlier):
-                continue
-            is_replaced = any(later.earlier >= turn.earlier for later in turns[turns.index(turn) + 1 :])
-            for call in turn.calls:
-                if call.tool in tool_names and not is_replaced:
-                    self.fail(f"its model's last call, of {call.tool}, was never made, and the model was not told so")
+        for turn in [] if self._required else list(self.turns):
+            if changed := [call.tool for call in turn.calls if call.changed and call.id != BY_CODE]:
+                since = [one for one in self._heard.values() if one.turn.knows(turn)]
+                own = [one for one in since if turn.node in (None, one.turn.node)]  # None if its model was not heard
+                tools = {call.tool for one in own[-1:] for call in one.turn.calls}
+                if not own or (tools and not tools & self.final_tools):
+                    self.fail(
+                        f"its model has called {changed[0]}, and has not answered since. Pass the answer to "
+                        "middleware.finish(answer), or name the tools that make the job whole in require=[...]"
+                    )
+                self.require_final(own[-1].response)
 
     def why_unfinished(self) -> str | None:
         return None if self.finished else _NO_EVIDENCE

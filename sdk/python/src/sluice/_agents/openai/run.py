@@ -7,7 +7,7 @@ from typing import Any
 
 import agents
 
-from ..._values.json import decode, same_value
+from ..._values.json import decode_floats, same_value
 from ..._wire.style import AWAITING
 from ..calls import Call, Prompt, State, Turn
 from ..changes import Arguments
@@ -168,6 +168,6 @@ def _watch_guardrails() -> None:
 
 def _parsed(arguments: str) -> Any:
     try:
-        return decode(arguments or "{}", unique_names=True)
+        return decode_floats(arguments or "{}", unique_names=True)
     except ValueError as error:
         return error

@@ -28,7 +28,7 @@ from pydantic_ai.models.wrapper import WrapperModel
 from pydantic_ai.settings import ModelSettings
 from pydantic_ai.toolsets import ToolsetTool, WrapperToolset
 
-from ..._values.json import decode, same_value
+from ..._values.json import decode_floats, same_value
 from ..._wire.style import AWAITING
 from ..calls import Asked, Call, Prompt, State, Turn
 from ..endings import CUT_CALLS, EMPTY_ANSWER, NO_ENDING, why_cut
@@ -260,6 +260,6 @@ def _refuse_repeated_names(run: PydanticRun, call: Call) -> None:
     for part in run.last[0].tool_calls if run.last else []:
         if part.tool_call_id == call.id and isinstance(part.args, str):
             try:
-                decode(part.args, unique_names=True)
+                decode_floats(part.args, unique_names=True)
             except ValueError as error:
                 raise NothingChanged(tell_refusal(call, f"The arguments are not JSON ({error})")) from error
