@@ -54,12 +54,12 @@ const useDocs = app.transactional("use_docs", z.any(), async (tx, { tool, args }
   if (tool === "spoil") throw new sluice.Refused("this write must leave no trace");
   return null;
 });
-const think = app.recorded("think", z.any(), ({ ms, result }) => sleep(ms, result));
+const think = app.recorded("think", z.any(), ({ ms, result }) => sleep(ms, result), { result: z.any() });
 
 const nameOf = (job) => (job.app ? "app_program" : "program");
 const throughTx = {
   call: (tx, tool, args) => tx.call(tool, args),
-  think: (tx, given, ms, result) => (ms % 2 === 1 ? tx.step("think", given, () => sleep(ms, result), { pure: true }) : think(tx, { given, ms, result })),
+  think: (tx, given, ms, result) => (ms % 2 === 1 ? tx.step("think", given, () => sleep(ms, result), { pure: true, result: z.any() }) : think(tx, { given, ms, result })),
   submit: (tx, job) => tx.submit(nameOf(job), { job }),
 };
 const throughApp = {

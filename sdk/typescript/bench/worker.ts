@@ -155,20 +155,18 @@ class Branch {
     return this.plan.abort ? "withdrawn" : "sealed";
   }
 
-  async #pause(index: number, signal: AbortSignal): Promise<boolean> {
+  async #pause(index: number, signal: AbortSignal): Promise<void> {
     const pause = this.plan.think![index];
     await sleepUntil(now() + pause, signal);
     if (this.workflow.setup.until) this.workflow.log("pause", { attempt: this.#attempt, step: index, think: pause });
     if (!this.#thoughtIn[index]) this.think += pause;
     if (this.#thoughtIn[index] === this.#attempt) this.repeated++;
     this.#thoughtIn[index] = this.#attempt;
-    return true;
   }
 
-  async #rethink(run: number, signal: AbortSignal): Promise<boolean> {
+  async #rethink(run: number, signal: AbortSignal): Promise<void> {
     this.rethinks++;
     await sleepUntil(now() + this.plan.rethink[run % this.plan.rethink.length], signal);
-    return true;
   }
 
   async #call(tx: Tx, index: number, verb: string): Promise<Step> {

@@ -21,8 +21,8 @@ const routes = app.records("routes", z.array(z.object({ city: z.string() })));
 const collections = { money, products };
 const word = (text: string) => `${text}#${randomUUID()}`;
 const steps = { fresh: app.recorded("fresh", z.string(), word), pure_fresh: app.recorded("pure_fresh", z.string(), word, { pure: true }) };
-const echo = app.recorded("echo", z.any(), (value) => value);
-const peek = app.recorded("peek", z.void(), () => peeked);
+const echo = app.recorded("echo", z.any(), (value) => value, { result: z.any() });
+const peek = app.recorded("peek", z.void(), () => peeked, { result: z.any() });
 const draft = app.recorded("draft", z.void(), async (_, { emit }) => {
   const words = [randomUUID(), randomUUID()];
   for (const each of words) await sleep(1, each).then(emit);

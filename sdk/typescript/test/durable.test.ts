@@ -212,3 +212,45 @@ test("no stage is sent while a gateway may run it without waiting", () => {
   assert.equal(submitRequest(0, "job", 1, { delayMs: 5 }).name, "job");
   for (const level of [0, 3]) assert.throws(() => submitRequest(level, "job", 1, { after: SIGNAL }), /upgrade finish/);
 });
+
+test("renamed-field-of-a-step-is-zero: a release whose step has another shape runs it again", async (t) => {
+  const name = unique();
+  const release = (field: string) => {
+    const app = makeApp(t);
+    const assess = app.recorded("assess", z.void(), () => ({ [field]: 4200 }), { result: z.object({ [field]: z.int().default(0) }) });
+    return { app, refund: app.workflow(name, z.void(), async (tx) => [(await assess(tx))[field], tx.pause("Refund?")]) };
+  };
+  const old = release("cents");
+  const handle = await old.refund.start();
+  const question = await paused(handle);
+  await old.app.stop();
+  const { app, refund } = release("amount");
+  await app.answer(question, true);
+  assert.deepEqual(await refund.handle(handle.id).result(), [4200, true]);
+});
+
+test("a submitted workflow's step needs a schema for any result but a string", async (t) => {
+  const app = makeApp(t);
+  const assess = app.recorded("assess", z.void(), () => ({ cents: 4200 }));
+  assert.match(await releaseOf(t, app, app.workflow(unique(), z.void(), (tx) => assess(tx)).name), /^RAISED .*give it a schema/);
+});
+
+test("a function that outlives its grant keeps its slot", async (t) => {
+  const [app, running] = [makeApp(t, { workflowSlots: 2 }), [] as number[]];
+  let free!: () => void;
+  const freed = new Promise<void>((resolve) => (free = resolve));
+  const hang = app.workflow(unique(), z.int(), (_, n) => (running.push(n), freed));
+  try {
+    const first = await hang.start(0);
+    await until(() => running.length > 0);
+    await first.cancel(); // which frees its slot in the cluster, as a deadline does
+    const later = [await hang.start(1), await hang.start(1)];
+    const isHandedBack = async () => (await Promise.all(later.map((handle) => handle.status()))).some(({ reason }) => reason.includes("slots are taken"));
+    await until(async () => running.length > 2 || (await isHandedBack()));
+    assert.deepEqual(running, [0, 1]);
+    free();
+    for (const handle of later) await handle.result();
+  } finally {
+    free();
+  }
+});

@@ -4,7 +4,7 @@ import { once } from "node:events";
 import { test } from "node:test";
 import { z } from "zod";
 import { Latch } from "../src/context.js";
-import { ExactNumber, Retraction, type Tx } from "../src/index.js";
+import { App, ExactNumber, Retraction, type Tx } from "../src/index.js";
 import { withStoredParts } from "../src/values/kept.js";
 import { erasable, makeApp, unique, until } from "./shop.js";
 
@@ -84,4 +84,21 @@ test("an item keeps its stored text and gains the members that are written", () 
   for (const [order, kept] of [["ab", "AB"], ["abc", "ABc"], ["cab", "cAB"], ["ba", "BA"]]) {
     assert.deepEqual(withStoredParts(lines(order, euros), lines("AB"), lines("ab", euros)), lines(kept, euros));
   }
+});
+
+test("an undo whose schema could refuse its input later is refused when it is declared", () => {
+  const declare = (schema: z.ZodType, undoSchema?: z.ZodType) => new App().reversible("charge", schema, () => {}, { ...erasable, undoSchema, undo: () => {} });
+  const soon = z.iso.datetime().pipe(z.coerce.date<string>().min(new Date()));
+  for (const schema of [unexpired, z.object({ quotes: z.lazy(() => z.array(unexpired).optional()) }), z.string().superRefine(() => {}), soon]) {
+    assert.throws(() => declare(schema), /give it an undoSchema/);
+    assert.throws(() => declare(schema, schema), /leave out its refinements/);
+  }
+  assert.throws(() => declare(z.string().transform(Number)), /give it an undoSchema/);
+  declare(z.object({ to: z.email().toLowerCase(), at: z.iso.datetime(), cents: z.int().min(1).default(1), site: z.url(), ip: z.ipv6() }));
+});
+
+test("a call is refused if its undoSchema would make another input", async (t) => {
+  const own = makeApp(t);
+  const charge = own.reversible(unique(), unexpired.toLowerCase(), (): void => assert.fail("it has run"), { ...erasable, undoSchema: z.string(), undo: () => {} });
+  await assert.rejects(own.run((tx) => charge(tx, "SPRING")), /would not give its undo what the function gets/);
 });

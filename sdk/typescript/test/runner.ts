@@ -2,7 +2,7 @@
 import { EventEmitter, on, once } from "node:events";
 import { createInterface } from "node:readline";
 import { z } from "zod";
-import { AbortedError, App, CallError, causeOf, CommitRefusedError, connect, Fail, FailedError, ParkedError, type Placeholder, RefusedError, type Server, type Tx, UnknownOutcomeError } from "../src/index.js";
+import { AbortedError, App, CallError, causeOf, CommitRefusedError, connect, ExactNumber, Fail, FailedError, ParkedError, type Placeholder, RefusedError, type Server, type Tx, UnknownOutcomeError } from "../src/index.js";
 
 interface Order {
   op: string;
@@ -43,7 +43,9 @@ for await (const line of createInterface(process.stdin)) {
 client.close();
 
 function write(event: object): void {
-  console.log(JSON.stringify(event, (_, value) => (typeof value === "bigint" ? Number(value) : value)));
+  console.log(JSON.stringify(event, function (this: any, name, value) {
+    return typeof value === "bigint" || this[name] instanceof ExactNumber ? Number(value) : value;
+  }));
 }
 
 async function report({ job }: Order, result: Promise<object>): Promise<void> {
@@ -98,9 +100,9 @@ async function obey(tx: Tx, fn: number, input: unknown): Promise<unknown> {
 async function perform(tx: Tx, order: Order): Promise<unknown> {
   if (order.op === "pause") return tx.pause(order.value);
   if (order.op === "child") return tx.submit(order.name, order.input, { delayMs: order.delay_ms });
-  if (order.pure) return tx.step(order.name, expand(order.input), (signal) => think(signal, order), { pure: true });
+  if (order.pure) return tx.step(order.name, expand(order.input), (signal) => think(signal, order), { pure: true, result: z.any() });
   // The order stands for a global that the step reads. An app that never starts can declare a step at any time.
-  return new App().recorded(order.name, z.any(), (_, { signal }) => think(signal, order))(tx, expand(order.input));
+  return new App().recorded(order.name, z.any(), (_, { signal }) => think(signal, order), { result: z.any() })(tx, expand(order.input));
 }
 
 async function think(signal: AbortSignal, order: Order): Promise<unknown> {

@@ -10,10 +10,10 @@ import { held, makeApp, paused, post, repaired, staleRead, unique, until } from 
 
 const app = makeApp();
 let [global, today] = [0, "Monday"];
-const fresh = app.recorded("fresh", z.any(), (input) => ({ input, word: randomUUID() }));
+const fresh = app.recorded("fresh", z.any(), (input) => ({ input, word: randomUUID() }), { result: z.object({ input: z.any(), word: z.string() }) });
 const peek = app.recorded("peek", z.void(), () => global);
 const purePeek = app.recorded("purePeek", z.void(), () => global, { pure: true });
-const echo = app.recorded("echo", z.any(), (input) => input);
+const echo = app.recorded("echo", z.any(), (input) => input, { result: z.any() });
 const socket = new EventEmitter();
 const draft = app.recorded("draft", z.array(z.any()), async (events, { emit }) => {
   socket.on("data", emit);
@@ -82,7 +82,7 @@ for (const [when, again] of Object.entries({ "in a repair": (body: (tx: Tx) => P
 
   test(`a step that failed and was retried is found at once ${when}`, async () => {
     let calls = 0;
-    const flaky = (tx: Tx) => tx.step("flaky", null, () => (++calls === 1 ? assert.fail("busy") : calls), { pure: true });
+    const flaky = (tx: Tx) => tx.step("flaky", null, () => (++calls === 1 ? assert.fail("busy") : calls), { pure: true, result: z.int() });
     assert.deepEqual(await inBothRuns((tx) => flaky(tx).catch(() => flaky(tx))), [2, 2]);
   });
 

@@ -36,12 +36,13 @@ const dependOnToday: Record<string, [z.ZodType, object]> = {
   prefault: [z.object({ day: z.string().transform((name) => name.length).prefault(() => today) }), {}],
 };
 for (const [name, [schema]] of Object.entries(dependOnToday)) {
-  app.reversible(`${name}Day`, schema, (input) => input, { ...erasable, undo: (held, input) => undone.emit(name, held, input) });
+  const undoSchema = name === "asynchronous" ? z.object({ day }) : schema;
+  app.reversible(`${name}Day`, schema, (input) => input, { ...erasable, undoSchema, undo: (held, input) => undone.emit(name, held, input) });
 }
 const Late = z.object({ day: z.string().transform((name) => name.length).default(() => today.length) });
-app.reversible("late", Late, () => {}, { ...erasable, undo: () => {} });
+app.reversible("late", Late, () => {}, { ...erasable, undoSchema: Late, undo: () => {} });
 const LateForNull = z.object({ day: z.string().nullable().transform((name) => (name ?? today).length) });
-app.reversible("lateForNull", LateForNull, () => {}, { ...erasable, undo: () => {} });
+app.reversible("lateForNull", LateForNull, () => {}, { ...erasable, undoSchema: LateForNull, undo: () => {} });
 let releases = 0;
 const release = async () => (++releases === 1 ? Promise.reject(new Error("it is busy")) : undone.emit("seat"));
 const seats = app.reversible("seats", z.array(z.string()), () => {}, { ...erasable, undo: (_, all) => all.map(release) });

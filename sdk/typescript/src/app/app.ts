@@ -134,12 +134,12 @@ export class App {
    * Declares a step: something slow or costly, usually a model call, from JSON to JSON. A repair, or the next worker of a
    * submitted workflow, gets its recorded result if its input is the same, and so is every answer that its tx has had.
    */
-  recorded<In, Out, R, Event = any>(
+  recorded<In, Out, R, Event = any, Result = Returned<R>>(
     name: string,
     input: Schema<In, Out>,
     fn: ((input: Out, context: StepContext<Event>) => R) & Sendable<R>,
-    options?: StepOptions,
-  ): RecordedFunction<In, Returned<R>, Event> {
+    options?: StepOptions<Result>,
+  ): RecordedFunction<In, NoInfer<Result>, Event> {
     if (this.#started) throw new TypeError(`declare the step ${name} before the app is started or used, and pass it what it uses`);
     if (this.#steps.has(name)) throw new TypeError(`this app has a step named ${name} already`);
     this.#steps.add(name);

@@ -1,7 +1,7 @@
 // What an app declares that the cluster does not host: transactional functions, steps, and the types of configured tools.
 import { describe } from "../errors.js";
 import { handleOf } from "../handle/handle.js";
-import type { StepContext } from "../handle/steps.js";
+import { loaderFor, type StepContext } from "../handle/steps.js";
 import { Placeholder, valueIn } from "../run/answer.js";
 import type { Tx } from "../run/tx.js";
 import { withItsDefaults } from "../values/defaults.js";
@@ -21,7 +21,9 @@ export interface FunctionOptions {
 }
 
 /** The optional settings of a step. */
-export interface StepOptions {
+export interface StepOptions<Result = unknown> {
+  /** The schema of its result. A submitted workflow needs one unless that is a string, and reuses only a record that fits it whole. */
+  result?: Schema<any, Result>;
   /** What a model is told that it does. */
   description?: string;
   // A pure step is not paid for again after an answer has changed; that gain was not measured. Steps are not pure by
@@ -95,7 +97,7 @@ export function defineStep(name: string, schema: Schema<any, any>, fn: (input: a
       const input = throughJson(given, path);
       await checkInput(schema, given, path);
       const produce = async (context: StepContext) => finished(await fn(await parseInput(schema, input), context), name);
-      return caller.record({ name, inputJson: encode(input, path), pure, emit, fn: produce });
+      return caller.record({ name, inputJson: encode(input, path), pure, emit, fn: produce, load: loaderFor(name, options.result, caller.submitted) });
     });
   };
   return Object.assign(call, { tool: name, description, schema, repeat: false, changesNothing: true });

@@ -6,9 +6,9 @@ import type { Schedule, Status, SubmitOptions } from "../link/submissions.js";
 import { Placeholder } from "../run/answer.js";
 import type { Tx } from "../run/tx.js";
 import { withSingleDefaults } from "../values/defaults.js";
-import { decode, encode, sameJson, snapshot, throughJson } from "../values/json.js";
+import { decode, encodeMarked, sameJson, snapshot, throughJson } from "../values/json.js";
 import { parseWhole } from "../values/outline.js";
-import { parse, parseInput, type Schema } from "../values/schema.js";
+import { markedFor, parse, parseInput, type Schema } from "../values/schema.js";
 import { checkInput, encodeResult, type Returned } from "../values/values.js";
 import type { Client } from "../worker/client.js";
 import { checkPersistence, type Offer } from "../worker/server.js";
@@ -65,7 +65,7 @@ export function defineWorkflow<In, Out, R>(
     const input = snapshot(given);
     await parseWhole(schema, throughJson(input, path));
     await checkInput(schema, input, path);
-    return input;
+    return markedFor(schema, input);
   };
 
   const start = async (given: In, how?: SubmitOptions) => {
@@ -97,7 +97,7 @@ export function defineWorkflow<In, Out, R>(
     } finally {
       if (assignment.pause && !sameJson(filled, given)) {
         const again = await parse(schema, snapshot(filled)).catch(() => undefined); // a transform may change its own result
-        if (sameJson(filled, withSingleDefaults(given, again))) assignment.record(path, pausedInput, encode(filled, path));
+        if (sameJson(filled, withSingleDefaults(given, again))) assignment.record(path, pausedInput, encodeMarked(filled, path));
       }
     }
   };

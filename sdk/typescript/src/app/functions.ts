@@ -8,9 +8,10 @@ import type { Tx } from "../run/tx.js";
 import { holesOf, misfitOf, respellings } from "../values/arguments.js";
 import { defaultedMember, withAllDefaults, withItsDefaults } from "../values/defaults.js";
 import { decode, decodeReturned, encode, snapshot, throughJson, wellFormed } from "../values/json.js";
+import { requireLoadable } from "../values/lapse.js";
 import { guardLostParts, salvage } from "../values/salvage.js";
-import { jsonSchemaOf, parseInput, type Schema } from "../values/schema.js";
-import { checkInput, encodeResult, finished, refuseGenerator } from "../values/values.js";
+import { jsonSchemaOf, markedFor, parseInput, type Schema } from "../values/schema.js";
+import { checkInput, difference, encodeResult, finished, refuseGenerator } from "../values/values.js";
 import { maxResultBytes, type Registry, ResultLost, Unrun, withinLimit } from "../worker/host.js";
 
 /** The optional settings of any function. */
@@ -72,7 +73,7 @@ export interface IrreversibleOptions extends ChangeOptions {
 export interface ReversibleOptions<Input, Result> extends ChangeOptions {
   /** Is given the function's result, as it comes back from JSON, and then its input. It may run in any worker. */
   undo: (result: Result, input: Input, invocation: Invocation) => unknown;
-  /** Parses the undo's input in place of the function's schema. Give one if that has a condition which can lapse, such as a time in the future. */
+  /** Parses the undo's input in place of the function's schema. It is needed if that runs code of yours, as refine and transform do, which may refuse the input later. It may convert, and must not check. */
   undoSchema?: Schema<any, Input>;
   /**
    * Whether a read could tell a call that has been undone from one that was never made, as when a cancelled order is still listed.
@@ -116,6 +117,7 @@ export function addFunction(app: Registry, tier: Tier, name: string, schema: Sch
   const { description = "", version = 1, repeat = false } = options;
   const tool = version > 1 ? `${name}-v${version}` : name;
   const [own, path] = [jsonSchemaOf(schema, `the input of ${name}`), `the input of ${tool}`];
+  if (options.undo) requireLoadable(name, schema, options.undoSchema);
   const isObject = own.type === "object";
   const { $defs, $schema: _, ...inner } = own;
   const schemaJson = JSON.stringify(isObject ? own : { type: "object", properties: { input: inner }, required: ["input"], $defs });
@@ -129,19 +131,17 @@ export function addFunction(app: Registry, tier: Tier, name: string, schema: Sch
   };
 
   const inputOf = (invocation: pb.Invocation): Promise<unknown> => {
-    const undosOwn = invocation.undo && options.undoSchema;
-    return parseInput(undosOwn || schema, givenOf(invocation)).catch((error) => {
-      const advice = invocation.undo && !undosOwn ? ". If they were valid only for a time, give it an undoSchema" : "";
-      throw new Unrun(`the arguments do not fit the schema of ${tool}: ${describe(error)}${advice}`);
+    return parseInput((invocation.undo && options.undoSchema) || schema, givenOf(invocation)).catch((error) => {
+      throw new Unrun(`the arguments do not fit the schema of ${tool}: ${describe(error)}`);
     });
   };
 
   /** Returns the arguments with their defaults, for a caller that does not have the function, such as a model. */
   const complete = async (invocation: pb.Invocation): Promise<string> => {
-    const args = decode(invocation.argumentsJson);
-    const filled = await withAllDefaults(schema, isObject ? args : args.input, path).catch(() => undefined); // the call itself will say what is wrong
-    const completed = isObject ? filled : { input: filled };
-    return filled === undefined || isDeepStrictEqual(completed, args) ? "null" : encode(completed, path);
+    const filled = await withAllDefaults(schema, givenOf(invocation), path).catch(() => undefined); // the call itself will say what is wrong
+    if (filled === undefined || isDeepStrictEqual(filled, givenOf(invocation))) return "null";
+    const sent = markedFor(schema, filled);
+    return encode(isObject ? sent : { input: sent }, path);
   };
 
   const requireOneSpelling = async (invocation: pb.Invocation): Promise<void> => {
@@ -166,9 +166,17 @@ export function addFunction(app: Registry, tier: Tier, name: string, schema: Sch
     return (await respellings(schema, holes, sent)).at(-1)?.input ?? input;
   }
 
+  /** An undoSchema may refuse what the function takes, or lack its schema's toLowerCase. It may leave members out. */
+  const requireSameInput = async (undoSchema: Schema<any, unknown>, invocation: pb.Invocation, input: unknown): Promise<void> => {
+    const compare = (own: unknown) => (isDeepStrictEqual(own, input) ? undefined : difference(own, input, "its input"));
+    const changed = await parseInput(undoSchema, givenOf(invocation)).then(compare).catch(describe);
+    if (changed) throw new Unrun(`the undoSchema of ${tool} would not give its undo what the function gets: ${changed}`);
+  };
+
   /** Finds a default that was not filled in, because the input cannot hold it or the cluster is being upgraded. */
   const requireSameForUndo = async (invocation: pb.Invocation, input: unknown): Promise<void> => {
     if (!isDeepStrictEqual(input, await inputOf(invocation))) throw new Unrun(`the undo of ${tool} would get other arguments: give those that have no fixed default`);
+    if (options.undoSchema) await requireSameInput(options.undoSchema, invocation, input);
     const given = givenOf(invocation);
     const lost = defaultedMember(given, input, own, path) && defaultedMember(await withAllDefaults(schema, given, path), input, own, path);
     if (lost) throw new Unrun(`the default of ${lost} cannot be kept for the undo, since it is no input of its schema: give it, or put the default before the transform`);
@@ -201,7 +209,7 @@ export function addFunction(app: Registry, tier: Tier, name: string, schema: Sch
       const prepare = async () => {
         await checkInput(schema, input, path);
         const spelled = await checked(input);
-        const sent = tier === "reversible" ? withItsDefaults(schema, spelled, path) : spelled;
+        const sent = markedFor(schema, tier === "reversible" ? withItsDefaults(schema, spelled, path) : spelled);
         return isObject ? (sent ?? {}) : { input: sent };
       };
       return valueIn(await handle.send(tool, { prepare }, { repeat }));

@@ -5,7 +5,7 @@ import { asHistory } from "../handle/held.js";
 import type { Layer } from "../handle/layer.js";
 import type { Tx } from "../run/tx.js";
 import type { Frozen } from "../values/frozen.js";
-import { encode, isObject, sameJson, snapshot, throughJson } from "../values/json.js";
+import { decode, encode, isObject, sameJson, snapshot, throughJson } from "../values/json.js";
 import { withStoredParts } from "../values/kept.js";
 import { mayKnow } from "../values/outline.js";
 import { jsonSchemaOf, parse, type Schema } from "../values/schema.js";
@@ -173,7 +173,7 @@ export class Records<T> {
   }
 
   #load(what: string, document: unknown): Promise<T> {
-    return parse(this.#schema, throughJson(document, what)).catch((cause) => {
+    return parse(this.#schema, decode(encode(document, what))).catch((cause) => {
       throw new TypeError(`${what} does not fit its collection's schema: ${describe(cause)}`, { cause });
     });
   }

@@ -10,11 +10,12 @@ import type { Run } from "../run/run.js";
 import type { CallOptions, Change, Retraction, Tx } from "../run/tx.js";
 import { asStop, isStop, mustBeHandled } from "../run/unhandled.js";
 import { decode, encode } from "../values/json.js";
+import type { Schema } from "../values/schema.js";
 import { finished } from "../values/values.js";
 import { Layer } from "./layer.js";
 import { Readings } from "./readings.js";
 import { takeSnapshot } from "./snapshot.js";
-import { refuseInSnapshot, runStep, type Step, Trail } from "./steps.js";
+import { loaderFor, refuseInSnapshot, runStep, type Step, Trail } from "./steps.js";
 import { framesBeyond, isInAnUnadaptedTool, onSluicesBehalf } from "./unadapted.js";
 
 /** What a tx is asked to do, as an error would name it. */
@@ -250,7 +251,7 @@ export class TxHandle implements Tx {
     }
   }
 
-  step(name: string, input: unknown, fn: (signal: AbortSignal) => unknown, options?: { pure?: boolean }): Promise<any> {
+  step(name: string, input: unknown, fn: (signal: AbortSignal) => unknown, options?: { pure?: boolean; result?: Schema<any, unknown> }): Promise<any> {
     if (!options?.pure) {
       const advice = `declare const think = app.recorded(${JSON.stringify(name)}, schema, fn), and write await think(tx, input)`;
       throw new TypeError(`a closure is a step only with { pure: true }, which promises that it uses nothing but its input. Otherwise ${advice}`);
@@ -263,7 +264,7 @@ export class TxHandle implements Tx {
         if (spell() !== inputJson) throw new TypeError(`step ${name} has changed its input, which a run that reuses it would not do: return the new value`);
         return result;
       };
-      return this.record({ name, inputJson, pure: true, fn: checked });
+      return this.record({ name, inputJson, pure: true, fn: checked, load: loaderFor(name, options.result, this.submitted) });
     });
   }
 

@@ -1,8 +1,10 @@
 // Records steps, and finds them again in a later run. docs/durable.md has the rules.
-import { SluiceError } from "../errors.js";
+import { describe, SluiceError } from "../errors.js";
 import { digest } from "../link/assignment.js";
 import type { Run } from "../run/run.js";
 import { decode, encode } from "../values/json.js";
+import { parseWhole } from "../values/outline.js";
+import type { Schema } from "../values/schema.js";
 import { encodeResult } from "../values/values.js";
 
 /** What a step's function is given after its input. */
@@ -20,6 +22,8 @@ export interface Step {
   pure: boolean;
   fn: (context: StepContext) => unknown;
   emit?: (event: any) => void;
+  /** Returns what its caller is given for a result, and throws if that is not of this release's shape. */
+  load?: (result: unknown) => Promise<unknown>;
   /** Is given a function which makes a submitted workflow's next try run the step again. */
   onResult?: (forget: () => void) => void;
 }
@@ -88,12 +92,29 @@ function increment(counts: Map<string, number>, key: string): number {
 /** Resolves with a copy of a step's result, from its record or else from its function. */
 export async function runStep(run: Run, trail: Trail, step: Step): Promise<any> {
   const place = new Place(run, trail, step);
-  const record = place.found ?? (await produce(run, place, step));
-  const [events, result] = decode(record);
-  if (place.found !== undefined) for (const event of events) step.emit?.(event);
+  const load = async (record: string) => (step.load ? step.load(decode(record)[1]) : decode(record)[1]);
+  const { found } = place;
+  const reused = found === undefined ? undefined : await load(found).then((value) => ({ record: found, value }), () => undefined);
+  if (reused) for (const event of decode(reused.record)[0]) step.emit?.(event);
+  const record = reused?.record ?? (await produce(run, place, step));
+  const value = reused ? reused.value : await load(record);
+  if (!reused) place.store(record);
   step.onResult?.(() => place.forget());
-  place.leave(record, result);
-  return result;
+  place.leave(record, step.load ? decode(record)[1] : value);
+  return value;
+}
+
+/**
+ * Returns a step's load. A submitted workflow's records outlive their release, and the next may have renamed cents to amount.
+ * Only a schema can tell, so a step that has none may return only text there.
+ */
+export function loaderFor(name: string, schema: Schema<any, unknown> | undefined, submitted: boolean): Step["load"] {
+  if (schema) return (result) => parseWhole(schema, result).catch((cause) => Promise.reject(new TypeError(`the result of step ${name} does not fit its schema: ${describe(cause)}`, { cause })));
+  if (!submitted) return undefined;
+  return async (result) => {
+    if (typeof (result ?? "") === "string") return result;
+    throw new TypeError(`step ${name} returns more than a string, and another release may be given its record: give it a schema, as in { result: z.object({ … }) }`);
+  };
 }
 
 /**
@@ -162,7 +183,7 @@ export function refuseInSnapshot(run: Run, what: string): void {
   if (run.owner.job.caller) run.refuse(`${what} was called in a snapshot, which may only read: return what it needs, and call it afterwards`);
 }
 
-/** Calls a step's function, and records [events, result], or [events] if the result is undefined. */
+/** Calls a step's function, and returns its record: [events, result], or [events] if the result is undefined. */
 async function produce(run: Run, place: Place, { name, fn, emit }: Step): Promise<string> {
   const events: string[] = [];
   let ended = false;
@@ -181,7 +202,5 @@ async function produce(run: Run, place: Place, { name, fn, emit }: Step): Promis
       ended = true;
     }
   });
-  const record = `[[${events.join()}]${result === undefined ? "" : `,${encodeResult(result, `the result of step ${name}`)}`}]`;
-  place.store(record);
-  return record;
+  return `[[${events.join()}]${result === undefined ? "" : `,${encodeResult(result, `the result of step ${name}`)}`}]`;
 }

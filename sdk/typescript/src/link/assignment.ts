@@ -28,6 +28,8 @@ export class Assignment {
   /** Is set by the first branch that pauses. The number is the question's place in its run. */
   pause?: { attempt: number; question: { key: Uint8Array; valueJson: string }; questionNumber: number };
   sawRefusal = false; // as in Release
+  /** Is called at a commit too, since what follows that may wait for a child, which needs the slot. */
+  freeSlot = (): void => {};
 
   constructor(
     readonly given: pb.Assignment,

@@ -4,7 +4,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { create } from "@bufbuild/protobuf";
 import { FailedError, fromWire, ParkedError, SluiceError } from "../errors.js";
 import * as pb from "../gen/sluice_pb.js";
-import { decode, decodeReturned, encode } from "../values/json.js";
+import { decode, decodeReturned, encodeMarked } from "../values/json.js";
 import type { Link } from "./link.js";
 
 const watchMs = 30_000; // how long one request waits
@@ -68,7 +68,7 @@ export interface Status {
 export function submitRequest(level: number, name: string, input: unknown, { id, delayMs, at, key = "", priority, after, timeoutMs }: Schedule = {}): pb.SubmitRequest {
   if (typeof key !== "string") throw new SluiceError("INVALID", `key must be a string, and not ${String(key)}`);
   if (!priorities.has(priority)) throw new SluiceError("INVALID", `priority must be "high", "normal" or "low", and not ${String(priority)}`);
-  const inputJson = input === undefined ? "" : encode(input, `the input of ${name}`);
+  const inputJson = input === undefined ? "" : encodeMarked(input, `the input of ${name}`);
   const request = create(pb.SubmitRequestSchema, { workflow: wellFormed(id ?? ""), name, inputJson, delayMs: milliseconds(delayMs), atMs: milliseconds(at), key, priority: priorities.get(priority) });
   if (timeoutMs !== undefined) request.timeoutMs = milliseconds(Math.max(timeoutMs, 1)); // 0 would be no limit
   if (after === SIGNAL || after === EFFECTS) {
@@ -127,12 +127,12 @@ export async function status(link: Link, id: string, waitMs: number, signal?: Ab
 export async function answer(link: Link, { id, state, questionKey }: Status, answer: unknown): Promise<void> {
   if (!state) throw new TypeError("an answer belongs to one question: pass the Status that has it, as from app.status(id)");
   if (state !== "PAUSED") throw new SluiceError("INVALID", `workflow "${id}" is ${state}, and has no question`);
-  const value = { workflow: id, action: pb.SteerRequest_Action.ANSWER, key: Buffer.from(questionKey, "hex"), answerJson: encode(answer, "the answer") };
+  const value = { workflow: id, action: pb.SteerRequest_Action.ANSWER, key: Buffer.from(questionKey, "hex"), answerJson: encodeMarked(answer, "the answer") };
   await link.ask("Steer", () => ({ case: "steer", value }));
 }
 
 export async function sendSignal(link: Link, id: string, given: unknown = null): Promise<Signalled> {
-  const value = { workflow: wellFormed(id), valueJson: encode(given, "the signal") };
+  const value = { workflow: wellFormed(id), valueJson: encodeMarked(given, "the signal") };
   const { result } = (await link.ask("Signal", () => ({ case: "signal", value }))) as pb.SignalResponse;
   return pb.SignalResponse_Result[result] as Signalled;
 }

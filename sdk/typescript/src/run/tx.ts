@@ -1,6 +1,7 @@
 // The handle that workflows and their functions are given. docs/contract.md has its rules, and handle.ts enforces them.
 import type { Schedule } from "../link/submissions.js";
 import type { Woke } from "../link/woke.js";
+import type { Schema } from "../values/schema.js";
 import type { Returned } from "../values/values.js";
 import type { Answer } from "./answer.js";
 import type { Attempt } from "./job.js";
@@ -53,7 +54,7 @@ export interface Tx {
    * Calls a tool, and returns its value, or a Placeholder if it is held. After a
    * RefusedError or a CallError the function may carry on. An AbortedError means that
    * the attempt is over. Arguments that JSON would lose, such as a Map, are a TypeError. In the
-   * value, a number that JavaScript would round is a bigint or an ExactNumber.
+   * value, a fraction is an ExactNumber, and an integer that JavaScript would round is a bigint.
    */
   call<T = unknown>(tool: string, args?: object, options?: CallOptions): Promise<T>;
 
@@ -69,8 +70,9 @@ export interface Tx {
   /**
    * Runs a closure as a step, on the promise that it uses nothing but input. App.recorded declares any other step.
    * In a later run, the n-th step with the same name and input returns a copy of the same result without calling fn.
+   * The option result is as for App.recorded.
    */
-  step<T>(name: string, input: unknown, fn: (signal: AbortSignal) => T, options: { pure: true }): Promise<Returned<T>>;
+  step<T, Result = Returned<T>>(name: string, input: unknown, fn: (signal: AbortSignal) => T, options: { pure: true; result?: Schema<any, Result> }): Promise<NoInfer<Result>>;
 
   /**
    * Runs a function that only reads, with a tx of its own, as of one moment. It holds up no writer afterwards.

@@ -1,15 +1,15 @@
 // What only a function's own schema can say of its arguments: whether they fit, and how those that name a resource are spelled.
 import { isDeepStrictEqual } from "node:util";
 import { describe } from "../errors.js";
-import { decode, encode, snapshot } from "./json.js";
-import { describeIssues, placeOf, type Schema, valueOf } from "./schema.js";
+import { encode, snapshot, throughJson } from "./json.js";
+import { describeIssues, placeOf, type Schema, validate, valueOf } from "./schema.js";
 
 /** Says why some JSON does not fit a schema. A part that holds a placeholder is exempt, since its value is not known yet. */
 export async function misfitOf(schema: Schema<any, unknown>, given: unknown): Promise<string | undefined> {
   const isUnknown = (place: string[]) => encode(at(given, place), "the input").includes("{{sluice:");
   let issues;
   try {
-    ({ issues } = await schema["~standard"].validate(snapshot(given)));
+    ({ issues } = await validate(schema, snapshot(given)));
   } catch (error) {
     return isUnknown([]) ? undefined : describe(error);
   }
@@ -32,11 +32,11 @@ export async function respellings(schema: Schema<any, unknown>, holes: string[][
   const found = [];
   for (const hole of holes) {
     try {
-      const parsed = at(valueOf(await schema["~standard"].validate(snapshot(input))), hole);
-      const spelling = decode(encode(parsed, "the input"));
+      const parsed = at(valueOf(await validate(schema, snapshot(input))), hole);
+      const spelling = throughJson(parsed, "the input");
       if (typeof spelling === "object" || at(input, hole) === undefined || String(spelling) === String(at(input, hole))) continue;
       const changed = replace(input, hole, spelling);
-      if (!isDeepStrictEqual(parsed, at(valueOf(await schema["~standard"].validate(snapshot(changed))), hole))) continue;
+      if (!isDeepStrictEqual(parsed, at(valueOf(await validate(schema, snapshot(changed))), hole))) continue;
       found.push({ hole, spelling, input: changed });
       input = changed;
     } catch {

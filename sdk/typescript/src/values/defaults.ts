@@ -1,7 +1,7 @@
 // Writes a schema's defaults into a reversible function's input, which is logged, so that the call and its undo get the same ones.
 import { isDeepStrictEqual } from "node:util";
-import { decode, encode, isObject, throughJson } from "./json.js";
-import { formsOf, memberOf } from "./outline.js";
+import { formsOf, memberOf } from "./forms.js";
+import { isObject, throughJson } from "./json.js";
 import { jsonSchemaOf, parse, type Schema } from "./schema.js";
 import { difference, parseNow } from "./values.js";
 
@@ -10,7 +10,7 @@ export function withItsDefaults(schema: Schema<any, unknown>, input: unknown, pa
   const sent = throughJson(input, path);
   try {
     const { value } = parseNow(schema, sent)!;
-    const complete = decode(encode(value, path));
+    const complete = throughJson(value, path);
     const filled = sent === undefined ? complete : withDefaults(sent, complete);
     return difference(value, parseNow(schema, filled)!.value, path) ? input : filled;
   } catch {

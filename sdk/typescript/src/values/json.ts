@@ -1,12 +1,20 @@
 // JSON that keeps a value's meaning, or refuses the value. A workflow's input and a step's input are
 // recognised by their JSON. If two different values had the same JSON, as all Maps do, a repair
 // would reuse a step that was made from stale data, and an id would report another input's commit.
+//
+// A fraction may be money, so it is decoded as an ExactNumber. A JavaScript number that code hands to other code is
+// marked, as in 0.5e0, and comes back as a number. See journal/exact-decimals.md.
 import { randomUUID } from "node:crypto";
-import { isDeepStrictEqual } from "node:util";
+import { inspect, isDeepStrictEqual } from "node:util";
 import { isUint8Array } from "node:util/types";
 
-/** A number with a fraction or an exponent that a JavaScript number would round. It is sent back as it came. */
+const floatMark = "e0";
+
+/** A number with a fraction or an exponent, as its JSON spells it. It is sent back as it came. */
 export class ExactNumber {
+  /** Gives JSON.stringify the digits. As an own member it also stops structuredClone, which would make a plain object of a number. */
+  readonly toJSON = anExactNumberCannotBeCloned;
+
   constructor(readonly text: string) {
     if (!/^-?(0|[1-9]\d*)(\.\d+)?([eE][-+]?\d+)?$/.test(text)) throw new TypeError(`${text} is not a JSON number`);
     Object.freeze(this);
@@ -18,23 +26,49 @@ export class ExactNumber {
 
   /** Refuses arithmetic, which would round. Give `text` to a decimal library, or to Number if rounding will do. */
   valueOf(): never {
-    throw new TypeError(`a JavaScript number would round ${this.text}: use the text of this ExactNumber`);
+    throw new TypeError(`a JavaScript number would not be exact, so ${this.text} is an ExactNumber: give its text to a decimal library, or declare it as z.number()`);
   }
+
+  [inspect.custom](): string {
+    return `ExactNumber(${this.text})`;
+  }
+}
+
+function anExactNumberCannotBeCloned(this: ExactNumber): string {
+  return this.text;
+}
+
+/** Returns the JSON of a number that is to come back as a number. */
+export function markedFloat(value: number): string {
+  const [, sign, whole, fraction = "", exponent] = /^(-?)(\d+)(?:\.(\d+))?(?:e(.+))?$/.exec(String(value))!;
+  if (!exponent) return fraction ? value + floatMark : String(value);
+  const shift = Number(exponent);
+  return sign + (shift < 0 ? `0.${"0".repeat(-shift - 1)}${whole}${fraction}` : (whole + fraction).padEnd(shift + 1, "0")) + floatMark;
 }
 
 /** Is JSON.stringify that throws where that would lose something, and that writes a bigint as a number and bytes as base64. */
 export function encode(value: unknown, path: string): string {
+  return spell(value, path, false);
+}
+
+function spell(value: unknown, path: string, marked: boolean): string {
   if (value === undefined || value === null) return "null";
   if (typeof value === "bigint" || value instanceof ExactNumber) return value.toString();
+  if (marked && Number.isFinite(value)) return markedFloat(value as number);
   if (typeof value === "string" || typeof value === "boolean" || Number.isFinite(value)) return JSON.stringify(value);
   if (isUint8Array(value)) return `"${Buffer.from(value).toString("base64")}"`;
   if (hasToJSON(value)) {
-    return encode(value.toJSON() ?? refuse(value, path), path); // an invalid Date gives null
+    return spell(value.toJSON() ?? refuse(value, path), path, marked); // an invalid Date gives null
   }
-  if (Array.isArray(value)) return `[${Array.from(value, (item, i) => encode(item, `${path}[${i}]`)).join(",")}]`;
+  if (Array.isArray(value)) return `[${Array.from(value, (item, i) => spell(item, `${path}[${i}]`, marked)).join(",")}]`;
   if (!isObject(value)) refuse(value, path);
   const members = Object.entries(value).filter(([, member]) => member !== undefined);
-  return `{${members.map(([key, member]) => `${JSON.stringify(key)}:${encode(member, `${path}.${key}`)}`).join(",")}}`;
+  return `{${members.map(([key, member]) => `${JSON.stringify(key)}:${spell(member, `${path}.${key}`, marked)}`).join(",")}}`;
+}
+
+/** Is encode for a value that only code will read, which is given its numbers as numbers. */
+export function encodeMarked(value: unknown, path: string): string {
+  return spell(value, path, true);
 }
 
 /** Refuses JSON that the cluster would: one with half of a surrogate pair, which JSON.stringify writes as an escape. */
@@ -50,7 +84,7 @@ const undefinedResult = "null ";
 
 /** Is encode for the result of a function or of a workflow. */
 export function encodeReturned(value: unknown, path: string): string {
-  return value === undefined ? undefinedResult : encode(value, path);
+  return value === undefined ? undefinedResult : encodeMarked(value, path);
 }
 
 /** Is decode for such a result. */
@@ -60,7 +94,7 @@ export function decodeReturned(json = ""): any {
 
 /** Returns a value as it would come back from JSON. */
 export function throughJson(value: unknown, path: string): any {
-  return value === undefined ? undefined : decode(encode(value, path));
+  return value === undefined ? undefined : decode(encodeMarked(value, path));
 }
 
 /** Copies plain data, Dates and ExactNumbers. It refuses other classes, whose methods and getters a copy would lack. */
@@ -85,12 +119,14 @@ export function snapshot<T>(value: T): T {
   return isObject(value) ? (Object.fromEntries(Object.entries(value).map(([key, member]) => [key, snapshot(member)])) as T) : value;
 }
 
-const longNumber = /[\d.]{16}|\d[eE][-+]?\d{3}/; // matches every number that may be rounded, since one of 15 digits never is
+const notPlain = /\d[.eE]|\d{16}/; // matches every number but a short integer
 const stringOrNumber = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[-+.\deE]*/g;
 
-/** Is JSON.parse that rounds no number: a large integer becomes a bigint, and a long fraction an ExactNumber. */
+/** Is JSON.parse that rounds no number: a large integer becomes a bigint, and a fraction an ExactNumber unless it is marked. */
 export function decode(json: string): any {
-  return longNumber.test(json) ? parseWith(json, fitsANumber, (text) => (isInteger(text) ? BigInt(text) : new ExactNumber(text))) : JSON.parse(json);
+  if (!notPlain.test(json)) return JSON.parse(json);
+  const isNumber = (text: string) => (isInteger(text) || text.endsWith(floatMark)) && fitsANumber(text);
+  return parseWith(json, isNumber, (text) => (isInteger(text) ? BigInt(text) : new ExactNumber(text)));
 }
 
 /** Parses JSON that is only to be encoded again. Each number keeps its text, so 1e16 stays a float, and 10.50 keeps its scale. */
@@ -106,7 +142,7 @@ function parseWith(json: string, isPlain: (text: string) => boolean, make: (text
   return JSON.parse(marked, (_, value) => (typeof value === "string" && value.startsWith(mark) ? make(value.slice(mark.length)) : value));
 }
 
-function fitsANumber(text: string): boolean {
+export function fitsANumber(text: string): boolean {
   const rounded = Number(text);
   return isInteger(text) ? Number.isSafeInteger(rounded) : significantDigits(text) === significantDigits(String(rounded));
 }
@@ -153,8 +189,8 @@ export function sameJson(a: unknown, b: unknown): boolean {
 
 /** Turns each number into a string of its exact value, and marks the real strings to keep the two apart. */
 function comparable(json: string, reviver?: (name: string, value: unknown) => unknown): unknown {
-  const spell = (token: string) => (token.startsWith('"') ? `"'${token.slice(1)}` : `"${exactValue(token)}"`);
-  return JSON.parse(json.replace(stringOrNumber, spell), reviver);
+  const exactly = (token: string) => (token.startsWith('"') ? `"'${token.slice(1)}` : `"${exactValue(token)}"`);
+  return JSON.parse(json.replace(stringOrNumber, exactly), reviver);
 }
 
 /** Spells all equal numbers alike, by their digits and the place of the first. */

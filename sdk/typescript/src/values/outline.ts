@@ -1,5 +1,6 @@
 // Which members a schema knows, as its JSON Schema says.
 import { isDeepStrictEqual } from "node:util";
+import { formsOf, mayBeConstant, memberOf } from "./forms.js";
 import { isObject, snapshot } from "./json.js";
 import { outlineOf, parse, parseInput, type Schema } from "./schema.js";
 
@@ -45,28 +46,8 @@ export function mayKnow(schema: Schema<any, unknown>, value: unknown, name: stri
   return formsOf(value, outline, outline, new Set(), mayBeListed).some((form) => memberOf(form, name));
 }
 
-function mayBeConstant(member: unknown, schema: any): boolean {
-  return schema.const === undefined || schema.const === member;
-}
-
 /** Also knows a tag with several values. A schema with a default may put that in the place of any value, as catch does. */
 function mayBeListed(member: unknown, schema: any): boolean {
   if (!mayBeConstant(member, schema)) return false;
   return schema.default !== undefined || ((schema.enum?.includes(member) ?? true) && (schema.anyOf?.some((choice: any) => mayBeListed(member, choice)) ?? true));
-}
-
-export function memberOf(form: any, name: string): unknown {
-  return form.properties && Object.hasOwn(form.properties, name) ? form.properties[name] : form.additionalProperties;
-}
-
-/** Lists a schema, what it refers to, and those of its choices that a value may be. */
-export function formsOf(value: unknown, schema: any, root: any, seen = new Set<unknown>(), mayBe = mayBeConstant): any[] {
-  if (!isObject(schema) || seen.has(schema)) return [];
-  seen.add(schema);
-  const { $ref, anyOf = [], oneOf = [], allOf = [] } = schema as any;
-  const target = $ref?.split("/").slice(1).reduce((part: any, name: string) => part?.[name], root);
-  const fits = ({ required = [], properties = {} }: any) =>
-    !isObject(value) || (required.every((name: string) => name in value) && Object.entries<any>(properties).every(([name, part]) => !(name in value) || mayBe(value[name], part)));
-  const choices = [...anyOf, ...oneOf].map((choice) => formsOf(value, choice, root, seen, mayBe)).filter((forms) => forms.every(fits));
-  return [schema, ...[target, ...allOf].flatMap((part) => formsOf(value, part, root, seen, mayBe)), ...choices.flat()];
 }

@@ -1,7 +1,7 @@
 // A booking has returned its number, and a label that is too large to send. Its workflow aborts, and its undo needs only the number.
 // So the undo is given every part of such a result that can be sent, and gets an error only if it reads another.
 import { describe } from "../errors.js";
-import { encode, isObject, wellFormed } from "./json.js";
+import { encode, encodeMarked, isObject, wellFormed } from "./json.js";
 
 const maxPartBytes = 4 << 10;
 const lostMark = "$lostBySluice";
@@ -9,7 +9,7 @@ const lostMark = "$lostBySluice";
 /** Returns JSON for what can be sent of a result, or "" if nothing can. */
 export function salvage(result: unknown, maxBytes: number): string {
   try {
-    const json = encode(keep(result, maxBytes), "the result");
+    const json = encodeMarked(keep(result, maxBytes), "the result");
     return json.startsWith(`{"${lostMark}"`) || Buffer.byteLength(json) > maxBytes ? "" : json;
   } catch {
     return "";

@@ -1,4 +1,5 @@
 import { isDeepStrictEqual } from "node:util";
+import { asTyped, withMarks } from "./fractions.js";
 import { freezeShared } from "./frozen.js";
 import { snapshot } from "./json.js";
 
@@ -45,9 +46,19 @@ export function outlineOf(schema: Schema<any, unknown>): Record<string, unknown>
   return outlines.get(schema);
 }
 
+/** Gives a schema a value, with numbers where it asks for them. */
+export function validate<T>(schema: Schema<any, T>, value: unknown): Validated<T> | Promise<Validated<T>> {
+  return schema["~standard"].validate(asTyped(value, () => outlineOf(schema)));
+}
+
+/** Prepares an input for its trip to a worker, whose schema must make of it what this one does. */
+export function markedFor(schema: Schema<any, unknown>, input: unknown): unknown {
+  return withMarks(input, () => outlineOf(schema));
+}
+
 /** Returns what a schema makes of a value, or throws a TypeError that names the parts which do not fit. */
 export async function parse<T>(schema: Schema<any, T>, value: unknown): Promise<T> {
-  return valueOf(await schema["~standard"].validate(value));
+  return valueOf(await validate(schema, value));
 }
 
 /**

@@ -1,7 +1,7 @@
 // Finds what a trip through JSON would do to a value, or to a record that another worker has written.
 import { inspect, types } from "node:util";
-import { decode, encode, encodeReturned, type ExactNumber, isObject } from "./json.js";
-import type { Schema } from "./schema.js";
+import { decode, encode, encodeReturned, ExactNumber, isObject, sameJson } from "./json.js";
+import { type Schema, validate } from "./schema.js";
 
 /** What a function's caller is given: its result as it comes back from JSON, in which bytes are a string of base64. */
 export type Returned<R> = FromJson<Awaited<R>>;
@@ -37,6 +37,7 @@ export function difference(given: unknown, back: unknown, path: string, same = i
 function isSame(given: unknown, back: unknown): boolean {
   if (given === undefined || given === null || back === undefined || back === null) return false;
   if (typeof given === "string" && (typeof back === "number" || typeof back === "bigint")) return given === String(back);
+  if ([given, back].every((each) => Number.isFinite(each) || each instanceof ExactNumber)) return sameJson(given, back);
   const sameKind = Object.getPrototypeOf(given) === Object.getPrototypeOf(back);
   return (sameKind || typeof given === "string") && encode(given, "the value") === encode(back, "the value");
 }
@@ -57,7 +58,7 @@ export function refuseDates(value: unknown, path: string): void {
 
 /** Returns what a schema makes of a value, unless the value does not fit or the schema is asynchronous. */
 export function parseNow(schema: Schema<any, unknown>, value: unknown): { value: unknown } | undefined {
-  const result = schema["~standard"].validate(value);
+  const result = validate(schema, value);
   if (result instanceof Promise) return void result.catch(() => {});
   return result.issues ? undefined : result;
 }
@@ -69,7 +70,7 @@ export function parseNow(schema: Schema<any, unknown>, value: unknown): { value:
 export function checkInput(schema: Schema<any, unknown>, input: unknown, path: string): Promise<void> | void {
   const sent = decode(encode(input, path));
   if (input === undefined || !difference(input, sent, path)) return;
-  const parsed = [input, sent].map((value) => schema["~standard"].validate(value));
+  const parsed = [input, sent].map((value) => validate(schema, value));
   const compare = ([here, there]: Awaited<(typeof parsed)[number]>[]) => {
     const changed = !here!.issues && !there!.issues && difference(here!.value, there!.value, path);
     if (changed) throw new TypeError(`${changed}: pass plain data, or give it a schema that restores it, such as z.iso.datetime().pipe(z.coerce.date())`);

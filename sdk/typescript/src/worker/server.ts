@@ -11,6 +11,7 @@ import { parseWhole } from "../values/outline.js";
 import { outlineOf, type Schema } from "../values/schema.js";
 import { detached } from "./detached.js";
 import { refusedPause, type Release, releaseFor, Unfit } from "./release.js";
+import { Slots } from "./slots.js";
 import { runJob } from "./workflow.js";
 
 const pollMs = 10;
@@ -62,7 +63,7 @@ function termsOf({ schema, tries, branches, onFailure }: Offer): Persistence & {
 export class Server {
   readonly #link: Link;
   readonly #tools: Map<string, pb.Tool>;
-  readonly #slots: number;
+  readonly #slots: Slots;
   readonly #offers = new Map<string, Offer>();
   #terms: ReturnType<typeof termsOf>[] = []; // of each
   readonly #held = new Map<Assignment, { ended: Latch; stop: AbortController }>();
@@ -77,7 +78,7 @@ export class Server {
     link.serving = true;
     this.#link = link;
     this.#tools = tools;
-    this.#slots = slots;
+    this.#slots = new Slots(slots);
   }
 
   /** Adds workflows, and resolves once their names are known to the cluster. It stops the server if it cannot. */
@@ -123,7 +124,8 @@ export class Server {
     const taking = (this.#taking = this.#link.life.child());
     while (!taking.over && !this.#stopping) {
       if (this.#link.outdated) await taking.sleep(heartbeatMs);
-      else await this.#take(this.#slots, taking.signal).catch(() => taking.sleep(heartbeatMs));
+      else if (this.#slots.areOverdue) await taking.sleep(pollMs);
+      else await this.#take(this.#slots.count, taking.signal).catch(() => taking.sleep(heartbeatMs));
     }
   }
 
@@ -147,6 +149,7 @@ export class Server {
     const [ended, stop, offer] = [new Latch(), new AbortController(), this.#offers.get(name)];
     this.#held.set(assignment, { ended, stop });
     try {
+      assignment.freeSlot = await this.#slots.take(this.#link.life, handBackMs);
       // A worker may wake after a function's contract has changed, and its calls would then fail for good.
       while (this.#link.isRegistering() && !this.#link.outdated && !this.#stopping && (await this.#link.life.sleep(pollMs)));
       if (!offer || this.#stopping) throw new ClosedError(); // it may have been granted to this lease's earlier server
@@ -157,6 +160,7 @@ export class Server {
       const job = { ...offer, id, inputJson, assignment, link: this.#link, tools: this.#tools, signal: stop.signal };
       if ((await runJob(job, fn)).repeat) throw new SluiceError("SUSPENDED", "its id had committed already");
     } catch (error) {
+      assignment.freeSlot();
       if (error instanceof CommittedError) process.emitWarning(`sluice: ${error.message}`);
       else if (!stop.signal.aborted) await this.#release(assignment, this.#link.outdated ? outdated() : error);
     }

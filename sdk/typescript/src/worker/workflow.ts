@@ -93,6 +93,7 @@ async function race(job: Job, fn: Body, context: Context): Promise<Ending[]> {
   const run = async (branch: number) => {
     const ending = await runBranch(job, fn, context, branch);
     const cause = causeOf(ending.failure?.error);
+    if (!ending.failure) assignment?.freeSlot();
     if (!ending.failure && branches.length > 1) context.cancel(new Superseded(job, ending.outcome));
     if (assignment && cause?.code === "SUSPENDED") context.cancel(cause);
     return ending;

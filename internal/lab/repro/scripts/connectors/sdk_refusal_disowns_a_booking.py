@@ -37,7 +37,7 @@ const post = async (path, { idempotencyKey }) => (await (await fetch(carrier + p
 const input = z.object({ order: z.string(), pickup: z.string().refine((at) => new Date(at) > new Date(), "must be in the future") });
 const terms = { dedupe: "key", keyLifetimeMs: 86_400_000, remembersRefusals: true, resources: ["order/{order}"] };
 if (tier === "decides") app.irreversible("book", input, (_, call) => post("/book", call), { ...terms, decides: true });
-else app.reversible("book", input, (_, call) => post("/book", call), { ...terms, undoLeavesTrace: false, undo: (_, __, call) => post("/cancel", call) });
+else app.reversible("book", input, (_, call) => post("/book", call), { ...terms, undoLeavesTrace: false, undoSchema: z.object({ order: z.string(), pickup: z.string() }), undo: (_, __, call) => post("/cancel", call) });
 await app.start();
 console.log("ready");
 setTimeout(() => {}, 600000);

@@ -1,0 +1,47 @@
+// A fraction may be money, so it is a JavaScript number only where a schema, or the code that made it, says so.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { z } from "zod";
+import { ExactNumber } from "../src/index.js";
+import { erasable, makeApp, unique, until } from "./shop.js";
+
+const app = makeApp();
+const [paid, each] = [new ExactNumber("100.10"), new ExactNumber("11.06")];
+const loose = app.records("loose_prices", z.record(z.string(), z.unknown()));
+const typed = app.records("typed_prices", z.object({ paid: z.coerce.string(), each: z.number(), rest: z.array(z.union([z.number(), z.null()])) }));
+const seen: unknown[] = [];
+const note = <T>(value: T): T => (seen.push(value), value);
+const step = app.recorded("note", z.any(), (value): any => note(value), { result: z.any() });
+const hosted = app.reversible("note", z.any(), (value): any => note(value), { ...erasable, undo: (result, input) => void seen.push(result, input) });
+const passOn = app.workflow("pass_on", z.any(), async (tx, value) => note(await step(tx, note(await tx.snapshot(() => note(value))))));
+
+test("money with no type is exact in an answer, a record and a search", async () => {
+  const key = unique();
+  await app.run((tx) => tx.call("loose_prices.put", { key, value: { paid, each } }));
+  await app.run(async (tx) => {
+    const rows = [await tx.call("loose_prices.get", { key }), await loose.get(tx, key), (await loose.find(tx, {})).get(key)];
+    for (const row of rows) assert.deepEqual({ ...(row as object) }, { paid, each });
+  });
+});
+
+test("a schema chooses between a number and the digits", async () => {
+  const key = unique();
+  await app.run((tx) => tx.call("typed_prices.put", { key, value: { paid, each, rest: [each, null] } }));
+  const { value } = await app.run(async (tx) => JSON.stringify(await typed.get(tx, key)));
+  assert.equal(value, '{"paid":"100.10","each":11.06,"rest":[11.06,null]}');
+});
+
+test("an ExactNumber does not lose its digits unnoticed", () => {
+  assert.throws(() => (paid as any) - 3 * (each as any), /decimal library/);
+  assert.throws(() => structuredClone({ paid }), /ExactNumber/);
+  assert.equal(JSON.stringify({ paid }), '{"paid":"100.10"}');
+});
+
+test("a number and an ExactNumber with no type each reach other code as they were", async () => {
+  const [given, id] = [{ paid, each, scores: [0.8, 2, -1.5e-7, 1.25e22] }, unique()];
+  note(await (await passOn.start(given)).result());
+  for (const _ of ["first", "repeat"]) note((await app.run(() => given, { id })).value);
+  await assert.rejects(app.run(async (tx) => Promise.reject(new RangeError(String(note(await hosted(tx, given)))))), RangeError);
+  await until(() => seen.length >= 11);
+  assert.deepEqual(seen, Array(11).fill(given));
+});
