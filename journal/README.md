@@ -12,6 +12,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [race](race.md) | six rules for ordering, raced on the real cluster |
 | [repair](repair.md) | one round trip for a stale workflow, and what the gateway trusts |
 | [python-sdk](python-sdk.md) | the Python SDK without its guesses: frames and scopes, bytes, and its CPU before and after |
+| [exact-decimals](exact-decimals.md) | why a fraction with no type is never a binary float, and how a program's own floats stay floats |
 | [python-cpu](python-cpu.md) | what a Python worker's CPU goes on, what each change gained, and how full a process should be |
 | [unfinished-work](unfinished-work.md) | calls inside steps, unawaited calls, changed inputs and lossy values in the SDKs |
 | [reruns-and-threads](reruns-and-threads.md) | a nested agent that is run again, and two processes on one LangGraph thread |

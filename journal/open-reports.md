@@ -24,7 +24,6 @@ Models that tested e5696c85 saw these, most of them once, and had no time for a 
 | --- | --- |
 | a service's name that was dropped under 0.2.0 | If it is given to an empty database after the upgrade, that is barred for "lost" commits. It was not compared with a cluster that began at level 5 |
 | N160 | A purchase whose answers are lost until its hold expires should be parked. While its venue granted new holds, it was sent again under each, and was not parked in 90 s |
-| a Python step's result, in a later build | A workflow was parked whose step returned a model with bytes, a set and a `Decimal` in an `Any` |
 | an MCP service that answers 307 | It is reported as "the connection was lost, or spoke another protocol" |
 
 ## Found by reading, or left by a fix
@@ -32,10 +31,8 @@ Models that tested e5696c85 saw these, most of them once, and had no time for a 
 | where | what is reported |
 | --- | --- |
 | an old primary that has rejoined | If both Sluice and a base backup are restored to before it rejoined, that host is exempt until it answers |
-| [renamed-field-of-a-step-is-zero](bugs/renamed-field-of-a-step-is-zero.md) | A TypeScript step has no schema for its result, so new code gets the old shape |
-| [overdue-workflows-exceed-their-slots](bugs/overdue-workflows-exceed-their-slots.md) | A Go or TypeScript function that ignores its cancellation still frees its slot |
-| [function-reorders-its-writes](bugs/function-reorders-its-writes.md) | In a function with over 32 writes, a constraint can refuse the commit for want of a put that was left out |
-| [go-schema-is-not-its-json](bugs/go-schema-is-not-its-json.md) | A call with a nil embedded pointer still fails its schema |
+| [function-reorders-its-writes](bugs/function-reorders-its-writes.md) | In a function with over 32 writes, a constraint can refuse the commit for want of a put that was left out. It is only a refusal before any effect: the whole workflow aborts, and the same writes commit outside a transactional function |
+| [go-schema-is-not-its-json](bugs/go-schema-is-not-its-json.md) | A call with a nil embedded pointer still fails its schema. It is only a refusal before any effect: the function does not run, and the error names the missing members |
 
 [The verdicts](verdicts.md) say which promises have not been tried, and why.
 

@@ -1,33 +1,31 @@
-# finish-commits-half: a graph that runs out of turns calls `finish`, and half of its work commits
+# finish-commits-half: a graph that runs out of turns called `finish`, and half of its work committed
 
-**Open.** Found by a model that read the documents.
+**Fixed.** Found by a model that read the documents.
 
 ## How it showed
 
-A LangGraph loop hit its recursion limit after its first change. The next node called `finish()`, and that change committed alone.
+A LangGraph loop reached its limit of turns after its first change. The next node called `finish()`, and that change committed alone.
 
 ## Cause
 
-`finish()` took its caller's word.
+`finish()` took its caller's word. A graph that makes two turns' calls and then calls `finish()` looks the same whether two turns are the job or the limit.
+
+## Fix
+
+Without evidence, a bare `finish()` raises. Each node whose model has changed something must have had that model's answer since. Otherwise the graph passes an answer to `finish`, or names its tools in `require`. Changes that code makes need nothing.
 
 ## What was tried
 
-Half of it is mended. `finish()` raises if a model that has changed something has asked for another of Sluice's tools, and that call was never made or answered.
+| rule | what came of it |
+| --- | --- |
+| judge every loop of a graph, with no way to overrule that | [it aborted sound graphs](finished-graphs-now-abort.md). These now have `require` |
+| raise only if the model's next call was asked for and never made | it missed a limit that is tested after the calls. It is deleted |
+| judge the last response that the graph has heard | a writer that sums up the conversation answers for the loop that was cut off. A model that is asked outside LangChain is not heard at all |
 
-LangGraph's own `GraphRecursionError` ends the run too, even if a node catches it. A count of turns that the graph keeps itself, and tests after the calls were made, remains.
+## Cost
 
-## Why no fix is possible
-
-Take one graph that makes the calls of two turns and then calls `finish()`. In one history its author knows that the job takes two turns, such as a reservation and a booking. In the other, two is a limit, and the model had a third call to make.
-The code, the prompts, the responses and the calls are the same. The third call exists nowhere, since the model was never asked again.
-
-- Waiting brings nothing, as the graph has returned.
-- To ask the model again would send a request that the program never made, and a model may go on after a job that its graph knows to be done.
-- To refuse or park both stops the first, which follows the documents of 0.3.0. A rule that judged a graph's loops was built earlier, and was withdrawn for [aborting sound graphs](finished-graphs-now-abort.md). `finish()` is their only way to commit.
-
-A graph that passes its last message to `finish`, or names its tools in `require`, tells Sluice which history it is in.
+A graph that ends after its model's calls, or hands over to another node's model, needs one argument more.
 
 ## Tests
 
-The script internal/lab/repro/scripts/clients/finish_commits_half.py is expected to fail. The mended half has
-`test_a_bare_finish_does_not_commit_a_loop_that_was_cut_off` in sdk/python/tests/test_agent_graphs.py. It replaces a test that asserted the commit.
+The three that begin with `test_a_bare_finish` in sdk/python/tests/test_agent_graphs.py, and the script internal/lab/repro/scripts/admitted/finish-commits-half.py.

@@ -21,10 +21,11 @@ To ask for fewer slots by the number of overdue functions. The worker learns of 
 ## Cost
 
 A worker whose functions all hang for good takes no more work, where it used to start threads without limit. A full worker asks for work only once a slot is free, which costs that slot one round trip.
-Go and TypeScript are unchanged. They signal the function at its deadline, but by reading, one that ignores the signal can still exceed the bound.
+
+Go and TypeScript signal a function at its deadline, and one that ignores the signal keeps its slot too. They keep a `Take` waiting even when they are full, and stop asking only once a workflow has been handed back. So a busy worker pays no round trip, and a hung one delays two batches by 2 s each.
 
 ## Tests
 
-`test_a_function_that_outlives_its_grant_keeps_its_slot` in sdk/python/tests/test_durable.py, and the script internal/lab/repro/scripts/clients/overdue_workflows_exceed_their_slots.py.
+`test_a_function_that_outlives_its_grant_keeps_its_slot` in sdk/python/tests/test_durable.py, the tests of the same name in client/serve_test.go and sdk/typescript/test/durable.test.ts, and the script internal/lab/repro/scripts/clients/overdue_workflows_exceed_their_slots.py.
 
 **The attempt to break it,** by a model that had not written it. A full worker recovered from a pause of 7 s, and overdue coroutines freed their slots. A hook that waited for a child hung the worker, and a losing branch kept its slot: [after-commit-keeps-its-childs-slot](after-commit-keeps-its-childs-slot.md).

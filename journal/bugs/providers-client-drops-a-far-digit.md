@@ -1,13 +1,16 @@
-# providers-client-drops-a-far-digit: a long number becomes a short float before Sluice sees it
+# providers-client-drops-a-far-digit: a long number became a short float before Sluice saw it
 
-**Open.** Found by the model that fixed [providers-client-rounds-an-amount](providers-client-rounds-an-amount.md).
+**Fixed.** Found by the model that fixed [providers-client-rounds-an-amount](providers-client-rounds-an-amount.md).
 
-**How it shows.** A model writes 1.0000000000000000001, its provider's client hands over the float 1.0, and a `Decimal` gets that. The error is at most one part in 10^15.
-By the spacing of floats, up to a fifth of long numbers become a float that prints in 15 digits or fewer.
+**How it showed.** A model wrote 1.0000000000000000001, its provider's client handed over the float 1.0, and a `Decimal` got that.
 
-**Why no adapter can tell.** The client makes the same object of a model that writes 1.0, and keeps no text. Nothing comes later that waiting could bring.
-To refuse every float for a `Decimal` would catch both. But each payment of 19.99 through such a client would then take another turn, and would never be made by a scripted model, which 0.3.0 allows.
+**Cause.** Only a float of over 15 digits was refused. But up to a fifth of long numbers become a float that prints in fewer.
 
-A client that parses the arguments and then writes them as text again hides its rounding altogether. Nor is a float refused that goes to a tool with no `Decimal`, such as one from the cluster's list, which may not take a string.
+**Fix.** Any float that has become a `Decimal` is refused if its text was not kept, and the model is told to write a string. The rule of 15 digits is deleted.
+Floats are counted before and after validation. To look only for an equal `Decimal` would refuse `amount="0.5", share=0.5` for ever.
 
-**Test.** The script `clients/providers_client_drops_a_far_digit.py`, which CI expects to fail.
+**Cost.** Through such a client, each amount that is written as a fraction takes another turn. A schema that offers only a string would save that, and is not built: each framework makes its own schemas.
+
+**What remains.** A client that parses the arguments and writes them as text again hides its rounding, and the Vercel AI SDK always hands over text. Nor is a float refused for a tool with no `Decimal`, which may not take a string. Both are among [the conditions](../../docs/conditions.md).
+
+**Test.** `test_a_model_whose_client_keeps_no_text_is_asked_for_an_amount_as_a_string` in sdk/python/tests/test_agent_values.py.

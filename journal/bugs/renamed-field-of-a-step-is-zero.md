@@ -1,6 +1,6 @@
 # renamed-field-of-a-step-is-zero: new code read a step's recorded 4,200 as 0
 
-**Fixed** in Go and Python. Found by a model that tested the clients from outside.
+**Fixed.** Found by a model that tested the clients from outside.
 
 ## How it showed
 
@@ -18,10 +18,12 @@ A Python step may return a provider's dict with more members than its hint has. 
 
 The first fix in Python recorded the loaded value instead, and compared names. That [broke unchanged code](providers-dict-fails-its-step.md), and missed a field that had moved.
 
+TypeScript has no types at run time, so a step has the option `result`, and a record is reused only if it fits that schema whole. In a submitted workflow, a step without one may return only a string, which has no shape to change.
+Two ways would have needed no declaration. A digest of the function's source misses a change in a helper that it calls. To reuse no record from another process would ask a question that quotes a model's answer again after every pause.
+
 ## What is left
 
 - A field that is new is still zero, or has its default, as in an input.
-- A TypeScript step has no schema for its result, so new code is given the old JSON as it is.
 
 ## Cost
 
@@ -29,7 +31,7 @@ A release that removes a field pays for the step once more, as does a record of 
 
 ## Tests
 
-`TestAStepRunsAgainIfItsTypeWouldDropAPartOfItsRecord` in client, and `test_renamed_field_of_a_step_is_zero` in sdk/python/tests/test_steps.py. Both failed before the fix.
+`TestAStepRunsAgainIfItsTypeWouldDropAPartOfItsRecord` in client, and `test_renamed_field_of_a_step_is_zero` in sdk/python/tests/test_steps.py. Both failed before the fix. sdk/typescript/test/durable.test.ts has the same case.
 The script is internal/lab/repro/scripts/clients/renamed_field_of_a_step_is_zero.py.
 
 **The attempt to break it,** by a model that had not written it. Unchanged Python steps that return a provider's dict failed or were never reused ([providers-dict-fails-its-step](providers-dict-fails-its-step.md)). A field that had moved into a nested model was still 0 ([moved-field-of-a-step-is-zero](moved-field-of-a-step-is-zero.md)). Go was only read.

@@ -1,13 +1,21 @@
-# validator-parks-an-untyped-undo: a refund with no types of its own is parked once a validator refuses its charge's argument
+# validator-parks-an-untyped-undo: a refund with no types of its own was parked once a validator refused its charge's argument
 
-**Open.** Found by the model that fixed [untyped-undo-is-parked](untyped-undo-is-parked.md).
+**Fixed** in Python and TypeScript. Found by the model that fixed [untyped-undo-is-parked](untyped-undo-is-parked.md).
 
-**Cause.** The user's validator, or a Zod schema, now refuses the argument. The parked undo's reason names the hint or the `undoSchema` to add.
+**Cause.** The undo's arguments were loaded by the call's validators, and one took a quote only until it had been used.
 
-**What was tried.** Leaving out the checks against the clock mends only Pydantic's own, and only outside a class, since Pydantic reuses a class's compiled validator.
+**Fix.** An undo runs no check of the user's. A function is refused when it is declared unless its undo has a hint, or an `undoSchema`, that cannot refuse later.
 
-**Why not to skip the validator.** One validator may both convert a time to UTC and check it. Without it the undo would act on another value, and say nothing.
+That alone would trade a parked undo for a wrong one. A validator may both lower a code's case and check it, and an undo that skipped it would release `SPRING` where the call held `spring`.
+So Python logs what the validator makes of the argument, and both SDKs refuse a call, before it runs, whose undo would get another value.
 
-**What is left to try.** To log the validated arguments with the call, and load those with no validators. To refuse every undo without types would refuse many sound programs.
+**What was tried.**
 
-**Test.** The script `connectors/validator_parks_an_untyped_undo.py` is expected to fail.
+- Using the undo's hint only once the call's had lapsed, as before. An undo that asks for a `dict` then gets a model on every other day.
+- Loading with the validators taken out of the schema, which would refuse nothing. Pydantic reuses a class's compiled validator, and Standard Schema has no way to do it.
+
+**Cost.** One hint or schema for each such function, also where its validator could never lapse. Its arguments are loaded twice more before the call. A validator that changes its own result, as from dollars to cents, must move into the function.
+
+**What remains.** Nobody can see into Go's `UnmarshalJSON`, and to refuse every type that has one would refuse each UUID and decimal. That is among [the conditions](../../docs/conditions.md).
+
+**Tests.** Those of undos in sdk/python/tests/test_lost_results.py and sdk/typescript/test/fidelity.test.ts.
