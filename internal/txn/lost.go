@@ -42,6 +42,9 @@ func (m *Machine) noteTimeline(reached *wire.Reached) *wire.Reply {
 	}
 	newest = wire.Copy(newest)
 	newest.Standbys = m.tail.Standbys()
+	if m.tellsOfRestores() {
+		newest.Restore = m.log.Restored.GetPosition()
+	}
 	return &wire.Reply{Timeline: newest}
 }
 

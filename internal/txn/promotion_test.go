@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -47,4 +48,22 @@ func TestTheLogKnowsWhichHostsWereStandbysWhenLastSeen(t *testing.T) {
 	tell(database, 2, b, a, a)
 	tell(database, 1, a, b, a) // a gateway that is behind
 	tell("another service", 2, nil, nil, a)
+}
+
+func TestGatewaysHearOfEachRestore(t *testing.T) {
+	w := newWorld(t)
+	heard := func() (restore uint64) {
+		reached := &wire.Reached{Database: database, Timeline: &wire.Timeline{System: "one", Number: 2}}
+		w.log(1, &wire.Command{Body: &wire.Command_Reached{Reached: reached}}, func(reply *wire.Reply) { restore = reply.Timeline.Restore })
+		return restore
+	}
+	last := heard()
+	for range 2 {
+		w.restoreSeam(maps.Clone(w.twinStore))
+		now := heard()
+		if now <= last {
+			t.Fatalf("they hear %d after a restore, and heard %d before", now, last)
+		}
+		last = now
+	}
 }

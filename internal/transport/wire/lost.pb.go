@@ -1573,6 +1573,7 @@ type Timeline struct {
 	Server        string                 `protobuf:"bytes,7100,opt,name=server,proto3" json:"server,omitempty"`                // the run of the server on which it was last found
 	Standbys      []uint64               `protobuf:"fixed64,8700,rep,packed,name=standbys,proto3" json:"standbys,omitempty"`   // as in TailRow: in a Reached those that its gateway has seen, and in the reply all. Not stored here
 	Primaries     []uint64               `protobuf:"fixed64,8701,rep,packed,name=primaries,proto3" json:"primaries,omitempty"` // in a Reached: the hosts that lead to this server
+	Restore       uint64                 `protobuf:"varint,10400,opt,name=restore,proto3" json:"restore,omitempty"`            // in the reply: the position at which the log was last restored or recovered, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1654,6 +1655,13 @@ func (x *Timeline) GetPrimaries() []uint64 {
 		return x.Primaries
 	}
 	return nil
+}
+
+func (x *Timeline) GetRestore() uint64 {
+	if x != nil {
+		return x.Restore
+	}
+	return 0
 }
 
 // Reached tells of a server that a gateway has found to take writes. Reply.timeline is the newest of its system.
@@ -2342,7 +2350,7 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x06Intent\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x1c\n" +
-	"\tdatabases\x18\x03 \x03(\tR\tdatabases\"\xc3\x01\n" +
+	"\tdatabases\x18\x03 \x03(\tR\tdatabases\"\xde\x01\n" +
 	"\bTimeline\x12\x16\n" +
 	"\x06system\x18\x01 \x01(\tR\x06system\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x13\n" +
@@ -2350,7 +2358,8 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\tinherited\x18\xdf\f \x03(\x06R\tinherited\x12\x17\n" +
 	"\x06server\x18\xbc7 \x01(\tR\x06server\x12\x1b\n" +
 	"\bstandbys\x18\xfcC \x03(\x06R\bstandbys\x12\x1d\n" +
-	"\tprimaries\x18\xfdC \x03(\x06R\tprimaries\"\xf6\x01\n" +
+	"\tprimaries\x18\xfdC \x03(\x06R\tprimaries\x12\x19\n" +
+	"\arestore\x18\xa0Q \x01(\x04R\arestore\"\xf6\x01\n" +
 	"\aReached\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x121\n" +
 	"\btimeline\x18\x02 \x01(\v2\x15.sluice.wire.TimelineR\btimeline\x12\x10\n" +

@@ -1633,6 +1633,15 @@ func (m *Timeline) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Restore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Restore))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x8a
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Primaries) > 0 {
 		for iNdEx := len(m.Primaries) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -2830,6 +2839,9 @@ func (m *Timeline) SizeVT() (n int) {
 	}
 	if len(m.Primaries) > 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(len(m.Primaries)*8)) + len(m.Primaries)*8
+	}
+	if m.Restore != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Restore))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7493,6 +7505,25 @@ func (m *Timeline) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Primaries", wireType)
+			}
+		case 10400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restore", wireType)
+			}
+			m.Restore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Restore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

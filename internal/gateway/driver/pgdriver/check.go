@@ -36,6 +36,7 @@ func (d *Driver) Check(ctx context.Context, c *catalog.Catalog) (mistakes []stri
 		return mistakes
 	}
 	check("services."+d.service.Name, d.checkCanceller)
+	check("services."+d.service.Name, d.checkStandbys)
 	if slices.ContainsFunc(d.service.Postgres.Collections, func(r *catalog.Records) bool { return r.Documents }) {
 		check("runtime.records", checkEncoding)
 	}

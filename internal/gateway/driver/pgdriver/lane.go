@@ -482,7 +482,7 @@ func (d *Driver) openSession(ctx context.Context, batch *driver.Batch) (*laneSes
 	if err != nil {
 		return nil, err
 	}
-	s.conn = conn
+	s.conn, preparedOn(conn).primary = conn, d.primary
 	err = d.createTables(ctx, conn)
 	if err == nil {
 		err = d.noteTypes(ctx, conn)

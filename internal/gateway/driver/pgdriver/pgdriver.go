@@ -118,7 +118,7 @@ func New(service *catalog.Service) (*Driver, error) {
 	}
 	d.background, d.stop = context.WithCancel(context.Background())
 	d.configure(&config.ConnConfig.Config, poolLockTimeout, service.Timeout, nil)
-	d.primary = newPrimary(d.background, service.Name, &config.ConnConfig.Config)
+	d.primary = newPrimary(d.background, service, &config.ConnConfig.Config)
 	config.AfterConnect, config.PrepareConn = d.notePooledTypes, d.mayLend
 	d.pool, err = pgxpool.NewWithConfig(context.Background(), config)
 	if err != nil {
@@ -183,7 +183,7 @@ func (d *Driver) transact(ctx context.Context, deadline time.Time, mode pgx.TxAc
 		return d.failed(driver.NoAnswer, err)
 	}
 	if mode == pgx.ReadWrite {
-		if err := d.primary.awaitStandbys(ctx, conn.Conn().PgConn()); err != nil {
+		if err := d.primary.resetAndAwaitStandbys(ctx, conn.Conn().PgConn()); err != nil {
 			return d.failed(driver.NoAnswer, err)
 		}
 	}
@@ -271,10 +271,13 @@ func (d *Driver) failed(kind driver.Kind, err error) driver.Answer {
 	if lagging, ok := errors.AsType[laggingHost](err); ok {
 		return driver.Answer{Kind: kind, Reason: fmt.Sprintf("service %s: %v. %s", d.service.Name, lagging, d.lagAdvice())}
 	}
+	if unlisted, ok := errors.AsType[unlistedStandby](err); ok {
+		return driver.Answer{Kind: kind, Reason: fmt.Sprintf("service %s: %v", d.service.Name, unlisted)}
+	}
 	if kind != driver.Refused && hasCode(err, undefinedTable) {
 		d.prepared.Store(false) // a restore may have taken the driver's own
 	}
-	for _, own := range []error{errSharedSession, errSucceeded, errUnwitnessed, errNotPrimary, errOldServer, errUnreplicated} {
+	for _, own := range []error{errSharedSession, errCopy, errSucceeded, errUnwitnessed, errNotPrimary, errOldServer, errUnreplicated, errNoStream} {
 		if errors.Is(err, own) { // whose wrapping may quote the url
 			return driver.Answer{Kind: kind, Reason: fmt.Sprintf("service %s: %v", d.service.Name, own)}
 		}

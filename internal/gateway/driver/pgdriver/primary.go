@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 )
@@ -30,9 +31,9 @@ var (
 )
 
 const (
+	startedSQL = `extract(epoch FROM pg_catalog.pg_postmaster_start_time())`
 	// serverSQL tells servers apart by their start, since a standby shares its primary's system identifier, and a proxy hides its address.
-	serverSQL = `SELECT pg_catalog.current_setting('transaction_read_only'), extract(epoch FROM pg_catalog.pg_postmaster_start_time()),
-		pg_catalog.pg_backend_pid()`
+	serverSQL = `SELECT pg_catalog.current_setting('transaction_read_only'), ` + startedSQL + `, pg_catalog.pg_backend_pid()`
 	// lineageSQL returns the system identifier, and the timeline, which rises with each promotion.
 	lineageSQL  = `SELECT system_identifier, ` + timelineSQL + ` FROM pg_catalog.pg_control_system()`
 	timelineSQL = `('x' || pg_catalog.left(pg_catalog.pg_walfile_name(pg_catalog.pg_current_wal_lsn()), 8))::bit(32)::int8`
@@ -51,11 +52,12 @@ func (s server) precedes(other server) bool {
 // primary is the server that a driver uses, and the driver's sockets.
 type primary struct {
 	service     string
+	acceptsLoss bool           // its service says accept_lost_commits
 	config      *pgconn.Config // of a plain connection, which is of no term
 	pooler      poolerCheck
 	startWatch  func()
-	hosts       []*host                     // if the url has several (standbys.go)
-	waits       atomic.Pointer[func() bool] // whether commits wait for those
+	hosts       []*host                     // if the url has several (hosts.go)
+	waits       atomic.Pointer[func() bool] // whether commits wait for standbys
 	proves      atomic.Pointer[func() bool] // see driver.Replicator
 	sharedMarks sync.Map                    // a server's start to the name of the mark that it shares with other starts (marks.go)
 
@@ -72,8 +74,11 @@ type primary struct {
 }
 
 // newPrimary has every session that is opened with config go to the primary. That is watched from its first use until life ends.
-func newPrimary(life context.Context, service string, config *pgconn.Config) *primary {
-	p := &primary{service: service, config: config.Copy(), pooler: poolerCheck{service: service}, sockets: map[*socket]struct{}{}}
+func newPrimary(life context.Context, service *catalog.Service, config *pgconn.Config) *primary {
+	p := &primary{
+		service: service.Name, acceptsLoss: service.Postgres.AcceptsLostCommits,
+		config: config.Copy(), pooler: poolerCheck{service: service.Name}, sockets: map[*socket]struct{}{},
+	}
 	p.config.AfterConnect = nil
 	config.DialFunc, config.ValidateConnect = p.dial, p.admit
 	p.hosts = p.listHosts()
@@ -126,6 +131,9 @@ func (p *primary) identify(ctx context.Context, conn *pgconn.PgConn) (found serv
 		found.timeline.System, found.timeline.Number = string(c[0]), uint32(parseNumber(c[1]))
 	}})
 	if err != nil && causeOf(err) == causeSession {
+		return found, pid, err
+	}
+	if err := p.refuseCopy(ctx, conn, found); err != nil {
 		return found, pid, err
 	}
 	return found, pid, p.mark(ctx, conn, found)

@@ -32,7 +32,7 @@ func (h *host) digest(s server) uint64 {
 }
 
 // knowsAsStandby goes by what this driver has seen during the server's run, and failing that by the witness.
-func (e logEnd) knowsAsStandby(h *host) bool {
+func (e *logEnd) knowsAsStandby(h *host) bool {
 	return h.isStandbyOf(e.server) || !h.leadsTo(e.server) && slices.Contains(e.standbys, h.digest(e.server))
 }
 
@@ -42,10 +42,17 @@ func (p *primary) witnessedStandbys() []uint64 {
 	return p.newest.GetStandbys()
 }
 
+// witnessedRestore identifies Sluice's latest restore, and grows with each. It is 0 if there has been none.
+func (p *primary) witnessedRestore() uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.newest.GetRestore()
+}
+
 // withRoles returns a server's timeline as the witness is told it.
 func (p *primary) withRoles(s server) *wire.Timeline {
 	told := wire.Copy(s.timeline)
-	told.Standbys, told.Primaries = nil, nil
+	told.Standbys, told.Primaries, told.Restore = nil, nil, 0
 	for _, h := range p.hosts {
 		if h.isStandbyOf(s) {
 			told.Standbys = append(told.Standbys, h.digest(s))

@@ -11,6 +11,7 @@ CREATE INDEX IF NOT EXISTS sluice_calls_expires ON sluice_calls (expires);
 -- The greatest grant closes a lane for good. It is in a row named "closed ..." if the lane had decided nothing.
 -- The rows named "vote ..." and "decision ..." are for workflows over several databases.
 -- Those named "mark ..." tell a promoted server from its rivals, and "primary at ..." a superseded primary from a standby.
+-- The one named "run ..." tells a standby that follows this run of the server from one that has another history.
 CREATE TABLE IF NOT EXISTS sluice_progress (
     lane       text PRIMARY KEY,
     decided    numeric(20) NOT NULL DEFAULT 0,

@@ -118,6 +118,9 @@ type prepared struct {
 	// catchesCancels is catchesCancelsSQL when the session was opened. A change to a function ages the session.
 	catchesCancels bool
 	loggers        map[uint32]string // see foldedTable.loggersUnaltered
+	// See logend.go.
+	primary *primary // if the session is a lane's
+	logEnd  *logEnd  // if the last exchange ended by reading that
 	// See settings.go.
 	definedAtFirst []string
 	ranUserCode    bool
@@ -138,7 +141,10 @@ func preparedOn(conn *pgconn.PgConn) *prepared {
 // exchange runs queries in one round trip, and returns how many succeeded. The server skips all that follow an error.
 func exchange(ctx context.Context, conn *pgconn.PgConn, queries ...query) (succeeded int, err error) {
 	cache := preparedOn(conn)
-	cache.isReset = false
+	cache.isReset, cache.logEnd = false, nil
+	asked := len(queries)
+	end, behind := cache.logEndBehind(queries)
+	queries = append(slices.Clip(queries), behind...)
 	if len(cache.statements) > maxPrepared && conn.TxStatus() == 'I' {
 		if err := cache.deallocate(ctx, conn); err != nil {
 			return 0, err
@@ -197,6 +203,12 @@ func exchange(ctx context.Context, conn *pgconn.PgConn, queries ...query) (succe
 	closeErr := pipeline.Close()
 	if err == nil {
 		err = closeErr
+	}
+	if end != nil && succeeded >= asked { // a failure behind a commit is not the commit's, and awaitStandbys asks again
+		if err == nil {
+			cache.logEnd = end
+		}
+		return asked, checkReplicated(conn, nil)
 	}
 	if succeeded < len(queries) && queries[succeeded].guards != nil && hasCode(err, guardFailed) {
 		err = queries[succeeded].guards

@@ -37,10 +37,11 @@ func (l *lab) commitBriefly() driver.Answer {
 func TestAStandbyIsAwaitedOnceAnAddressHasMovedToIt(t *testing.T) {
 	p := startPair(t)
 	reader := p.lineTo(p.db)
+	p.requireStandby("*") // since no address leads to it yet
 	p.awaitHosts(p.db.Address, reader.address)
 	p.wantConfirmed()
-	p.standby.Run(t, "ALTER SYSTEM SET primary_conninfo = ''")
-	p.standby.Run(t, "SELECT pg_reload_conf()")
+	p.requireStandby("")
+	p.follow(p.standby, nil, "")
 	reader.target.Store(p.standby) // and its connections to the primary stay open
 	p.await(func() bool { return strings.Contains(p.commitBriefly().Reason, "commits wait for host 2") })
 	reader.target.Store(p.db)

@@ -47,6 +47,12 @@ func (d *Database) Standby(t testing.TB) *Database {
 	return start(t, d.URL)
 }
 
+// Copy is Start for a base backup of this server, which takes writes on the same timeline.
+func (d *Database) Copy(t testing.TB) *Database {
+	t.Helper()
+	return start(t, d.URL, "FOLLOW=")
+}
+
 func start(t testing.TB, primary string, env ...string) *Database {
 	t.Helper()
 	url, err := serve(t, primary, env)

@@ -1,0 +1,129 @@
+//go:build integration
+
+package pgdriver_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/driver/pgdriver/pgtest"
+)
+
+func TestAStandbyThatIsNotListedMustBeSynchronous(t *testing.T) {
+	p := startPair(t)
+	p.db.Run(t, "CREATE ROLE app LOGIN; GRANT ALL ON ALL TABLES IN SCHEMA public TO app")
+	other := p.db.Standby(t)
+	p.follow(p.standby, p.db, "east")
+	p.follow(other, p.db, "West-2")
+	p.await(func() bool {
+		return p.db.Text(t, "SELECT application_name FROM pg_stat_replication WHERE replay_lsn IS NOT NULL ORDER BY 1") == "West-2;east"
+	})
+	superuser := p.db.URL
+	for _, role := range []string{"postgres@", "app@"} {
+		p.db.URL = strings.Replace(superuser, "postgres@", role, 1)
+		for setting, reason := range map[string]string{
+			``:                               "synchronous_standby_names is empty",
+			`east`:                           `leaves out "West-2"`,
+			`*`:                              "waits for only 1 of 2",
+			`ANY 1 (east, "west-2")`:         "waits for only 1 of 2",
+			`FIRST 2 (east, "west-2", gone)`: "waits for only 2 of 3",
+			`FIRST 2 (EAST, "west-2")`:       "",
+			`any 2(*)`:                       "",
+		} {
+			p.requireStandby(setting)
+			p.awaitHosts(p.db.Address)
+			if reason == "" {
+				p.wantConfirmed()
+				continue
+			}
+			p.wantWait(reason)
+			p.wantMistake(reason)
+		}
+	}
+
+	p.db.URL = superuser + "&synchronous_commit=local"
+	p.requireStandby("2 (*)")
+	p.awaitHosts(p.db.Address)
+	p.wantWait("synchronous_commit is local")
+
+	p.requireStandby("")
+	p.awaitHosts(p.db.Address, p.standby.Address)
+	p.wantMistake("a standby that its url does not list")
+	p.wantIn(p.driver.StoreAnswer(t.Context(), soon(), "key", nil).Reason, "a standby that its url does not list")
+	p.awaitHosts(p.db.Address, p.standby.Address, other.Address)
+	p.wantConfirmed()
+}
+
+func (r *jointRelay) awaitingStandbys() *jointRelay {
+	for _, d := range r.provingHistories().drivers {
+		d.AwaitStandbysIf(func() bool { return true })
+	}
+	return r
+}
+
+func TestNoPhaseOfAJointBatchPassesAStandbyThatIsNotListed(t *testing.T) {
+	foldedAndNot(t, func(t *testing.T) {
+		for _, service := range []string{"s", "p"} {
+			all := newDatabases(t, pgtest.Start(t), pgtest.Start(t))
+			r := all.relay(t, 1, nil).awaitingStandbys()
+			r.decide("accepted", steps{r.add("s/a", -1), r.add("p/a", -1)})
+			all[service].Standby(t)
+			r.awaitSenders(all[service], 1)
+			batch := r.batch(steps{r.add("s/a", -1), r.add("p/a", -1)})
+			for range 2 { // the second request may find the first one's commit
+				verdicts, answer := r.driver.Decide(t.Context(), soon(), batch)
+				if answer.Kind == driver.Done {
+					r.wantVerdicts(verdicts, "busy")
+					answer.Reason = verdicts[0].Reason
+					r.wantIn(answer.Reason, "a standby that its url does not list")
+					break
+				}
+				r.wantIn(answer.Reason, "a standby that its url does not list")
+			}
+			r.wantStock("p", "a,99;b,100")
+		}
+	})
+}
+
+// BenchmarkStandbys decides joint batches of one intent, through links that take no time.
+func BenchmarkStandbys(b *testing.B) {
+	for _, standbys := range []bool{false, true} {
+		b.Run(fmt.Sprint("standbys=", standbys), func(b *testing.B) {
+			all := newDatabases(b, pgtest.Start(b), pgtest.Start(b))
+			for _, db := range all {
+				if standbys {
+					db.URL = strings.Replace(db.URL, db.Address, db.Address+","+db.Standby(b).Address, 1)
+				}
+			}
+			r := all.relay(b, 1, nil).awaitingStandbys()
+			decide := func() { r.decide("accepted", steps{r.add("s/a", 1), r.add("p/a", 1)}) }
+			decide()
+			before, _ := r.driver.LaneTraffic()
+			for b.Loop() {
+				decide()
+			}
+			after, _ := r.driver.LaneTraffic()
+			b.ReportMetric(float64(after-before)/float64(b.N), "coordinator-trips/batch")
+		})
+	}
+}
+
+func TestWhatACommitWaitsForIsReadInItsOwnRoundTrip(t *testing.T) {
+	p := startPair(t)
+	trips := func() int {
+		for range 2 {
+			p.one("accepted", p.call("nothing", "{}"))
+		}
+		before, _ := p.driver.LaneTraffic()
+		p.one("accepted", p.call("nothing", "{}"))
+		after, _ := p.driver.LaneTraffic()
+		return after - before
+	}
+	alone := trips()
+	p.awaitHosts(p.db.Address, p.standby.Address)
+	if got := trips(); got != alone {
+		t.Fatalf("a batch takes %d round trips to its primary, and %d without standbys", got, alone)
+	}
+}
