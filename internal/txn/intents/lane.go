@@ -152,6 +152,17 @@ func (in *Table) grantLane(l *lane, gateway uint64) {
 	in.pushIntents(l, l.intents...)
 }
 
+// patienceUs is how long a relay has to finish a participant's subordinates. It doubles with each move. Otherwise:
+//
+//	a standby lags, so finishing takes 3 s     the lane moves every 2 s, and each report comes under an old grant
+func (in *Table) patienceUs(p *wire.AwaitedParticipant) int64 {
+	const longestUs = 60_000_000
+	if in.movesAtEachLease() {
+		return in.log.Settings.RelayLeaseUs
+	}
+	return max(in.log.Settings.RelayLeaseUs, min(p.SinceUs-p.FirstUs, longestUs))
+}
+
 // TendLanes looks after the lanes that are getting no verdicts.
 func (in *Table) TendLanes() {
 	in.tendPromises()
@@ -166,7 +177,7 @@ func (in *Table) TendLanes() {
 		in.endLongTurn(l)
 		failing := l.FailingUs != 0 && in.log.ClockUs-l.FailingUs >= in.log.Settings.RelayLeaseUs
 		for _, p := range l.Awaited {
-			failing = failing || in.log.ClockUs-p.SinceUs >= in.log.Settings.RelayLeaseUs
+			failing = failing || in.log.ClockUs-p.SinceUs >= in.patienceUs(p)
 		}
 		switch {
 		case failing || !in.outbox.Stays(l.Gateway): // it may be only this gateway that cannot reach the database
