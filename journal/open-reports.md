@@ -30,7 +30,6 @@ Models that tested e5696c85 saw these, most of them once, and had no time for a 
 
 | where | what is reported |
 | --- | --- |
-| an old primary that has rejoined | If both Sluice and a base backup are restored to before it rejoined, that host is exempt until it answers |
 | [function-reorders-its-writes](bugs/function-reorders-its-writes.md) | In a function with over 32 writes, a constraint can refuse the commit for want of a put that was left out. It is only a refusal before any effect: the whole workflow aborts, and the same writes commit outside a transactional function |
 | [go-schema-is-not-its-json](bugs/go-schema-is-not-its-json.md) | A call with a nil embedded pointer still fails its schema. It is only a refusal before any effect: the function does not run, and the error names the missing members |
 

@@ -6,7 +6,7 @@
 // stepwise.go defines what an intent's steps mean, and script.go sends many intents' statements without waiting for each
 // result. locks.go and cancel.go keep other programs' locks from stalling the lane, budget.go a slow intent, and
 // suspects.go a poisonous one. primary.go keeps all sessions on one server, watch.go finds its successor,
-// and durable.go says when a commit counts.
+// and durable.go and standbys.go say when a commit counts.
 // joint.go decides a batch together with other databases, and prepared.go ends what such a batch has left in doubt.
 //
 // Intents that only use rows of ordinary tables take a quicker way to the same verdicts: see fold.go, and foldopen.go for a batch that grows.

@@ -1,0 +1,3 @@
+# Asking standbys
+
+Being written with its measurements.
