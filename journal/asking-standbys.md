@@ -1,3 +1,80 @@
 # Asking standbys
 
-Being written with its measurements.
+## The problem
+
+Each gateway asks every host of a `url` how much of the log it has, and confirms no commit that one lacks: see [proving a history](proving-a-history.md).
+That took about 700 lines, was, with the rest of failovers, a steady source of bugs, and [two more](bugs/copies-and-other-histories.md) were open. It was slow too: with standbys, a joint batch took 14 round trips and 30.7 ms, against 10.0 without.
+
+The plan was to delete it. A database with a standby would use PostgreSQL's synchronous replication or say `accept_lost_commits`, and Sluice would read `synchronous_standby_names` at each commit.
+The condition was that this be as safe. **It is not, so Sluice still asks.**
+
+## Why the setting is not enough
+
+Each row was played by hand on PostgreSQL 15.18 and 18.6, with the same result on both.
+
+| what we did | what happened |
+| --- | --- |
+| The setting is `*`, and waits for one standby, as a `url` of two hosts needs. The listed standby stops, and an unlisted one starts | The commit is confirmed. An ordinary role sees one client named `walreceiver`, before and after |
+| The setting is given a name that no standby has, while the checkpointer is paused | `SHOW` has the name, no standby is connected, and the commit returns at once. Only the checkpointer tells sessions to wait (`SyncRepUpdateSyncStandbysDefined`) |
+| The setting is emptied while a commit waits | The commit returns with no warning. A failover manager that falls back to asynchronous replication does just that |
+
+The first row decides it. The setting names clients, each client chooses its own name, and nothing ties a name to a host of the `url`.
+An ordinary role sees no address or position in `pg_stat_replication`, and on a standby it may read neither `primary_conninfo` nor the sender's port. With `pg_read_all_stats` a proxy would still hide the address.
+So "every host that may be promoted" can be checked only by asking those hosts. `TestAnotherStandbyCannotAnswerForAListedOne` keeps that case.
+
+By reading, the plan would also have deleted less than it seemed to:
+
+- A promoted server must be allowed to run alone while its old primary is the only other host. That needs the rows that name old primaries, and the log's list of those that have rejoined, which are most of the code and of its bugs.
+- A copy of such a server runs alone by the same rule, so the first open bug would have stayed open after any failover.
+- With `accept_lost_commits`, the tail keeps all that a standby lacks. That needs the standby's position.
+
+Two guesses of ours did not hold up. We expected a `pg_basebackup` to answer for a standby under `*`, and in a run of 14 s on an idle primary it did not.
+We expected a standby of another history to acknowledge what it cannot replay. Ours failed to start instead, so that is not shown.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| read the setting at each commit | Not as safe, as above. With four round trips it would be the quickest |
+| read `pg_stat_replication.flush_lsn` behind each commit | Not built. It mends the second and third rows, and not the first. Every role would need a new privilege |
+| wait until a standby has *replayed* the commit's own row | Not built. It is exact, but one report on a standby can hold its replay up for 30 s, and so every commit |
+| **ask each listed host, once it has replayed a row of this run; and read the setting for the standbys that are not listed** | Chosen |
+
+The setting is thus used only where nothing better exists. Before, such standbys were not looked at.
+A role without `pg_read_all_stats` knows a backup from a standby only by its name, so a backup under a name of its own makes commits wait.
+
+### A copy of the primary
+
+| option | verdict |
+| --- | --- |
+| stay with the present server while it answers | A gateway that starts later may meet the copy first |
+| the log keeps the primary's run | A restart changes that too, and the log cannot tell the two apart |
+| **the database's own row says at which host its timeline's primary is** | Chosen. A copy brings that row with it, and so gives itself away to any gateway |
+
+So a backup that is restored on another listed host, with no promotion, is refused until the old host is a standby or has left the `url`.
+A copy that is older than the first gateway has no such row. The gateways may then go to and fro, but each server's commits wait for the other.
+
+### An old primary that has rejoined
+
+We first meant to end every exemption when the server restarts, since a restored base backup looks just like that. It would have deleted the log's list of standbys.
+But after a failover, any crash of the new primary would then stop all commits until a person changed the `url`. So only a restore of Sluice ends them.
+
+## What it costs
+
+`BenchmarkStandbys` decides joint batches of one intent, on PostgreSQL 18 and four cores of a crowded machine. Each database has one asynchronous standby, or none. The old and the new code ran in turn, three times each. Times are ms for a batch.
+
+| | round trips, one after another | links of 1 ms | no delay |
+| --- | --- | --- | --- |
+| standbys, before | 11 | 20.7, 17.0, 19.7 | 3.05, 3.13, 2.69 |
+| standbys, after | 7 | 12.1, 11.0, 12.9 | 3.02, 2.64, 2.58 |
+| none, before | 4 | 6.9, 7.1, 6.8 | 1.41, 1.36, 1.37 |
+| none, after | 4 | 7.2, 6.9, 8.0 | 2.24, 1.59, 1.69 |
+
+The benchmark counts the coordinator's trips, which fell from five to three. The totals add the participant's and one question for each of three waits, by reading. A standby that is behind is asked again. The 14 above came from a cluster's run, with its open batches.
+
+- **The whole gain is from reading the log's end behind the commit,** in its round trip. A statement's questions go with its session's reset.
+- **Looking for unlisted standbys costs every database 0.2 to 0.3 ms for a joint batch,** with no round trip. By `pgbench` the query takes 115 µs, against 50 to 80 for `SELECT 1`, and a batch sends it three times. `accept_lost_commits` leaves it out.
+- **The row of a run** is one write for each start of the primary. A standby whose replay is delayed on purpose now holds commits up for that delay after each start.
+
+An earlier prototype had two more steps, which are still open. At 3,000 intents a second, the lane's median was 53 ms, and 43 with the step above. Asking the standbys while the commit is under way gave 35, and a `COMMIT PREPARED` that waits only for the local disk gave 32.
+The last is safe only while Sluice asks the standbys itself, and so not with one that is unlisted.

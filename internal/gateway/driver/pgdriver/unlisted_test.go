@@ -4,8 +4,10 @@ package pgdriver_test
 
 import (
 	"fmt"
+	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
@@ -87,18 +89,39 @@ func TestNoPhaseOfAJointBatchPassesAStandbyThatIsNotListed(t *testing.T) {
 	})
 }
 
-// BenchmarkStandbys decides joint batches of one intent, through links that take no time.
+// BenchmarkStandbys decides joint batches of one intent, with and without a delay on the gateway's links.
 func BenchmarkStandbys(b *testing.B) {
-	for _, standbys := range []bool{false, true} {
-		b.Run(fmt.Sprint("standbys=", standbys), func(b *testing.B) {
+	for _, c := range []struct {
+		standbys bool
+		delay    time.Duration
+	}{{false, 0}, {true, 0}, {false, time.Millisecond}, {true, time.Millisecond}} {
+		b.Run(fmt.Sprintf("standbys=%t/delay=%v", c.standbys, c.delay), func(b *testing.B) {
+			linkTo := func(db *pgtest.Database) string {
+				if c.delay == 0 {
+					return db.Address
+				}
+				tapped, _ := url.Parse(db.Tap(b, func(_ []byte, toServer bool) bool {
+					if toServer {
+						time.Sleep(c.delay)
+					}
+					return true
+				}))
+				return tapped.Host
+			}
 			all := newDatabases(b, pgtest.Start(b), pgtest.Start(b))
 			for _, db := range all {
-				if standbys {
-					db.URL = strings.Replace(db.URL, db.Address, db.Address+","+db.Standby(b).Address, 1)
+				hosts := linkTo(db)
+				if c.standbys {
+					hosts += "," + linkTo(db.Standby(b))
 				}
+				db.URL = strings.Replace(db.URL, db.Address, hosts, 1)
 			}
 			r := all.relay(b, 1, nil).awaitingStandbys()
-			decide := func() { r.decide("accepted", steps{r.add("s/a", 1), r.add("p/a", 1)}) }
+			delta := int64(1)
+			decide := func() {
+				delta = -delta
+				r.decide("accepted", steps{r.add("s/a", delta), r.add("p/a", delta)})
+			}
 			decide()
 			before, _ := r.driver.LaneTraffic()
 			for b.Loop() {
