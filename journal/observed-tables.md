@@ -54,7 +54,8 @@ A table that the role may neither read nor lock has only the first proof. Such a
 
 ## A collection's table
 
-A reversible statement has a transaction to itself, so its locks alone show whether it has written a collection's table. It is then refused before it commits.
+A reversible statement has a transaction to itself, so its locks alone show whether it has used a collection's table. It is then refused before it commits.
+They do not show a read in a block whose error was caught, or tell a locking read from a foreign key's check.
 An irreversible statement is owed by then. It goes by its text, in which `EXECUTE` may write any table.
 
 ## What still goes by the text
@@ -69,4 +70,24 @@ Three guesses have left them: that an `EXECUTE` trigger only keeps a history, th
 
 ## Cost
 
-`BenchmarkObserved` measures it.
+`BenchmarkObserved` decides batches of 50 adds. These are microseconds for each workflow, from three alternating runs on four cores of a crowded machine, with PostgreSQL 15.
+On a busy server, another session commits as fast as it can.
+
+| the table's trigger | the server | 0.4.0 | now |
+| --- | --- | --- | --- |
+| none, so it folds | idle | 113 to 128 | 113 to 139 |
+| | busy | 126 to 135 | 117 to 164 |
+| updates a row by its key | idle | 269 to 283 | 289 to 337 |
+| | busy | 649 to 1,075 | 713 to 1,022 |
+| inserts by `EXECUTE` | idle | 405 to 477 | 502 to 520 |
+| | busy | 461 to 473 | 1,029 to 1,435 |
+| | busy, with 1,000 more tables | 711 to 861 | 2,247 to 2,602 |
+| updates by `EXECUTE` | idle | 476 to 543 | 522 to 609 |
+| | busy | 439 to 535 | 1,703 to 2,160 |
+| | busy, with 1,000 more tables | 824 to 931 | 4,110 to 5,174 |
+
+The first four rows run no new query. A script can hold only the first proof, so on a busy server an `EXECUTE` trigger's writes go stepwise, where the counters are read.
+The server has no list of the counters in use, so each reading visits every table and index. An `UPDATE` by `EXECUTE` is made twice on a busy server, since no cursor was open the first time.
+Remembering its tables would spare that, and was not built.
+
+QUERIES

@@ -32,9 +32,17 @@ var sparedReads = map[string]string{
 	"dynamic":     "SELECT dynamic() AS n",
 }
 
-// startWithSlots has tools that run the statement in their argument, from a trigger.
 func startWithSlots(t *testing.T) (*pgtest.Database, *cluster) {
+	db, c := startWithWallets(t, slotTools())
+	db.Run(t, sparedSchema)
+	return db, c
+}
+
+// slotTools has some that run the statement in their argument, from a trigger.
+func slotTools() string {
 	tools := `set = { service = "db", request = { sql = "UPDATE slots SET n = 110 WHERE at = $1", params = ["{at}"] } }
+hold = { service = "db", tier = "reversible", resources = ["hold"], lifetime = "forever", undo_leaves_trace = false, request.sql = "UPDATE slots SET n = 100", undo.sql = "SELECT 1" }
+buy = { service = "db", tier = "irreversible", hold = "hold", resources = ["hold"], request.sql = "INSERT INTO notes VALUES (1)", schema.additionalProperties = true }
 add = { service = "db", request.sql = "UPDATE slots SET n = n + 10" }`
 	for name, sql := range sparedReads {
 		tools += fmt.Sprintf("\n%s = { service = 'db', tier = 'read', resources = ['slot/1'], isolation = 'claim', request.sql = %q }", name, sql)
@@ -44,9 +52,7 @@ add = { service = "db", request.sql = "UPDATE slots SET n = n + 10" }`
 		tools += fmt.Sprintf("\nheld_%s = { %s }", table, request)
 		tools += fmt.Sprintf("\nnow_%s = { %s, tier = 'reversible', undo_leaves_trace = false, undo.sql = 'DELETE FROM %[1]s' }", table, request)
 	}
-	db, c := startWithWallets(t, tools)
-	db.Run(t, sparedSchema)
-	return db, c
+	return tools
 }
 
 // afterAnOldSnapshot begins a workflow whose snapshot has read 100 pallets, to which another program has since added 50.
@@ -104,6 +110,14 @@ func TestTheServerSaysWhichTablesAWriteAfterASnapshotOverwrites(t *testing.T) {
 	}
 }
 
+func TestAHoldDoesNotRestoreWhatASnapshotHasSeen(t *testing.T) {
+	t.Parallel()
+	db, c := startWithSlots(t)
+	w := afterAnOldSnapshot(t, db, c, "w", "plain")
+	w.call("buy", "{}").has("answer.kind", "HELD")
+	w.commit().has("repair.answers.0.kind", "FAILED")
+}
+
 func TestWithoutCountersEveryWriteToATableOverwritesIt(t *testing.T) {
 	t.Parallel()
 	db, c := startWithSlots(t)
@@ -115,13 +129,13 @@ func TestWithoutCountersEveryWriteToATableOverwritesIt(t *testing.T) {
 	wantRow(t, db, "SELECT n FROM slots", "150")
 }
 
-func TestNoTriggerOfAReversibleStatementWritesACollectionsTable(t *testing.T) {
+func TestNoTriggerOfAReversibleStatementUsesACollectionsTable(t *testing.T) {
 	t.Parallel()
 	db, c := startWithSlots(t)
 	for _, tool := range []string{"now_orders", "now_later"} {
 		w := c.begin(tool)
-		w.call(tool, "{'sql':'SELECT FROM wallets FOR KEY SHARE'}").has("answer.kind", "OK")
-		for _, sql := range []string{"UPDATE wallets SET cents = 1", "TRUNCATE wallets CASCADE"} {
+		w.call(tool, "{'sql':'UPDATE lines SET wallet = NULL; UPDATE lines SET wallet = $$bob$$'}").has("answer.kind", "OK")
+		for _, sql := range []string{"SELECT cents FROM wallets", "UPDATE wallets SET cents = 1", "TRUNCATE wallets CASCADE"} {
 			if refusal := w.call(tool, "{'sql':'"+sql+"'}").Raw; !strings.Contains(refusal, "the collection wallets outside the commit") {
 				t.Errorf("%s gets %s", sql, refusal)
 			}

@@ -60,7 +60,7 @@ func (t *Attempt) checkOverwrite(c *Call) *api.Error {
 		}
 	}
 	for _, read := range t.seen {
-		if read.state == outdated && t.restsOn(c, read) {
+		if read.state == outdated && slices.ContainsFunc(withHolds(c), func(write *Call) bool { return t.restsOn(write, read) }) {
 			return api.Errorf(api.Error_INVALID, seenOnlyInASnapshot+"%s", c.Tool.Name, "what "+read.seen.tool+" returns", read.remedy())
 		}
 	}

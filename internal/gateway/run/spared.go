@@ -16,6 +16,19 @@ import (
 // which tables to spare, and one that does not sends the seal back. A write that the lane cannot stop in time goes by its text.
 // Code that does not show its tables then overwrites them all, unless it is a reversible call whose database has listed them.
 
+// withHolds returns some calls, and their holds as calls of their own.
+func withHolds(calls ...*Call) (all []*Call) {
+	for _, c := range calls {
+		all = append(all, c)
+		if c.reversible != nil && c.Tool.Hold != nil {
+			hold := *c
+			hold.Call = c.reversible
+			all = append(all, &hold)
+		}
+	}
+	return all
+}
+
 // knowsOnlyFrom reports whether c writes to a read's database, after that read, and the run has not made the same read itself.
 func (t *Attempt) knowsOnlyFrom(c *Call, read *snapshotRead) bool {
 	repeats := func(e *Call) bool {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"sluice/internal/catalog"
 	"sluice/internal/transport/wire"
 )
 
@@ -34,7 +35,7 @@ func (t *Attempt) reviewSnapshots(ctx context.Context) error {
 		return nil
 	}
 	for _, read := range t.snapshotReads() {
-		writes := slices.DeleteFunc(slices.Clone(t.calls), func(c *Call) bool { return !c.counts() || !t.knowsOnlyFrom(c, read) })
+		writes := slices.DeleteFunc(withHolds(t.calls...), func(c *Call) bool { return !c.counts() || !t.knowsOnlyFrom(c, read) })
 		if len(writes) == 0 {
 			continue
 		}
@@ -70,7 +71,7 @@ func (t *Attempt) stateOf(ctx context.Context, read *snapshotRead, writes []*Cal
 
 // mayValidate is false if a reversible statement may have hidden a change already, or the run cannot have the read's database decide.
 func (t *Attempt) mayValidate(read *snapshotRead, writes []*Call) bool {
-	hides := func(c *Call) bool { return c.reversible != nil }
+	hides := func(c *Call) bool { return c.Tool.Tier == catalog.Reversible }
 	inLane := func(c *Call) bool { return c.counts() && c.Tool.Decider() == read.Tool.Decider() }
 	decides := func(c *Call) bool { return c.counts() && c.Tool.Decider() != "" }
 	return !slices.ContainsFunc(writes, hides) && (slices.ContainsFunc(t.calls, inLane) || !slices.ContainsFunc(t.calls, decides))

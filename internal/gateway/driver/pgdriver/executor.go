@@ -105,9 +105,7 @@ func (t *transaction) checkConstraints(ctx context.Context, plain bool, o *obser
 	if err != nil {
 		return err
 	}
-	if hidden == nil {
-		o = nil
-	} else {
+	if hidden != nil {
 		t.subtransactions++
 	}
 	return hidden.write(ctx, t.send, query{}, func() []query { return o.around(query{sql: checkConstraintsSQL}) })
