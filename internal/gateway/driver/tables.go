@@ -12,8 +12,6 @@ type Tables struct {
 	// Overwritten are those in which a call may update or delete other rows than these, and do more than add.
 	Own         string
 	Overwritten []string
-	// Swept are those among Changed from which it deletes, or whose rows it does not pick by their whole key.
-	Swept []string
 }
 
 // MayChange reports whether one tool may write a table that another uses.

@@ -48,15 +48,16 @@ func (t *Attempt) collectionUsedBy(ctx context.Context, c *Call, tool *catalog.T
 			return nil, err
 		}
 		name := records.Table.Name
-		if mayUse(t.tables[tool], slices.Concat(name[len(name)-1:], t.tables[records.Reader].Used)) {
+		if mayUse(tool, t.tables[tool], slices.Concat(name[len(name)-1:], t.tables[records.Reader].Used)) {
 			return records, nil
 		}
 	}
 	return nil, nil
 }
 
-func mayUse(statement driver.Tables, tables []string) bool {
-	return !statement.Known || slices.ContainsFunc(tables, func(table string) bool {
+// mayUse leaves a reversible statement's unread code to its database, which can still refuse the call before it commits.
+func mayUse(tool *catalog.Tool, statement driver.Tables, tables []string) bool {
+	return !statement.Known && tool.Tier != catalog.Reversible || slices.ContainsFunc(tables, func(table string) bool {
 		return slices.Contains(statement.Used, table) || slices.Contains(statement.Inserted, table)
 	})
 }

@@ -81,11 +81,6 @@ func (w write) amends(first write) bool {
 	})
 }
 
-// fixesKey reports whether a write's arguments give the whole key of its rows.
-func (w write) fixesKey() bool {
-	return len(w.table.Key) > 0 && !slices.ContainsFunc(w.table.Key, func(column string) bool { return len(w.fixed[column]) == 0 })
-}
-
 // columnsAmong returns all the columns, unless there are names and each is a column's.
 func (r *relation) columnsAmong(names []string) []string {
 	all := slices.Sorted(maps.Values(r.Columns))

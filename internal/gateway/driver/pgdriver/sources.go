@@ -212,10 +212,12 @@ func (s *sources) called(c code) (statements []code, known bool) {
 	return statements, known
 }
 
-// read returns the relations that a query may use.
+// read returns the relations that a query may use. Unless they are known, it may use any others too.
 func (s *sources) read(text sqltext.Text) (used []*relation, known bool) {
+	known = true
 	for pending := []sqltext.Text{text}; len(pending) > 0; pending = pending[1:] {
-		statements, known := s.called(code{Text: pending[0]})
+		statements, shown := s.called(code{Text: pending[0]})
+		known = known && shown
 		var words []string
 		for _, statement := range append(statements, code{Text: pending[0]}) {
 			words = append(words, statement.WithoutInsertTargets().Words()...)
@@ -231,9 +233,6 @@ func (s *sources) read(text sqltext.Text) (used []*relation, known bool) {
 				}
 			}
 		}
-		if !known {
-			return nil, false
-		}
 	}
-	return used, true
+	return used, known
 }

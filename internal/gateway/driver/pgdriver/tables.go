@@ -74,9 +74,6 @@ func (s *sources) tablesOf(statements []string, ofRecords bool) *driver.Tables {
 				tables.Known = false
 			case w.Verb == sqltext.Insert:
 				tables.Inserted = append(tables.Inserted, w.table.Root)
-			case w.Verb == sqltext.Delete || !w.fixesKey():
-				tables.Swept = append(tables.Swept, w.table.Root)
-				fallthrough
 			default:
 				tables.Changed = append(tables.Changed, w.table.Root)
 			}
