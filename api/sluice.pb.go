@@ -7643,6 +7643,8 @@ type ServiceStatus struct {
 	Paused         bool                   `protobuf:"varint,1191,opt,name=paused,proto3" json:"paused,omitempty"`                         // it takes no request, as when a quota is used up, and so gets one at a time
 	LastError      string                 `protobuf:"bytes,1192,opt,name=last_error,json=lastError,proto3" json:"last_error,omitempty"`   // of any gateway's request within the last hour
 	LastErrorAgoMs int64                  `protobuf:"varint,1193,opt,name=last_error_ago_ms,json=lastErrorAgoMs,proto3" json:"last_error_ago_ms,omitempty"`
+	Shutouts       []uint64               `protobuf:"fixed64,10700,rep,packed,name=shutouts,proto3" json:"shutouts,omitempty"`                           // hashes of the kinds of request that only get 401s or 429s. Their unsent effects wait
+	RefusesCommits bool                   `protobuf:"varint,10701,opt,name=refuses_commits,json=refusesCommits,proto3" json:"refuses_commits,omitempty"` // because of that
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -7738,6 +7740,20 @@ func (x *ServiceStatus) GetLastErrorAgoMs() int64 {
 		return x.LastErrorAgoMs
 	}
 	return 0
+}
+
+func (x *ServiceStatus) GetShutouts() []uint64 {
+	if x != nil {
+		return x.Shutouts
+	}
+	return nil
+}
+
+func (x *ServiceStatus) GetRefusesCommits() bool {
+	if x != nil {
+		return x.RefusesCommits
+	}
+	return false
 }
 
 type GetActivityRequest struct {
@@ -11672,7 +11688,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\fconnected_ms\x18\x02 \x01(\x03R\vconnectedMs\x12\x15\n" +
 	"\x05level\x18\xbc\x05 \x01(\rR\x05level\x12\x18\n" +
 	"\aping_us\x18\xfe\b \x01(\x03R\x06pingUs\x12\x13\n" +
-	"\x04sick\x18\xff\b \x01(\bR\x04sick\"\x96\x02\n" +
+	"\x04sick\x18\xff\b \x01(\bR\x04sick\"\xdd\x02\n" +
 	"\rServiceStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04owed\x18\x02 \x01(\x04R\x04owed\x12\x1b\n" +
@@ -11683,7 +11699,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06paused\x18\xa7\t \x01(\bR\x06paused\x12\x1e\n" +
 	"\n" +
 	"last_error\x18\xa8\t \x01(\tR\tlastError\x12*\n" +
-	"\x11last_error_ago_ms\x18\xa9\t \x01(\x03R\x0elastErrorAgoMs\"G\n" +
+	"\x11last_error_ago_ms\x18\xa9\t \x01(\x03R\x0elastErrorAgoMs\x12\x1b\n" +
+	"\bshutouts\x18\xccS \x03(\x06R\bshutouts\x12(\n" +
+	"\x0frefuses_commits\x18\xcdS \x01(\bR\x0erefusesCommits\"G\n" +
 	"\x12GetActivityRequest\x12\x1b\n" +
 	"\twindow_ms\x18\x01 \x01(\rR\bwindowMs\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"\xd7\x01\n" +

@@ -6289,6 +6289,33 @@ func (m *ServiceStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RefusesCommits {
+		i--
+		if m.RefusesCommits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x9c
+		i--
+		dAtA[i] = 0xe8
+	}
+	if len(m.Shutouts) > 0 {
+		for iNdEx := len(m.Shutouts) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Shutouts[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Shutouts)*8))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x9c
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.LastErrorAgoMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastErrorAgoMs))
 		i--
@@ -11925,6 +11952,12 @@ func (m *ServiceStatus) SizeVT() (n int) {
 	}
 	if m.LastErrorAgoMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastErrorAgoMs))
+	}
+	if len(m.Shutouts) > 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(len(m.Shutouts)*8)) + len(m.Shutouts)*8
+	}
+	if m.RefusesCommits {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -28449,6 +28482,78 @@ func (m *ServiceStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10700:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Shutouts = append(m.Shutouts, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Shutouts) == 0 {
+					m.Shutouts = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Shutouts = append(m.Shutouts, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shutouts", wireType)
+			}
+		case 10701:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefusesCommits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

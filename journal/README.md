@@ -135,7 +135,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [request-fates](request-fates.md) | one rule for every step of a request; slow handshakes, large backlogs, and the writes that a purchase follows |
 | [giving-up](giving-up.md) | what an operator's `give-up` lets go: a mail, a second charge; a check that failed open |
 | [evidence](evidence.md), [failing-effects](failing-effects.md), [placeholders](placeholders.md), [services-audit](services-audit.md) | which answers are believed; a bad effect and an outage; quoting a held call; caches and hung servers |
-| [sdk](sdk.md), [agent-frameworks](agent-frameworks.md), [four-frameworks](four-frameworks.md), [finished-work](finished-work.md), [agents-contract](agents-contract.md), [repeated-calls](repeated-calls.md), [repeats-in-doubt](repeats-in-doubt.md), [one-rule-for-repeats](one-rule-for-repeats.md), [accounting-for-calls](accounting-for-calls.md), [mcp](mcp.md), [postgres](postgres.md) | clients and services |
+| [sdk](sdk.md), [agent-frameworks](agent-frameworks.md), [four-frameworks](four-frameworks.md), [finished-work](finished-work.md), [agents-contract](agents-contract.md), [repeated-calls](repeated-calls.md), [repeats-in-doubt](repeats-in-doubt.md), [one-rule-for-repeats](one-rule-for-repeats.md), [unproven-answers](unproven-answers.md), [accounting-for-calls](accounting-for-calls.md), [mcp](mcp.md), [postgres](postgres.md) | clients and services |
 | [typescript-sdk](typescript-sdk.md) | the contract in TypeScript: an agent whose end cannot be seen, what it costs in CPU, and the tests that changed |
 | [sdk-contract](sdk-contract.md) | six rules in place of the SDKs' guesses, the 27 bugs that they close, and the Go SDK |
 | [after-a-lost-history](after-a-lost-history.md) | what a recovery may take for sure, and what `resend` may send |

@@ -96,10 +96,11 @@ type Service struct {
 	RetryFor     time.Duration // how long an effect may fail while the service is up, before it is parked
 	MaxAnswer    int           // bytes
 
-	Dedupe      Dedupe        // the default for its tools
-	KeyFormat   string        // one of the constants below, or empty if the file does not say
-	KeyLifetime time.Duration // how long it remembers a key, or a reference for a lookup
-	ClockError  time.Duration // the most that two clocks may differ
+	Dedupe           Dedupe        // the default for its tools
+	KeyFormat        string        // one of the constants below, or empty if the file does not say
+	KeyLifetime      time.Duration // how long it remembers a key, or a reference for a lookup
+	ClockError       time.Duration // the most that two clocks may differ
+	StatesClockError bool          // that is the file's word, and not the default
 	// RemembersRefusals says that a key which was refused once never takes effect.
 	// That lets a refusal that follows an unanswered request count as final, where it is otherwise parked in doubt. The gain was not
 	// measured. It is off because the first request could still take effect. Turn it on if a key that was refused once never does. See

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"net/http"
 	"net/url"
 	"regexp"
 	"slices"
@@ -19,6 +20,8 @@ type HTTP struct {
 	HTTP2   bool
 	// CacheBuster, unless empty, names a query parameter that has a new value in each GET.
 	CacheBuster string
+	// MayBeCached says that the file has no cache_buster, not even an empty one. A read is then made with one and without.
+	MayBeCached bool
 
 	// What statuses mean, besides those that a request's Evidence names. Any other leaves the outcome unknown.
 	Retry, Refuse, Mismatch []int
@@ -68,9 +71,8 @@ func parseHTTP(t *table, service *Service) {
 		// HTTP/2 needs 64 sockets, and not one for each request in flight. It is off because a request cost 105 to 127 µs of CPU,
 		// against 47. Turn it on if the gateway may not open enough files, or the service speaks nothing else. See
 		// journal/http-client.md.
-		HTTP2: t.flag("http2"),
-		// It gets past a cache that ignores no-cache. It is off because a service may reject a parameter that it does not know, or take it
-		// for a filter. Turn it on if such a cache may stand in front of the service. See journal/bugs/cache-loses-updates.md.
+		HTTP2:       t.flag("http2"),
+		MayBeCached: !t.has("cache_buster"),
 		CacheBuster: t.text("cache_buster", ""),
 		// 409 is in neither list: under a key it means "the first is still running". Nor is
 		// 503, which a proxy also sends when it loses the service after passing a request on.
@@ -100,6 +102,18 @@ func parseHTTP(t *table, service *Service) {
 	}
 	service.Evidence = parseEvidence(t, Evidence{})
 	service.Dedupe, service.RemembersRefusals = parseDedupe(t, service), t.flag("remembers_refusals")
+}
+
+// explains429 reports whether the file says what a 429 with no sign in its body means, for a tool's request and for its undo.
+func (t *Tool) explains429() bool {
+	const status = http.StatusTooManyRequests
+	s := &t.Service.HTTP
+	if slices.Contains(s.Retry, status) || s.Throttled.Shown(status, nil, nil) || s.InDoubt.Shown(status, nil, nil) {
+		return true
+	}
+	return !slices.ContainsFunc([]*Request{t.Request, t.Undo}, func(r *Request) bool {
+		return r != nil && r.Refused.Match(status, nil) == nil && (r.Refused != nil || !slices.Contains(s.Refuse, status))
+	})
 }
 
 // parseDecide reads the request that asks a store for its verdict. It has no Evidence, since the answer's form is fixed.

@@ -119,17 +119,18 @@ func parseService(name string, t *table) *Service {
 		concurrency = 16384
 	}
 	service := &Service{
-		Name:         name,
-		Driver:       driver,
-		Concurrency:  t.integer("concurrency", concurrency, 1, 1_000_000),
-		MaxBacklog:   t.integer("max_backlog", 5_000_000, 1, 1_000_000_000),
-		DrainRate:    t.integer("drain_rate", 0, 0, 1_000_000),
-		Timeout:      t.duration("timeout", 10*time.Second, time.Millisecond, time.Hour),
-		RetryTimeout: t.duration("retry_timeout", 30*time.Second, 0, time.Hour),
-		RetryFor:     t.duration("retry_for", 30*time.Minute, time.Second, 30*day),
-		MaxAnswer:    t.integer("max_answer", 256<<10, 256, 1<<20),
-		KeyLifetime:  t.duration("key_lifetime", day, time.Second, 3650*day),
-		ClockError:   t.duration("clock_error", time.Second, 0, time.Hour),
+		Name:             name,
+		Driver:           driver,
+		Concurrency:      t.integer("concurrency", concurrency, 1, 1_000_000),
+		MaxBacklog:       t.integer("max_backlog", 5_000_000, 1, 1_000_000_000),
+		DrainRate:        t.integer("drain_rate", 0, 0, 1_000_000),
+		Timeout:          t.duration("timeout", 10*time.Second, time.Millisecond, time.Hour),
+		RetryTimeout:     t.duration("retry_timeout", 30*time.Second, 0, time.Hour),
+		RetryFor:         t.duration("retry_for", 30*time.Minute, time.Second, 30*day),
+		MaxAnswer:        t.integer("max_answer", 256<<10, 256, 1<<20),
+		KeyLifetime:      t.duration("key_lifetime", day, time.Second, 3650*day),
+		StatesClockError: t.has("clock_error"),
+		ClockError:       t.duration("clock_error", time.Second, 0, time.Hour),
 	}
 	service.public = list[string](t, "public", nil, "a list of names of environment variables")
 	if least := 2 * (service.Timeout + service.ClockError); service.KeyLifetime <= least {

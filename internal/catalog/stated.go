@@ -182,6 +182,10 @@ func (t *Tool) unstated() (missing []string) {
 	default:
 		add(service, `%s, dedupe = "lookup" if it can be asked, or %s`, statesKeys, atMostOnce)
 	}
+	if t.Dedupe == DedupeNone && t.Service.Driver == DriverHTTP && !t.explains429() {
+		add(service, "has calls with no key, so it must say what a 429 means: add 429 to retry_statuses if such a request had no effect, "+
+			"or say in_doubt.status = [429] if the service can send it after acting")
+	}
 	if !t.declaresResources && !t.inheritsResources {
 		add(tool, `must say what it touches: resources = ["order/{id}"], say, or resources = [] if no other call depends on it`)
 	}

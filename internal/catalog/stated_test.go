@@ -106,6 +106,26 @@ func TestEachStatementIsAskedFor(t *testing.T) {
 	}
 }
 
+func TestAKeylessServiceMustSayWhatA429Means(t *testing.T) {
+	const keyless, listed = "dedupe = 'none'\n", "dedupe = 'none'\nretry_statuses = [503]\n"
+	for settings, refused := range map[string]bool{
+		keyless:                                  false,
+		keyless + "retry_statuses = [429, 503]":  false,
+		"dedupe = 'key'\nretry_statuses = [503]": false,
+		listed:                                   true,
+		listed + "throttled = { status = [429], body.error = 'slow' }": true,
+		listed + "throttled.status = [429]":                            false,
+		listed + "in_doubt.status = [429]":                             false,
+		listed + "refuse_statuses = [429]":                             false,
+		listed + "refused.status = [429]":                              false,
+	} {
+		err := parseStated(t, plainService+settings, heldTool).CheckStated("f")
+		if strings.Contains(fmt.Sprint(err), "must say what a 429 means") != refused {
+			t.Errorf("%s: %v", settings, err)
+		}
+	}
+}
+
 func TestAnAddMayNotMakeAListOfItsRecord(t *testing.T) {
 	for field, refused := range map[string]bool{
 		"stars.5": true, "2027": true, "5.stars": true, "all.-1": true, "a*": true, "lines.#": true, "": false, "stars.s5": false, "größe": false, `a\.b`: false,

@@ -130,12 +130,17 @@ func (m owner) Traced(e *wire.Effect) { m.resources.Narrow(e) }
 // backlogged refuses new work. A repair is not that: turned away, it would have to earn its budget again.
 func (m *Machine) backlogged(t *attempts.Attempt, service string) *api.Error {
 	owed, limit := m.dispatch.Owed(service), m.log.Settings.LimitsOf(service).MaxBacklog
-	if t.Repairs > 0 || owed < limit/2 && m.waitingLists.Empty() {
+	shutOut := m.rates.RefuseCommit(service, m.log.ClockUs)
+	if t.Repairs > 0 || shutOut == nil && owed < limit/2 && m.waitingLists.Empty() {
 		return nil
 	}
 	// Nor is an attempt that has a pending call at the service. Refused halfway, it would only add undos to the backlog.
 	if slices.ContainsFunc(t.PendingCalls, func(c *attempts.Call) bool { return c.Service == service }) {
 		return nil
+	}
+	if shutOut != nil {
+		m.noteRefusal(wire.BacklogBound(service), t.Id.Workflow)
+		return shutOut
 	}
 	// The undos of a branch that has said no would otherwise turn the next branch away, under every grant.
 	if m.submissions.Races(t.Id) {

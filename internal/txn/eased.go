@@ -37,7 +37,7 @@ func (m *Machine) hasEased(bound string) bool {
 		return false
 	}
 	if service, ok := strings.CutPrefix(bound, wire.BacklogBound("")); ok {
-		return m.dispatch.Owed(service) < m.log.Settings.LimitsOf(service).MaxBacklog
+		return m.dispatch.Owed(service) < m.log.Settings.LimitsOf(service).MaxBacklog && m.rates.RefuseCommit(service, m.log.ClockUs) == nil
 	}
 	if record, ok := strings.CutPrefix(bound, writesBound); ok {
 		r := m.resources.Get(record)

@@ -78,7 +78,7 @@ func (m *Machine) summary() *api.Status {
 	s.HasBeenAtLevel3 = m.hasBeenAtLevel3()
 	s.HasTokens, s.Closed = m.hasTokens(), m.log.Closed
 	s.Services = m.dispatch.Services()
-	m.rates.Describe(s.Services)
+	m.rates.Describe(s.Services, m.log.ClockUs)
 	return s
 }
 

@@ -1,6 +1,6 @@
 # renewed-token-parks-a-refusal: a plain refusal is parked in doubt because a token was renewed first
 
-**Fixed.** Found by a model that tested the fixes of delivery from outside.
+**Undone on purpose,** since its fix [hid a payment](token-ends-between-two-copies.md). The file must now describe the refusal under `refused`, as the script does. Found by a model that tested the fixes of delivery from outside.
 
 There is no proxy. A bank ends a token early, and answers a payment with 401. Sluice gets another token, and the bank refuses the resend with a 400. It has no `refused` sign.
 A reversible charge is parked in doubt, and its workflow aborts. A deciding payment is parked too, and its workflow has no outcome.

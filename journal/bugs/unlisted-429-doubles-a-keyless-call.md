@@ -12,4 +12,4 @@ It is new: the script passes at ae0300e5.
 
 **Test.** `TestA429HadNoEffectUnlessItsServiceDeclaresOtherwise`, and the script `connectors/unlisted_429_doubles_a_keyless_call.py`.
 
-**Cost.** [429-parks-a-keyless-effect](429-parks-a-keyless-effect.md) is open again.
+**Cost.** [429-parks-a-keyless-effect](429-parks-a-keyless-effect.md) was open again, until such a file was refused.

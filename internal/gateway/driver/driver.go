@@ -137,8 +137,6 @@ type Answer struct {
 	NotSent bool
 	// Throttled says that the service gets too many requests, or that a quota is used up.
 	Throttled bool
-	// Unauthorized says of a Retry that its credentials were rejected, which any copy of the request had too.
-	Unauthorized bool
 	// Saved says of NoAnswer that the service would give the same answer to every resend under this key.
 	Saved bool
 
@@ -162,6 +160,24 @@ func WithCaller(ctx context.Context, lease uint64) context.Context {
 func CallerOf(ctx context.Context) (lease uint64, waiting bool) {
 	lease, waiting = ctx.Value(callerKey{}).(uint64)
 	return lease, waiting
+}
+
+type pacerKey struct{}
+
+// A Pacer takes the answer to a read's first request. It waits until the service's rate allows a second, and returns its deadline.
+type Pacer func(first Answer) (deadline time.Time, err error)
+
+// WithPacer returns the context for a read that a driver may have to make twice.
+func WithPacer(ctx context.Context, pacer Pacer) context.Context {
+	return context.WithValue(ctx, pacerKey{}, pacer)
+}
+
+// AwaitSecondRequest calls the context's Pacer. Without one, the first request's deadline stands.
+func AwaitSecondRequest(ctx context.Context, first Answer, deadline time.Time) (time.Time, error) {
+	if pacer, ok := ctx.Value(pacerKey{}).(Pacer); ok {
+		return pacer(first)
+	}
+	return deadline, nil
 }
 
 // SetResult takes the result of a call that is Done.

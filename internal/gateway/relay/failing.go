@@ -56,6 +56,7 @@ type health struct {
 	// effects that always fail would keep the breaker open, and take its probes from sound ones.
 	firstAttempts, retries breaker
 	throttle               throttle
+	shutouts               shutouts
 	storeSize              storeSize
 	unreachable            atomic.Bool // see slots.go
 
@@ -64,8 +65,6 @@ type health struct {
 	asked      map[requestKind]time.Time // when the latest request that was answered had been sent
 	turnedAway map[requestKind]rejections
 	failed     rejections // of requests of any kind, however they failed
-
-	lockedOutSince map[requestKind]time.Time // see lockout.go
 
 	untoldError string // see lasterror.go
 	toldErrorAt time.Time
@@ -80,7 +79,6 @@ type rejections struct {
 func newHealth() *health {
 	return &health{
 		answered: map[requestKind]time.Time{}, asked: map[requestKind]time.Time{}, turnedAway: map[requestKind]rejections{},
-		lockedOutSince: map[requestKind]time.Time{},
 	}
 }
 

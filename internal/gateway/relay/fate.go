@@ -21,19 +21,14 @@ func finalResult(answer driver.Answer) *wire.Result {
 }
 
 // mayHaveBeenCopied reports whether a request may have taken effect though every answer said that it had none.
-// Only a resend under its key can tell, so a delivery that stops before an answer is in doubt. Otherwise:
+// Even a 401 proves nothing, since a token can end between two copies. Only a resend under its key can tell,
+// so a delivery that stops before an answer is in doubt. Otherwise:
 //
 //	a proxy sends a deciding payment twice, and passes on the copy's 429     the relay stops, and reports no effect
 //	the workflow aborts, and is tried again                                  it pays again, under a new key
 func (e *retryLoop) mayHaveBeenCopied() bool {
 	overHTTP := e.service.Driver == catalog.DriverHTTP || e.service.Driver == catalog.DriverMCP
 	return e.failing.Sent && (e.repeatable || e.kind.decision) && overHTTP
-}
-
-// mayHaveBeenAdmitted reports whether some request has left with credentials that were not rejected. Only such a request casts doubt
-// on a resend. A proxy's copy draws a 429 because the first was admitted, but it draws a 401 for a token that the first had too.
-func (e *retryLoop) mayHaveBeenAdmitted() bool {
-	return e.failing.Sent && !e.failing.OnlyUnauthorized
 }
 
 // mayBeAProxys reports whether a refusal may come from something in front of its service, and so say nothing of an earlier copy.

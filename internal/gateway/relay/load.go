@@ -39,7 +39,7 @@ func (e *retryLoop) loadRecord(ctx context.Context, records *catalog.Records, ke
 			return driver.Answer{}, err
 		}
 		answer := e.ask(ctx, e.deadline(), func(deadline time.Time) driver.Answer {
-			return e.driver.Load(ctx, deadline, records, key)
+			return e.driver.Load(e.pacing(ctx), deadline, records, key)
 		})
 		if answered(answer) {
 			return answer, nil

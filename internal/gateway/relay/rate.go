@@ -23,11 +23,12 @@ const (
 	permitLife = time.Second
 )
 
-// HearStatus takes the cluster's status, which says which services have been slowed.
+// HearStatus takes the cluster's status, which says which services have been slowed, or have a shutout.
 func (c *Relay) HearStatus(status *api.Status) {
 	for _, service := range status.GetServices() {
 		if health := c.latest.Load().breakers[service.Name]; health != nil {
 			health.throttle.setSlowed(service.SlowedTo != 0)
+			health.shutouts.hear(service.Shutouts)
 		}
 	}
 }
@@ -37,6 +38,9 @@ func (e *retryLoop) awaitPermit(ctx context.Context) error {
 	e.permit, e.callerHasHold = nil, ctx.Value(holderKey{}) != nil
 	returning := e.job != nil && e.job.Effects[0].Failing != nil || e.failing.Count > 0
 	for ; e.hasPermits() && (e.service.Rate.PerSecond != 0 || !e.health.throttle.admitsFreely(e.now())); returning = true {
+		if err := e.spareKey(ctx); err != nil { // a shutout may have begun while it waited
+			return err
+		}
 		ask := e.permitRequest(returning)
 		reply, err := e.config.Log.Do(ctx, e.withNews(ask))
 		if err != nil {
@@ -71,6 +75,21 @@ func (e *retryLoop) renewPermit(ctx context.Context) error {
 	return e.awaitPermit(ctx)
 }
 
+// pacing returns the context for a read, a load or a lookup, whose driver may have to ask twice. A workflow or an effect
+// has had one permit and is waiting for the other, so that is urgent.
+func (e *retryLoop) pacing(ctx context.Context) context.Context {
+	if !e.service.HTTP.MayBeCached {
+		return ctx
+	}
+	return driver.WithPacer(ctx, func(first driver.Answer) (time.Time, error) {
+		defer func(urgent bool) { e.urgent = urgent }(e.urgent)
+		e.urgent = true
+		e.noteRate(first)
+		err := e.awaitPermit(ctx)
+		return e.deadline(), err
+	})
+}
+
 type argumentsKey struct{}
 
 // ForCall returns a context whose loads count against the rate of a call's key.
@@ -92,7 +111,7 @@ func (e *retryLoop) permitRequest(returning bool) *wire.AskPermit {
 	need, maxWait := wire.AskPermit_DELIVERY, maxPermitWait
 	switch {
 	// The probe of a paused service should be a request that it has not turned away yet.
-	case e.urgent, e.isHoldRunningOut(), e.failing.Throttled == 0 && e.health.throttle.latest(e.rateKey()).GetPaused():
+	case e.urgent, e.isProbe && !e.failing.Sent, e.isHoldRunningOut(), e.failing.Throttled == 0 && e.health.throttle.latest(e.rateKey()).GetPaused():
 		need = wire.AskPermit_URGENT
 	case returning && !e.isTurnedAwayInAPause():
 		need = wire.AskPermit_RETURNING
@@ -159,7 +178,10 @@ func (e *retryLoop) waitsInOutbox() bool { return e.waiter == pooled && e.servic
 //
 //	ten effects always get a 429, and have their service paused     they fill its window, and a sound effect never becomes the probe
 func (e *retryLoop) isTurnedAwayInAPause() bool {
-	return e.waiter == pooled && e.failing.Throttled > maxStrikesOfAJob && e.health.throttle.latest(e.rateKey()).GetPaused()
+	if e.waiter != pooled || e.failing.Throttled == 0 {
+		return false
+	}
+	return e.failing.Throttled > maxStrikesOfAJob && e.health.throttle.latest(e.rateKey()).GetPaused() || e.isShutOut()
 }
 
 func (e *retryLoop) withNews(ask *wire.AskPermit) *wire.Command {

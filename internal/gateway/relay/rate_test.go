@@ -357,3 +357,13 @@ func TestANewDefinitionOfAServiceEndsItsEffectsPauses(t *testing.T) {
 		w.drainsBy(3 * time.Minute)
 	})
 }
+
+func TestASecondGETCountsAgainstTheRate(t *testing.T) {
+	inRatedWorld(t, "rate = 20", func(t *testing.T, w *ratedWorld) {
+		w.readsTwice = true
+		w.locked(func() { w.limit = tokenBucket(20, 4, 0) })
+		if _, failed := w.readAt(15, 10*time.Second); failed > 0 || w.shareThrottled(0) > 0 {
+			t.Errorf("%d reads failed, and %.0f%% drew a 429", failed, 100*w.shareThrottled(0))
+		}
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -32,11 +33,14 @@ type ratedWorld struct {
 	relays  []*Relay
 	pools   []*Pool
 
+	readsTwice bool // as the HTTP driver does with no cache_buster
+
 	mu         sync.Mutex
 	outbox     *outbox.Outbox
 	rates      *rates.Table
 	random     *rand.Rand
 	limit      limiter
+	lockedOut  bool // it turns effects away with 401, and takes every read
 	lastID     uint64
 	parked     int
 	definition uint64 // of the service, as the log knows it
@@ -111,7 +115,7 @@ func (w *ratedWorld) tick() {
 			w.outbox.PassTime()
 			w.rates.Sweep(w.now().Microseconds())
 			status := &api.Status{Services: []*api.ServiceStatus{{Name: "s"}}}
-			w.rates.Describe(status.Services)
+			w.rates.Describe(status.Services, w.now().Microseconds())
 			for _, r := range w.relays {
 				r.HearStatus(status)
 			}
@@ -183,8 +187,19 @@ func (w *ratedWorld) shareThrottled(since time.Duration) float64 {
 	return float64(w.count(func(r ratedRequest) bool { return r.at >= since && !r.taken })) / float64(w.count(func(r ratedRequest) bool { return r.at >= since && r.taken }))
 }
 
-// Send answers after 50 ms to 2 s, also with a 429.
-func (w *ratedWorld) Send(ctx context.Context, _ time.Time, call *driver.Call) driver.Answer {
+func (w *ratedWorld) Send(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
+	answer := w.answer(ctx, call)
+	if !w.readsTwice || call.Tool.Held() {
+		return answer
+	}
+	if _, err := driver.AwaitSecondRequest(ctx, answer, deadline); err != nil {
+		return driver.Unsent(err.Error())
+	}
+	return w.answer(ctx, call)
+}
+
+// answer comes after 50 ms to 2 s, also with a 429.
+func (w *ratedWorld) answer(ctx context.Context, call *driver.Call) driver.Answer {
 	var latency time.Duration
 	answer := driver.Answer{Kind: driver.Done, Value: []byte("1")}
 	w.locked(func() {
@@ -192,6 +207,9 @@ func (w *ratedWorld) Send(ctx context.Context, _ time.Time, call *driver.Call) d
 		taken, retryAfter := w.limit(key)
 		if !taken {
 			answer = driver.Answer{Kind: driver.Retry, Throttled: true, RetryAfter: retryAfter, Reason: "429"}
+		}
+		if w.lockedOut && call.Tool.Held() {
+			answer, taken = driver.Answer{Kind: driver.Retry, Status: http.StatusUnauthorized, Reason: "401"}, false
 		}
 		w.requests = append(w.requests, ratedRequest{w.now(), call.Tool.Name, key, taken})
 		latency = time.Duration(float64(50*time.Millisecond) * math.Pow(40, w.random.Float64()))

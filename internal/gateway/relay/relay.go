@@ -123,7 +123,7 @@ func (c *Relay) deliver(ctx context.Context, job *wire.Job, by waiter) (*wire.Re
 	if f := first.Failing; f != nil {
 		e.failing = wire.Failing{
 			Count: f.Count, FirstWallMs: f.FirstWallMs, LastWallMs: f.LastWallMs, BlamedMs: f.BlamedMs, Sent: f.Sent, Throttled: f.Throttled, Reason: f.Reason,
-			OnlyUnauthorized: f.OnlyUnauthorized && !e.uncertain, Stored: f.Stored,
+			Stored: f.Stored,
 		}
 	}
 	if len(first.Writes) > 0 {
@@ -202,7 +202,7 @@ func (e *retryLoop) readCall(ctx context.Context, view driver.View, call *catalo
 				return answer
 			}
 		}
-		return e.readerOr(view).Send(ctx, deadline, request)
+		return e.readerOr(view).Send(e.pacing(ctx), deadline, request)
 	})
 	switch {
 	case failure != nil:
@@ -228,7 +228,7 @@ func (e *retryLoop) readRecord(ctx context.Context, view driver.View, records *c
 	key := strings.TrimPrefix(resource, records.Name+"/")
 	e.arguments, _ = ctx.Value(argumentsKey{}).([]byte)
 	answer, failure := e.read(ctx, func(deadline time.Time) driver.Answer {
-		return e.readerOr(view).Load(ctx, deadline, records, key)
+		return e.readerOr(view).Load(e.pacing(ctx), deadline, records, key)
 	})
 	switch {
 	case failure != nil:

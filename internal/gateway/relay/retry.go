@@ -59,6 +59,7 @@ type retryLoop struct {
 	reversible bool          // it is a reversible call, and not the undo of one
 	wasUp      bool          // its service had lately answered another request, when this call was last resent
 	overdue    bool          // as of its last failure: see isOverdue
+	isProbe    bool          // the log has let it go during a shutout
 	repeatable bool          // its service deduplicates it
 	raises     int           // how often a hosted function has raised an error
 	reason     string        // of the last failure
@@ -80,6 +81,10 @@ func (e *retryLoop) deadline() time.Time { return e.now().Add(e.service.Timeout)
 // awaitRetry returns when the next request may go.
 func (e *retryLoop) awaitRetry(ctx context.Context) error {
 	if err := e.awaitRecovery(ctx); err != nil {
+		return err
+	}
+	if err := e.spareKey(ctx); err != nil {
+		e.breaker().forgo()
 		return err
 	}
 	return e.awaitPermit(ctx)
@@ -174,16 +179,14 @@ func (e *retryLoop) ask(ctx context.Context, deadline time.Time, request func(de
 		e.noteFailure(answer, end)
 	}
 	e.noteRate(answer)
+	e.noteShutout(answer, end)
 	e.health.noteReach(answer)
 	if answer.Kind == driver.NoAnswer {
 		e.noteUnanswered(answer, start, deadline)
 	}
 	e.uncertain = e.uncertain || answer.Kind != driver.Retry
-	if !answer.NotSent && !e.health.noteLockout(e.kind, answer, start, end) {
-		e.failing.OnlyUnauthorized = answer.Unauthorized && !e.mayHaveBeenAdmitted()
-		if !e.failing.Sent {
-			e.failing.Sent, e.unsentFor = true, start.Sub(e.given)
-		}
+	if !answer.NotSent && !e.failing.Sent {
+		e.failing.Sent, e.unsentFor = true, start.Sub(e.given)
 	}
 	if len(e.waits) < maxWaits {
 		e.waits = append(e.waits, &api.ServiceWait{

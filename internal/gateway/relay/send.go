@@ -186,7 +186,7 @@ func (d *delivery) underKey(ctx context.Context, copyInFlight bool) (*wire.Resul
 			d.breaker().forgo()
 			return ended(wire.Result_IN_DOUBT, "there was no answer within the key's lifetime of %s%s", d.keyLifetime(), d.tries()), nil
 		}
-		copied := d.mayHaveBeenCopied() && d.mayHaveBeenAdmitted()
+		copied := d.mayHaveBeenCopied()
 		if now := d.now(); d.isTooLateToSend(now) || !copyInFlight && d.needsNewHold(now) {
 			d.breaker().forgo()
 			return parkWithoutHold(copyInFlight || copied), nil
@@ -312,7 +312,7 @@ func (d *delivery) resolve(ctx context.Context) (*wire.Result, error) {
 			return nil, err
 		}
 		answer := d.ask(ctx, d.deadline(), func(deadline time.Time) driver.Answer {
-			return d.driver.Lookup(ctx, deadline, d.call)
+			return d.driver.Lookup(d.pacing(ctx), deadline, d.call)
 		})
 		switch {
 		case answer.Kind == driver.Done:

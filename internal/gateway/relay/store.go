@@ -79,7 +79,7 @@ func (e *retryLoop) storeBatch(ctx context.Context, b writeSet, begun bool) (*wi
 			part = firstBatch(part)
 		}
 		part = e.health.storeSize.cut(withinRate(part, e.failing.Count))
-		copied := e.mayHaveBeenAdmitted()
+		copied := e.failing.Sent
 		answer := e.ask(ctx, e.deadline(), func(deadline time.Time) driver.Answer {
 			return e.driver.Store(ctx, deadline, records, part)
 		})

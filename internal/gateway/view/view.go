@@ -66,9 +66,12 @@ func (v *View) LatestVersion() uint64 { return v.version.Load() }
 // Catalog is the version of the configuration that is in use.
 func (v *View) Catalog() *catalog.Catalog { return v.catalog.Load() }
 
-// Backlogged refuses an effect for a service that is too far behind. txn checks again at the seal.
+// Backlogged refuses an effect for a service that is too far behind, or turns its effects away. txn checks again at the seal.
 func (v *View) Backlogged(service *catalog.Service) *api.Error {
 	for _, s := range v.Status().GetServices() {
+		if s.Name == service.Name && s.RefusesCommits {
+			return wire.ShutOut(s.Name)
+		}
 		if s.Name == service.Name && s.Owed >= uint64(service.MaxBacklog) {
 			return api.Errorf(api.Error_OVERLOADED, "service %s has a backlog of %d effects", s.Name, s.Owed)
 		}

@@ -280,7 +280,7 @@ def lost_commits(c, seconds):
 
 
 RATED = {
-    '[503]\ndedupe = "none"': '[429, 503]\ndedupe = "none"',  # or its 429 would leave a fax in doubt
+    "[503]\nin_doubt.status = [429]": "[429, 503]",  # or its 429 would leave a fax in doubt
     "[services.board]\n": f"[services.board]\nrate = {BOARD_RATE}\n",
     "[services.venue]\n": f'[services.venue]\nrate = {{ per_second = {VENUE_RATE}, key = "{{n}}" }}\n',
 }

@@ -71,7 +71,7 @@ func (r *Rig) serveUndo(w http.ResponseWriter, request *http.Request) {
 // Tools returns what the cluster's configuration must have added to it.
 func (r *Rig) Tools() (text []byte) {
 	for _, name := range []string{"carrier", "email", "inventory", "ledger"} {
-		text = fmt.Appendf(text, "\n[services.rig_%s]\nurl = \"http://%s\"\nconcurrency = %d\ndedupe = \"key\"\nkey_lifetime = \"24h\"\nremembers_refusals = true\n",
+		text = fmt.Appendf(text, "\n[services.rig_%s]\nurl = \"http://%s\"\nconcurrency = %d\ndedupe = \"key\"\nkey_lifetime = \"24h\"\nremembers_refusals = true\ncache_buster = \"\"\n",
 			name, r.ledger.Addr(), max(6144, 2*r.Rate))
 	}
 	return append(text, `done = { has = ["balance"] }

@@ -52,6 +52,12 @@ func (p *page) troubles(services []*api.ServiceStatus) {
 		} else if s.SlowedTo != 0 {
 			lines = append(lines, fmt.Sprintf("%s is slowed to %.1f requests a second by its 429s.", s.Name, s.SlowedTo))
 		}
+		if len(s.Shutouts) > 0 {
+			lines = append(lines, fmt.Sprintf("%s keeps answering a tool with 401 or 429, so that tool's unsent effects wait.", s.Name))
+		}
+		if s.RefusesCommits {
+			lines = append(lines, fmt.Sprintf("%s gets no new commits meanwhile.", s.Name))
+		}
 		if s.LastError != "" {
 			lines = append(lines, fmt.Sprintf("%s last failed %v ago: %s", s.Name, duration(s.LastErrorAgoMs).Round(time.Second), s.LastError))
 		}

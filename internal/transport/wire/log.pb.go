@@ -485,6 +485,55 @@ func (AskPermit_Need) EnumDescriptor() ([]byte, []int) {
 	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95, 0}
 }
 
+type ShutoutNews_Event int32
+
+const (
+	ShutoutNews_TURNED_AWAY ShutoutNews_Event = 0 // the gateway has had no other answer for turned_away_us
+	ShutoutNews_ANSWERED    ShutoutNews_Event = 1
+	ShutoutNews_FIRST_SEND  ShutoutNews_Event = 2 // asks whether an effect that has never left may go. The reply has a Permit
+)
+
+// Enum value maps for ShutoutNews_Event.
+var (
+	ShutoutNews_Event_name = map[int32]string{
+		0: "TURNED_AWAY",
+		1: "ANSWERED",
+		2: "FIRST_SEND",
+	}
+	ShutoutNews_Event_value = map[string]int32{
+		"TURNED_AWAY": 0,
+		"ANSWERED":    1,
+		"FIRST_SEND":  2,
+	}
+)
+
+func (x ShutoutNews_Event) Enum() *ShutoutNews_Event {
+	p := new(ShutoutNews_Event)
+	*p = x
+	return p
+}
+
+func (x ShutoutNews_Event) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ShutoutNews_Event) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_transport_wire_log_proto_enumTypes[9].Descriptor()
+}
+
+func (ShutoutNews_Event) Type() protoreflect.EnumType {
+	return &file_internal_transport_wire_log_proto_enumTypes[9]
+}
+
+func (x ShutoutNews_Event) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ShutoutNews_Event.Descriptor instead.
+func (ShutoutNews_Event) EnumDescriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96, 0}
+}
+
 type Result_Kind int32
 
 const (
@@ -521,11 +570,11 @@ func (x Result_Kind) String() string {
 }
 
 func (Result_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_log_proto_enumTypes[9].Descriptor()
+	return file_internal_transport_wire_log_proto_enumTypes[10].Descriptor()
 }
 
 func (Result_Kind) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_log_proto_enumTypes[9]
+	return &file_internal_transport_wire_log_proto_enumTypes[10]
 }
 
 func (x Result_Kind) Number() protoreflect.EnumNumber {
@@ -534,7 +583,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{101, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{102, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -11244,6 +11293,7 @@ type AskPermit struct {
 	Taken                uint32                 `protobuf:"varint,6,opt,name=taken,proto3" json:"taken,omitempty"`                                                              // requests that the service has answered since the gateway last told
 	UnpermittedPerSecond float64                `protobuf:"fixed64,7,opt,name=unpermitted_per_second,json=unpermittedPerSecond,proto3" json:"unpermitted_per_second,omitempty"` // what the gateway was sending until it heard that permits are needed
 	Throttled            *Throttled             `protobuf:"bytes,8,opt,name=throttled,proto3" json:"throttled,omitempty"`
+	Shutout              *ShutoutNews           `protobuf:"bytes,10700,opt,name=shutout,proto3" json:"shutout,omitempty"` // from level 6, in place of all the above but the service
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -11334,6 +11384,98 @@ func (x *AskPermit) GetThrottled() *Throttled {
 	return nil
 }
 
+func (x *AskPermit) GetShutout() *ShutoutNews {
+	if x != nil {
+		return x.Shutout
+	}
+	return nil
+}
+
+// ShutoutNews concerns one kind of a service's requests, which all get a 401 or a 429: see txn/rates/shutout.go.
+type ShutoutNews struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Event         ShutoutNews_Event      `protobuf:"varint,1,opt,name=event,proto3,enum=sluice.wire.ShutoutNews_Event" json:"event,omitempty"`
+	Kind          uint64                 `protobuf:"fixed64,2,opt,name=kind,proto3" json:"kind,omitempty"`                                // a hash of the tool, and of the rate's key
+	HasRateKey    bool                   `protobuf:"varint,3,opt,name=has_rate_key,json=hasRateKey,proto3" json:"has_rate_key,omitempty"` // so it says nothing of the service's other keys
+	TurnedAwayUs  int64                  `protobuf:"varint,4,opt,name=turned_away_us,json=turnedAwayUs,proto3" json:"turned_away_us,omitempty"`
+	MaxIntervalUs int64                  `protobuf:"varint,5,opt,name=max_interval_us,json=maxIntervalUs,proto3" json:"max_interval_us,omitempty"` // between two first sends
+	HasWaited     bool                   `protobuf:"varint,6,opt,name=has_waited,json=hasWaited,proto3" json:"has_waited,omitempty"`               // the effect has been handed back before
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShutoutNews) Reset() {
+	*x = ShutoutNews{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShutoutNews) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShutoutNews) ProtoMessage() {}
+
+func (x *ShutoutNews) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShutoutNews.ProtoReflect.Descriptor instead.
+func (*ShutoutNews) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
+}
+
+func (x *ShutoutNews) GetEvent() ShutoutNews_Event {
+	if x != nil {
+		return x.Event
+	}
+	return ShutoutNews_TURNED_AWAY
+}
+
+func (x *ShutoutNews) GetKind() uint64 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *ShutoutNews) GetHasRateKey() bool {
+	if x != nil {
+		return x.HasRateKey
+	}
+	return false
+}
+
+func (x *ShutoutNews) GetTurnedAwayUs() int64 {
+	if x != nil {
+		return x.TurnedAwayUs
+	}
+	return 0
+}
+
+func (x *ShutoutNews) GetMaxIntervalUs() int64 {
+	if x != nil {
+		return x.MaxIntervalUs
+	}
+	return 0
+}
+
+func (x *ShutoutNews) GetHasWaited() bool {
+	if x != nil {
+		return x.HasWaited
+	}
+	return false
+}
+
 // Throttled says that a service is turning requests away for their number.
 type Throttled struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -11346,7 +11488,7 @@ type Throttled struct {
 
 func (x *Throttled) Reset() {
 	*x = Throttled{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11358,7 +11500,7 @@ func (x *Throttled) String() string {
 func (*Throttled) ProtoMessage() {}
 
 func (x *Throttled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11371,7 +11513,7 @@ func (x *Throttled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throttled.ProtoReflect.Descriptor instead.
 func (*Throttled) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Throttled) GetSlowedUs() int64 {
@@ -11409,7 +11551,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11421,7 +11563,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11434,7 +11576,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Permit) GetGranted() bool {
@@ -11489,7 +11631,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11501,7 +11643,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11514,7 +11656,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{98}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -11590,7 +11732,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11602,7 +11744,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11615,7 +11757,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -11688,7 +11830,7 @@ type Failing struct {
 	Doubt              *Result `protobuf:"bytes,872,opt,name=doubt,proto3" json:"doubt,omitempty"`                                                 // its delivery has ended so, which the next relay only reports
 	Throttled          uint32  `protobuf:"varint,1190,opt,name=throttled,proto3" json:"throttled,omitempty"`                                       // how many of its requests were turned away for a rate or a quota
 	Reason             string  `protobuf:"bytes,1191,opt,name=reason,proto3" json:"reason,omitempty"`                                              // of the last failure
-	OnlyUnauthorized   bool    `protobuf:"varint,9200,opt,name=only_unauthorized,json=onlyUnauthorized,proto3" json:"only_unauthorized,omitempty"` // from level 5: every request that has left has drawn a 401
+	OnlyUnauthorized   bool    `protobuf:"varint,9200,opt,name=only_unauthorized,json=onlyUnauthorized,proto3" json:"only_unauthorized,omitempty"` // unread. Gateways of 0.4.0 set it, and replicas of both releases must store it alike
 	Stored             *Write  `protobuf:"bytes,9201,opt,name=stored,proto3" json:"stored,omitempty"`                                              // from level 5: the last of its job's writes that is known to be applied, without its value
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -11696,7 +11838,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11708,7 +11850,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11721,7 +11863,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -11838,7 +11980,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11850,7 +11992,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11863,7 +12005,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{101}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -12013,7 +12155,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12025,7 +12167,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12038,7 +12180,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{102}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -12088,7 +12230,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12100,7 +12242,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12113,7 +12255,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{103}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -12148,7 +12290,7 @@ type ServiceError struct {
 
 func (x *ServiceError) Reset() {
 	*x = ServiceError{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12160,7 +12302,7 @@ func (x *ServiceError) String() string {
 func (*ServiceError) ProtoMessage() {}
 
 func (x *ServiceError) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12173,7 +12315,7 @@ func (x *ServiceError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceError.ProtoReflect.Descriptor instead.
 func (*ServiceError) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{104}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *ServiceError) GetService() string {
@@ -12202,7 +12344,7 @@ type OwedTo struct {
 
 func (x *OwedTo) Reset() {
 	*x = OwedTo{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12214,7 +12356,7 @@ func (x *OwedTo) String() string {
 func (*OwedTo) ProtoMessage() {}
 
 func (x *OwedTo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12227,7 +12369,7 @@ func (x *OwedTo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedTo.ProtoReflect.Descriptor instead.
 func (*OwedTo) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{105}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *OwedTo) GetWorkflow() string {
@@ -12262,7 +12404,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[106]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12274,7 +12416,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[106]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12287,7 +12429,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{106}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *Wake) GetAsleep() []uint64 {
@@ -12317,7 +12459,7 @@ type Standing_Call struct {
 
 func (x *Standing_Call) Reset() {
 	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[109]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[110]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12329,7 +12471,7 @@ func (x *Standing_Call) String() string {
 func (*Standing_Call) ProtoMessage() {}
 
 func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[109]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[110]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -13497,7 +13639,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06number\x18\x03 \x01(\rR\x06number\x12(\n" +
 	"\x10deadline_wall_ns\x18\x04 \x01(\x03R\x0edeadlineWallNs\x12\x12\n" +
 	"\x04home\x18\x05 \x01(\rR\x04home\x12\x1b\n" +
-	"\tno_effect\x18Z \x01(\bR\bnoEffect\"\xe4\x02\n" +
+	"\tno_effect\x18Z \x01(\bR\bnoEffect\"\x99\x03\n" +
 	"\tAskPermit\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x1d\n" +
@@ -13507,13 +13649,28 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vmax_wait_us\x18\x05 \x01(\x03R\tmaxWaitUs\x12\x14\n" +
 	"\x05taken\x18\x06 \x01(\rR\x05taken\x124\n" +
 	"\x16unpermitted_per_second\x18\a \x01(\x01R\x14unpermittedPerSecond\x124\n" +
-	"\tthrottled\x18\b \x01(\v2\x16.sluice.wire.ThrottledR\tthrottled\"9\n" +
+	"\tthrottled\x18\b \x01(\v2\x16.sluice.wire.ThrottledR\tthrottled\x123\n" +
+	"\ashutout\x18\xccS \x01(\v2\x18.sluice.wire.ShutoutNewsR\ashutout\"9\n" +
 	"\x04Need\x12\b\n" +
 	"\x04NONE\x10\x00\x12\n" +
 	"\n" +
 	"\x06URGENT\x10\x01\x12\f\n" +
 	"\bDELIVERY\x10\x02\x12\r\n" +
-	"\tRETURNING\x10\x03\"p\n" +
+	"\tRETURNING\x10\x03\"\x9e\x02\n" +
+	"\vShutoutNews\x124\n" +
+	"\x05event\x18\x01 \x01(\x0e2\x1e.sluice.wire.ShutoutNews.EventR\x05event\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\x06R\x04kind\x12 \n" +
+	"\fhas_rate_key\x18\x03 \x01(\bR\n" +
+	"hasRateKey\x12$\n" +
+	"\x0eturned_away_us\x18\x04 \x01(\x03R\fturnedAwayUs\x12&\n" +
+	"\x0fmax_interval_us\x18\x05 \x01(\x03R\rmaxIntervalUs\x12\x1d\n" +
+	"\n" +
+	"has_waited\x18\x06 \x01(\bR\thasWaited\"6\n" +
+	"\x05Event\x12\x0f\n" +
+	"\vTURNED_AWAY\x10\x00\x12\f\n" +
+	"\bANSWERED\x10\x01\x12\x0e\n" +
+	"\n" +
+	"FIRST_SEND\x10\x02\"p\n" +
 	"\tThrottled\x12\x1b\n" +
 	"\tslowed_us\x18\x01 \x01(\x03R\bslowedUs\x12$\n" +
 	"\x0eretry_after_us\x18\x02 \x01(\x03R\fretryAfterUs\x12 \n" +
@@ -13636,8 +13793,8 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 	return file_internal_transport_wire_log_proto_rawDescData
 }
 
-var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 10)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 110)
+var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 111)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(KeyForm)(0),                        // 0: sluice.wire.KeyForm
 	(Base_State)(0),                     // 1: sluice.wire.Base.State
@@ -13648,429 +13805,433 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(Payload_Strings)(0),                // 6: sluice.wire.Payload.Strings
 	(Links_Followers)(0),                // 7: sluice.wire.Links.Followers
 	(AskPermit_Need)(0),                 // 8: sluice.wire.AskPermit.Need
-	(Result_Kind)(0),                    // 9: sluice.wire.Result.Kind
-	(*Entry)(nil),                       // 10: sluice.wire.Entry
-	(*Batch)(nil),                       // 11: sluice.wire.Batch
-	(*Command)(nil),                     // 12: sluice.wire.Command
-	(*Query)(nil),                       // 13: sluice.wire.Query
-	(*Reply)(nil),                       // 14: sluice.wire.Reply
-	(*Mark)(nil),                        // 15: sluice.wire.Mark
-	(*Lookup)(nil),                      // 16: sluice.wire.Lookup
-	(*Home)(nil),                        // 17: sluice.wire.Home
-	(*Pause)(nil),                       // 18: sluice.wire.Pause
-	(*HomeReplica)(nil),                 // 19: sluice.wire.HomeReplica
-	(*Placement)(nil),                   // 20: sluice.wire.Placement
-	(*Cursor)(nil),                      // 21: sluice.wire.Cursor
-	(*Chunk)(nil),                       // 22: sluice.wire.Chunk
-	(*Pull)(nil),                        // 23: sluice.wire.Pull
-	(*Chunks)(nil),                      // 24: sluice.wire.Chunks
-	(*Attempt)(nil),                     // 25: sluice.wire.Attempt
-	(*Begin)(nil),                       // 26: sluice.wire.Begin
-	(*Base)(nil),                        // 27: sluice.wire.Base
-	(*Probe)(nil),                       // 28: sluice.wire.Probe
-	(*Read)(nil),                        // 29: sluice.wire.Read
-	(*Watch)(nil),                       // 30: sluice.wire.Watch
-	(*GatheredSteps)(nil),               // 31: sluice.wire.GatheredSteps
-	(*Watched)(nil),                     // 32: sluice.wire.Watched
-	(*OpaqueRead)(nil),                  // 33: sluice.wire.OpaqueRead
-	(*LaneState)(nil),                   // 34: sluice.wire.LaneState
-	(*LogCall)(nil),                     // 35: sluice.wire.LogCall
-	(*ErasingTools)(nil),                // 36: sluice.wire.ErasingTools
-	(*PendingCall)(nil),                 // 37: sluice.wire.PendingCall
-	(*Undo)(nil),                        // 38: sluice.wire.Undo
-	(*Seal)(nil),                        // 39: sluice.wire.Seal
-	(*Told)(nil),                        // 40: sluice.wire.Told
-	(*Answers)(nil),                     // 41: sluice.wire.Answers
-	(*Standing)(nil),                    // 42: sluice.wire.Standing
-	(*Ask)(nil),                         // 43: sluice.wire.Ask
-	(*Access)(nil),                      // 44: sluice.wire.Access
-	(*Search)(nil),                      // 45: sluice.wire.Search
-	(*Op)(nil),                          // 46: sluice.wire.Op
-	(*Held)(nil),                        // 47: sluice.wire.Held
-	(*Stale)(nil),                       // 48: sluice.wire.Stale
-	(*Changing)(nil),                    // 49: sluice.wire.Changing
-	(*Refusal)(nil),                     // 50: sluice.wire.Refusal
-	(*KeepAlive)(nil),                   // 51: sluice.wire.KeepAlive
-	(*Abort)(nil),                       // 52: sluice.wire.Abort
-	(*WorkflowLimits)(nil),              // 53: sluice.wire.WorkflowLimits
-	(*Submit)(nil),                      // 54: sluice.wire.Submit
-	(*Signal)(nil),                      // 55: sluice.wire.Signal
-	(*Excuse)(nil),                      // 56: sluice.wire.Excuse
-	(*PauseWithReads)(nil),              // 57: sluice.wire.PauseWithReads
-	(*BuriedRead)(nil),                  // 58: sluice.wire.BuriedRead
-	(*Take)(nil),                        // 59: sluice.wire.Take
-	(*Decider)(nil),                     // 60: sluice.wire.Decider
-	(*Intents)(nil),                     // 61: sluice.wire.Intents
-	(*ParticipantMark)(nil),             // 62: sluice.wire.ParticipantMark
-	(*Intent)(nil),                      // 63: sluice.wire.Intent
-	(*StoppedIntent)(nil),               // 64: sluice.wire.StoppedIntent
-	(*Verdicts)(nil),                    // 65: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 66: sluice.wire.Steps
-	(*Step)(nil),                        // 67: sluice.wire.Step
-	(*TableNames)(nil),                  // 68: sluice.wire.TableNames
-	(*Verdict)(nil),                     // 69: sluice.wire.Verdict
-	(*Row)(nil),                         // 70: sluice.wire.Row
-	(*Join)(nil),                        // 71: sluice.wire.Join
-	(*Configure)(nil),                   // 72: sluice.wire.Configure
-	(*EarlierSchema)(nil),               // 73: sluice.wire.EarlierSchema
-	(*EarlierRequests)(nil),             // 74: sluice.wire.EarlierRequests
-	(*EarlierOutcomeMemory)(nil),        // 75: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 76: sluice.wire.Configuration
-	(*Callers)(nil),                     // 77: sluice.wire.Callers
-	(*TokenOwner)(nil),                  // 78: sluice.wire.TokenOwner
-	(*Original)(nil),                    // 79: sluice.wire.Original
-	(*Declare)(nil),                     // 80: sluice.wire.Declare
-	(*DroppedTool)(nil),                 // 81: sluice.wire.DroppedTool
-	(*EarlierLifetime)(nil),             // 82: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 83: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 84: sluice.wire.Leave
-	(*Identity)(nil),                    // 85: sluice.wire.Identity
-	(*Settings)(nil),                    // 86: sluice.wire.Settings
-	(*OutcomeExtension)(nil),            // 87: sluice.wire.OutcomeExtension
-	(*EmbeddedCollection)(nil),          // 88: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 89: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 90: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 91: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 92: sluice.wire.Offers
-	(*Offer)(nil),                       // 93: sluice.wire.Offer
-	(*Forward)(nil),                     // 94: sluice.wire.Forward
-	(*Ticket)(nil),                      // 95: sluice.wire.Ticket
-	(*Grant)(nil),                       // 96: sluice.wire.Grant
-	(*Payload)(nil),                     // 97: sluice.wire.Payload
-	(*Effect)(nil),                      // 98: sluice.wire.Effect
-	(*Links)(nil),                       // 99: sluice.wire.Links
-	(*Write)(nil),                       // 100: sluice.wire.Write
-	(*Reference)(nil),                   // 101: sluice.wire.Reference
-	(*Job)(nil),                         // 102: sluice.wire.Job
-	(*Assigned)(nil),                    // 103: sluice.wire.Assigned
-	(*Send)(nil),                        // 104: sluice.wire.Send
-	(*AskPermit)(nil),                   // 105: sluice.wire.AskPermit
-	(*Throttled)(nil),                   // 106: sluice.wire.Throttled
-	(*Permit)(nil),                      // 107: sluice.wire.Permit
-	(*Report)(nil),                      // 108: sluice.wire.Report
-	(*Postponement)(nil),                // 109: sluice.wire.Postponement
-	(*Failing)(nil),                     // 110: sluice.wire.Failing
-	(*Result)(nil),                      // 111: sluice.wire.Result
-	(*Receipt)(nil),                     // 112: sluice.wire.Receipt
-	(*Digest)(nil),                      // 113: sluice.wire.Digest
-	(*ServiceError)(nil),                // 114: sluice.wire.ServiceError
-	(*OwedTo)(nil),                      // 115: sluice.wire.OwedTo
-	(*Wake)(nil),                        // 116: sluice.wire.Wake
-	nil,                                 // 117: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 118: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 119: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 120: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 121: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 122: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 123: sluice.v1.Release
-	(*Tick)(nil),                        // 124: sluice.wire.Tick
-	(*api.ResolveRequest)(nil),          // 125: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 126: sluice.v1.ApprovalDecision
-	(*Confirmed)(nil),                   // 127: sluice.wire.Confirmed
-	(*Lacking)(nil),                     // 128: sluice.wire.Lacking
-	(*Replicated)(nil),                  // 129: sluice.wire.Replicated
-	(*Reached)(nil),                     // 130: sluice.wire.Reached
-	(*Replay)(nil),                      // 131: sluice.wire.Replay
-	(*api.GetOutcomeRequest)(nil),       // 132: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 133: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 134: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 135: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 136: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 137: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 138: sluice.v1.ListSubmissionsRequest
-	(*api.ListSchedulesRequest)(nil),    // 139: sluice.v1.ListSchedulesRequest
-	(*api.ListResolutionsRequest)(nil),  // 140: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 141: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 142: sluice.v1.ListApprovalsRequest
-	(*Audit)(nil),                       // 143: sluice.wire.Audit
-	(*api.Error)(nil),                   // 144: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 145: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 146: sluice.v1.Status
-	(*api.HotResource)(nil),             // 147: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 148: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 149: sluice.v1.ListWorkflowsResponse
-	(*AuditReply)(nil),                  // 150: sluice.wire.AuditReply
-	(*Timeline)(nil),                    // 151: sluice.wire.Timeline
-	(*Reach)(nil),                       // 152: sluice.wire.Reach
-	(*ReplayReply)(nil),                 // 153: sluice.wire.ReplayReply
-	(*api.Submission)(nil),              // 154: sluice.v1.Submission
-	(*api.ListSchedulesResponse)(nil),   // 155: sluice.v1.ListSchedulesResponse
-	(*DueSchedules)(nil),                // 156: sluice.wire.DueSchedules
-	(*Skip)(nil),                        // 157: sluice.wire.Skip
-	(*api.Assignment)(nil),              // 158: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 159: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 160: sluice.v1.ListApprovalsResponse
-	(*api.Owed)(nil),                    // 161: sluice.v1.Owed
-	(*Floor)(nil),                       // 162: sluice.wire.Floor
-	(*api.Preview)(nil),                 // 163: sluice.v1.Preview
-	(Reservation)(0),                    // 164: sluice.wire.Reservation
-	(*api.SubmitRequest)(nil),           // 165: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 166: sluice.v1.Take
-	(*LostPromises)(nil),                // 167: sluice.wire.LostPromises
-	(*Pass)(nil),                        // 168: sluice.wire.Pass
-	(*api.ConfigureRequest)(nil),        // 169: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 170: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 171: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 172: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 173: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 174: sluice.v1.Return
+	(ShutoutNews_Event)(0),              // 9: sluice.wire.ShutoutNews.Event
+	(Result_Kind)(0),                    // 10: sluice.wire.Result.Kind
+	(*Entry)(nil),                       // 11: sluice.wire.Entry
+	(*Batch)(nil),                       // 12: sluice.wire.Batch
+	(*Command)(nil),                     // 13: sluice.wire.Command
+	(*Query)(nil),                       // 14: sluice.wire.Query
+	(*Reply)(nil),                       // 15: sluice.wire.Reply
+	(*Mark)(nil),                        // 16: sluice.wire.Mark
+	(*Lookup)(nil),                      // 17: sluice.wire.Lookup
+	(*Home)(nil),                        // 18: sluice.wire.Home
+	(*Pause)(nil),                       // 19: sluice.wire.Pause
+	(*HomeReplica)(nil),                 // 20: sluice.wire.HomeReplica
+	(*Placement)(nil),                   // 21: sluice.wire.Placement
+	(*Cursor)(nil),                      // 22: sluice.wire.Cursor
+	(*Chunk)(nil),                       // 23: sluice.wire.Chunk
+	(*Pull)(nil),                        // 24: sluice.wire.Pull
+	(*Chunks)(nil),                      // 25: sluice.wire.Chunks
+	(*Attempt)(nil),                     // 26: sluice.wire.Attempt
+	(*Begin)(nil),                       // 27: sluice.wire.Begin
+	(*Base)(nil),                        // 28: sluice.wire.Base
+	(*Probe)(nil),                       // 29: sluice.wire.Probe
+	(*Read)(nil),                        // 30: sluice.wire.Read
+	(*Watch)(nil),                       // 31: sluice.wire.Watch
+	(*GatheredSteps)(nil),               // 32: sluice.wire.GatheredSteps
+	(*Watched)(nil),                     // 33: sluice.wire.Watched
+	(*OpaqueRead)(nil),                  // 34: sluice.wire.OpaqueRead
+	(*LaneState)(nil),                   // 35: sluice.wire.LaneState
+	(*LogCall)(nil),                     // 36: sluice.wire.LogCall
+	(*ErasingTools)(nil),                // 37: sluice.wire.ErasingTools
+	(*PendingCall)(nil),                 // 38: sluice.wire.PendingCall
+	(*Undo)(nil),                        // 39: sluice.wire.Undo
+	(*Seal)(nil),                        // 40: sluice.wire.Seal
+	(*Told)(nil),                        // 41: sluice.wire.Told
+	(*Answers)(nil),                     // 42: sluice.wire.Answers
+	(*Standing)(nil),                    // 43: sluice.wire.Standing
+	(*Ask)(nil),                         // 44: sluice.wire.Ask
+	(*Access)(nil),                      // 45: sluice.wire.Access
+	(*Search)(nil),                      // 46: sluice.wire.Search
+	(*Op)(nil),                          // 47: sluice.wire.Op
+	(*Held)(nil),                        // 48: sluice.wire.Held
+	(*Stale)(nil),                       // 49: sluice.wire.Stale
+	(*Changing)(nil),                    // 50: sluice.wire.Changing
+	(*Refusal)(nil),                     // 51: sluice.wire.Refusal
+	(*KeepAlive)(nil),                   // 52: sluice.wire.KeepAlive
+	(*Abort)(nil),                       // 53: sluice.wire.Abort
+	(*WorkflowLimits)(nil),              // 54: sluice.wire.WorkflowLimits
+	(*Submit)(nil),                      // 55: sluice.wire.Submit
+	(*Signal)(nil),                      // 56: sluice.wire.Signal
+	(*Excuse)(nil),                      // 57: sluice.wire.Excuse
+	(*PauseWithReads)(nil),              // 58: sluice.wire.PauseWithReads
+	(*BuriedRead)(nil),                  // 59: sluice.wire.BuriedRead
+	(*Take)(nil),                        // 60: sluice.wire.Take
+	(*Decider)(nil),                     // 61: sluice.wire.Decider
+	(*Intents)(nil),                     // 62: sluice.wire.Intents
+	(*ParticipantMark)(nil),             // 63: sluice.wire.ParticipantMark
+	(*Intent)(nil),                      // 64: sluice.wire.Intent
+	(*StoppedIntent)(nil),               // 65: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 66: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 67: sluice.wire.Steps
+	(*Step)(nil),                        // 68: sluice.wire.Step
+	(*TableNames)(nil),                  // 69: sluice.wire.TableNames
+	(*Verdict)(nil),                     // 70: sluice.wire.Verdict
+	(*Row)(nil),                         // 71: sluice.wire.Row
+	(*Join)(nil),                        // 72: sluice.wire.Join
+	(*Configure)(nil),                   // 73: sluice.wire.Configure
+	(*EarlierSchema)(nil),               // 74: sluice.wire.EarlierSchema
+	(*EarlierRequests)(nil),             // 75: sluice.wire.EarlierRequests
+	(*EarlierOutcomeMemory)(nil),        // 76: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 77: sluice.wire.Configuration
+	(*Callers)(nil),                     // 78: sluice.wire.Callers
+	(*TokenOwner)(nil),                  // 79: sluice.wire.TokenOwner
+	(*Original)(nil),                    // 80: sluice.wire.Original
+	(*Declare)(nil),                     // 81: sluice.wire.Declare
+	(*DroppedTool)(nil),                 // 82: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 83: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 84: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 85: sluice.wire.Leave
+	(*Identity)(nil),                    // 86: sluice.wire.Identity
+	(*Settings)(nil),                    // 87: sluice.wire.Settings
+	(*OutcomeExtension)(nil),            // 88: sluice.wire.OutcomeExtension
+	(*EmbeddedCollection)(nil),          // 89: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 90: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 91: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 92: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 93: sluice.wire.Offers
+	(*Offer)(nil),                       // 94: sluice.wire.Offer
+	(*Forward)(nil),                     // 95: sluice.wire.Forward
+	(*Ticket)(nil),                      // 96: sluice.wire.Ticket
+	(*Grant)(nil),                       // 97: sluice.wire.Grant
+	(*Payload)(nil),                     // 98: sluice.wire.Payload
+	(*Effect)(nil),                      // 99: sluice.wire.Effect
+	(*Links)(nil),                       // 100: sluice.wire.Links
+	(*Write)(nil),                       // 101: sluice.wire.Write
+	(*Reference)(nil),                   // 102: sluice.wire.Reference
+	(*Job)(nil),                         // 103: sluice.wire.Job
+	(*Assigned)(nil),                    // 104: sluice.wire.Assigned
+	(*Send)(nil),                        // 105: sluice.wire.Send
+	(*AskPermit)(nil),                   // 106: sluice.wire.AskPermit
+	(*ShutoutNews)(nil),                 // 107: sluice.wire.ShutoutNews
+	(*Throttled)(nil),                   // 108: sluice.wire.Throttled
+	(*Permit)(nil),                      // 109: sluice.wire.Permit
+	(*Report)(nil),                      // 110: sluice.wire.Report
+	(*Postponement)(nil),                // 111: sluice.wire.Postponement
+	(*Failing)(nil),                     // 112: sluice.wire.Failing
+	(*Result)(nil),                      // 113: sluice.wire.Result
+	(*Receipt)(nil),                     // 114: sluice.wire.Receipt
+	(*Digest)(nil),                      // 115: sluice.wire.Digest
+	(*ServiceError)(nil),                // 116: sluice.wire.ServiceError
+	(*OwedTo)(nil),                      // 117: sluice.wire.OwedTo
+	(*Wake)(nil),                        // 118: sluice.wire.Wake
+	nil,                                 // 119: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 120: sluice.wire.Command.LifetimesMsEntry
+	(*Standing_Call)(nil),               // 121: sluice.wire.Standing.Call
+	(*api.GetSubmissionRequest)(nil),    // 122: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 123: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 124: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 125: sluice.v1.Release
+	(*Tick)(nil),                        // 126: sluice.wire.Tick
+	(*api.ResolveRequest)(nil),          // 127: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 128: sluice.v1.ApprovalDecision
+	(*Confirmed)(nil),                   // 129: sluice.wire.Confirmed
+	(*Lacking)(nil),                     // 130: sluice.wire.Lacking
+	(*Replicated)(nil),                  // 131: sluice.wire.Replicated
+	(*Reached)(nil),                     // 132: sluice.wire.Reached
+	(*Replay)(nil),                      // 133: sluice.wire.Replay
+	(*api.GetOutcomeRequest)(nil),       // 134: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 135: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 136: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 137: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 138: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 139: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 140: sluice.v1.ListSubmissionsRequest
+	(*api.ListSchedulesRequest)(nil),    // 141: sluice.v1.ListSchedulesRequest
+	(*api.ListResolutionsRequest)(nil),  // 142: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 143: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 144: sluice.v1.ListApprovalsRequest
+	(*Audit)(nil),                       // 145: sluice.wire.Audit
+	(*api.Error)(nil),                   // 146: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 147: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 148: sluice.v1.Status
+	(*api.HotResource)(nil),             // 149: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 150: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 151: sluice.v1.ListWorkflowsResponse
+	(*AuditReply)(nil),                  // 152: sluice.wire.AuditReply
+	(*Timeline)(nil),                    // 153: sluice.wire.Timeline
+	(*Reach)(nil),                       // 154: sluice.wire.Reach
+	(*ReplayReply)(nil),                 // 155: sluice.wire.ReplayReply
+	(*api.Submission)(nil),              // 156: sluice.v1.Submission
+	(*api.ListSchedulesResponse)(nil),   // 157: sluice.v1.ListSchedulesResponse
+	(*DueSchedules)(nil),                // 158: sluice.wire.DueSchedules
+	(*Skip)(nil),                        // 159: sluice.wire.Skip
+	(*api.Assignment)(nil),              // 160: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 161: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 162: sluice.v1.ListApprovalsResponse
+	(*api.Owed)(nil),                    // 163: sluice.v1.Owed
+	(*Floor)(nil),                       // 164: sluice.wire.Floor
+	(*api.Preview)(nil),                 // 165: sluice.v1.Preview
+	(Reservation)(0),                    // 166: sluice.wire.Reservation
+	(*api.SubmitRequest)(nil),           // 167: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 168: sluice.v1.Take
+	(*LostPromises)(nil),                // 169: sluice.wire.LostPromises
+	(*Pass)(nil),                        // 170: sluice.wire.Pass
+	(*api.ConfigureRequest)(nil),        // 171: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 172: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 173: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 174: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 175: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 176: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
-	11,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
-	12,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
-	25,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
-	16,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	117, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	118, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
-	36,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
-	26,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
-	29,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
-	33,  // 9: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
-	35,  // 10: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
-	38,  // 11: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
-	39,  // 12: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	51,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
-	52,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	54,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	120, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	121, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	55,  // 18: sluice.wire.Command.signal:type_name -> sluice.wire.Signal
-	59,  // 19: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	122, // 20: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	31,  // 21: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
-	123, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	57,  // 23: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	56,  // 24: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	59,  // 25: sluice.wire.Command.unanswered_take:type_name -> sluice.wire.Take
-	124, // 26: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
-	116, // 27: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
-	71,  // 28: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	72,  // 29: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	80,  // 30: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	94,  // 31: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	91,  // 32: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	96,  // 33: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	104, // 34: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	105, // 35: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
-	108, // 36: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	125, // 37: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	13,  // 38: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	84,  // 39: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	50,  // 40: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	126, // 41: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	65,  // 42: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	127, // 43: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
-	128, // 44: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
-	129, // 45: sluice.wire.Command.replicated:type_name -> sluice.wire.Replicated
-	130, // 46: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
-	131, // 47: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
-	24,  // 48: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	17,  // 49: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	77,  // 50: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
-	18,  // 51: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	25,  // 52: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	16,  // 53: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	23,  // 54: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	25,  // 55: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	28,  // 56: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	45,  // 57: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	33,  // 58: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	103, // 59: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	115, // 60: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
-	132, // 61: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	133, // 62: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	134, // 63: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	135, // 64: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	136, // 65: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	137, // 66: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	138, // 67: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	139, // 68: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
-	140, // 69: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	141, // 70: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	142, // 71: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	143, // 72: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
-	41,  // 73: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	15,  // 74: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	144, // 75: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	145, // 76: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	27,  // 77: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	37,  // 78: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	102, // 79: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	48,  // 80: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	97,  // 81: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	58,  // 82: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	42,  // 83: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	85,  // 84: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	76,  // 85: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	146, // 86: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	147, // 87: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	148, // 88: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	149, // 89: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	98,  // 90: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	150, // 91: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
-	151, // 92: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
-	152, // 93: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
-	153, // 94: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
-	64,  // 95: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	154, // 96: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	154, // 97: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	155, // 98: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
-	156, // 99: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
-	157, // 100: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
-	158, // 101: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	159, // 102: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	160, // 103: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	16,  // 104: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	20,  // 105: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	24,  // 106: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	21,  // 107: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	113, // 108: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	107, // 109: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	161, // 110: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
-	34,  // 111: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
-	162, // 112: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
-	19,  // 113: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	17,  // 114: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	22,  // 115: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	21,  // 116: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	21,  // 117: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	12,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
+	13,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
+	26,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
+	17,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
+	119, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	120, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	37,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
+	27,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
+	30,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
+	34,  // 9: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
+	36,  // 10: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
+	39,  // 11: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
+	40,  // 12: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
+	52,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
+	53,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	55,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
+	122, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	123, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	56,  // 18: sluice.wire.Command.signal:type_name -> sluice.wire.Signal
+	60,  // 19: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	124, // 20: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	32,  // 21: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
+	125, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	58,  // 23: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	57,  // 24: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	60,  // 25: sluice.wire.Command.unanswered_take:type_name -> sluice.wire.Take
+	126, // 26: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
+	118, // 27: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
+	72,  // 28: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	73,  // 29: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	81,  // 30: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	95,  // 31: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	92,  // 32: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	97,  // 33: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	105, // 34: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	106, // 35: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
+	110, // 36: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	127, // 37: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	14,  // 38: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	85,  // 39: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	51,  // 40: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	128, // 41: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	66,  // 42: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	129, // 43: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
+	130, // 44: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
+	131, // 45: sluice.wire.Command.replicated:type_name -> sluice.wire.Replicated
+	132, // 46: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
+	133, // 47: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
+	25,  // 48: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	18,  // 49: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	78,  // 50: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
+	19,  // 51: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	26,  // 52: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	17,  // 53: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	24,  // 54: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	26,  // 55: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	29,  // 56: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	46,  // 57: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	34,  // 58: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	104, // 59: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	117, // 60: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
+	134, // 61: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	135, // 62: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	136, // 63: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	137, // 64: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	138, // 65: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	139, // 66: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	140, // 67: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	141, // 68: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
+	142, // 69: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	143, // 70: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	144, // 71: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	145, // 72: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	42,  // 73: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	16,  // 74: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	146, // 75: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	147, // 76: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	28,  // 77: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	38,  // 78: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	103, // 79: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	49,  // 80: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	98,  // 81: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	59,  // 82: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	43,  // 83: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	86,  // 84: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	77,  // 85: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	148, // 86: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	149, // 87: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	150, // 88: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	151, // 89: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	99,  // 90: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	152, // 91: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	153, // 92: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
+	154, // 93: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
+	155, // 94: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	65,  // 95: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	156, // 96: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	156, // 97: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	157, // 98: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
+	158, // 99: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
+	159, // 100: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
+	160, // 101: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	161, // 102: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	162, // 103: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	17,  // 104: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	21,  // 105: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	25,  // 106: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	22,  // 107: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	115, // 108: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	109, // 109: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	163, // 110: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	35,  // 111: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
+	164, // 112: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
+	20,  // 113: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	18,  // 114: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	23,  // 115: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	22,  // 116: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	22,  // 117: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
 	1,   // 118: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	27,  // 119: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	27,  // 120: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	27,  // 121: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	30,  // 122: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	32,  // 123: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	122, // 124: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	44,  // 125: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	45,  // 126: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	25,  // 127: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	25,  // 128: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
-	62,  // 129: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
-	37,  // 130: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	40,  // 131: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	111, // 132: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	28,  // 119: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	28,  // 120: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	28,  // 121: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	31,  // 122: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	33,  // 123: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	124, // 124: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	45,  // 125: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	46,  // 126: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	26,  // 127: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	26,  // 128: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
+	63,  // 129: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
+	38,  // 130: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	41,  // 131: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	113, // 132: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
 	2,   // 133: sluice.wire.PendingCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
-	44,  // 134: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	33,  // 135: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	45,  // 136: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	47,  // 137: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	54,  // 138: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	144, // 139: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	43,  // 140: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	60,  // 141: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	58,  // 142: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	42,  // 143: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	40,  // 144: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	25,  // 145: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
-	33,  // 146: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
-	40,  // 147: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	119, // 148: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	163, // 149: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	27,  // 150: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	46,  // 151: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	164, // 152: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	45,  // 134: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	34,  // 135: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	46,  // 136: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	48,  // 137: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	55,  // 138: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	146, // 139: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	44,  // 140: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	61,  // 141: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	59,  // 142: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	43,  // 143: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	41,  // 144: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	26,  // 145: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
+	34,  // 146: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
+	41,  // 147: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	121, // 148: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	165, // 149: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	28,  // 150: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	47,  // 151: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	166, // 152: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
 	3,   // 153: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	69,  // 154: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	49,  // 155: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	97,  // 156: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
-	144, // 157: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	97,  // 158: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	144, // 159: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	58,  // 160: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	165, // 161: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	16,  // 162: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
-	97,  // 163: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
-	123, // 164: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	58,  // 165: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	33,  // 166: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	111, // 167: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	166, // 168: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	70,  // 154: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	50,  // 155: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	98,  // 156: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
+	146, // 157: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	98,  // 158: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	146, // 159: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	59,  // 160: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	167, // 161: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	17,  // 162: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
+	98,  // 163: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
+	125, // 164: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	59,  // 165: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	34,  // 166: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	113, // 167: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	168, // 168: sluice.wire.Take.request:type_name -> sluice.v1.Take
 	4,   // 169: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	63,  // 170: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	62,  // 171: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	167, // 172: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
-	162, // 173: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
-	168, // 174: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	69,  // 175: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	62,  // 176: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	62,  // 177: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
-	67,  // 178: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	64,  // 170: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	63,  // 171: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	169, // 172: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
+	164, // 173: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
+	170, // 174: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	70,  // 175: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	63,  // 176: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	63,  // 177: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
+	68,  // 178: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
 	0,   // 179: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	46,  // 180: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	164, // 181: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	111, // 182: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	47,  // 180: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	166, // 181: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	113, // 182: sluice.wire.Step.result:type_name -> sluice.wire.Result
 	5,   // 183: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	70,  // 184: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	86,  // 185: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	85,  // 186: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	169, // 187: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	86,  // 188: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	73,  // 189: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	83,  // 190: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	81,  // 191: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	74,  // 192: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	89,  // 193: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	170, // 194: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	82,  // 195: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	83,  // 196: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	81,  // 197: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	73,  // 198: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	75,  // 199: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	171, // 200: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	77,  // 201: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
-	79,  // 202: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
-	78,  // 203: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
-	171, // 204: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	86,  // 205: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	81,  // 206: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	81,  // 207: sluice.wire.Declare.newly_ordered:type_name -> sluice.wire.DroppedTool
-	90,  // 208: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	89,  // 209: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	88,  // 210: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	53,  // 211: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	172, // 212: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	87,  // 213: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
-	92,  // 214: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	113, // 215: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	114, // 216: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	93,  // 217: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	173, // 218: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	174, // 219: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	108, // 220: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	104, // 221: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	71,  // 184: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	87,  // 185: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	86,  // 186: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	171, // 187: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	87,  // 188: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	74,  // 189: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	84,  // 190: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	82,  // 191: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	75,  // 192: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	90,  // 193: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	172, // 194: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	83,  // 195: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	84,  // 196: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	82,  // 197: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	74,  // 198: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	76,  // 199: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	173, // 200: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	78,  // 201: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
+	80,  // 202: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
+	79,  // 203: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
+	173, // 204: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	87,  // 205: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	82,  // 206: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	82,  // 207: sluice.wire.Declare.newly_ordered:type_name -> sluice.wire.DroppedTool
+	91,  // 208: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	90,  // 209: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	89,  // 210: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	54,  // 211: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	174, // 212: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	88,  // 213: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
+	93,  // 214: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	115, // 215: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	116, // 216: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	94,  // 217: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	175, // 218: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	176, // 219: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	110, // 220: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	105, // 221: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
 	6,   // 222: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
 	0,   // 223: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	100, // 224: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	101, // 225: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	111, // 226: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	110, // 227: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	99,  // 228: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	46,  // 229: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	127, // 230: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	127, // 231: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
-	37,  // 232: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	101, // 224: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	102, // 225: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	113, // 226: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	112, // 227: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	100, // 228: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	47,  // 229: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	129, // 230: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	129, // 231: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
+	38,  // 232: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
 	7,   // 233: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	98,  // 234: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	61,  // 235: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	94,  // 236: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	99,  // 234: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	62,  // 235: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	95,  // 236: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
 	8,   // 237: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	106, // 238: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	111, // 239: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	109, // 240: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	110, // 241: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	111, // 242: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	100, // 243: sluice.wire.Failing.stored:type_name -> sluice.wire.Write
-	9,   // 244: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	69,  // 245: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	68,  // 246: sluice.wire.Result.tables:type_name -> sluice.wire.TableNames
-	27,  // 247: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	33,  // 248: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	111, // 249: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	250, // [250:250] is the sub-list for method output_type
-	250, // [250:250] is the sub-list for method input_type
-	250, // [250:250] is the sub-list for extension type_name
-	250, // [250:250] is the sub-list for extension extendee
-	0,   // [0:250] is the sub-list for field type_name
+	108, // 238: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	107, // 239: sluice.wire.AskPermit.shutout:type_name -> sluice.wire.ShutoutNews
+	9,   // 240: sluice.wire.ShutoutNews.event:type_name -> sluice.wire.ShutoutNews.Event
+	113, // 241: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	111, // 242: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	112, // 243: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	113, // 244: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	101, // 245: sluice.wire.Failing.stored:type_name -> sluice.wire.Write
+	10,  // 246: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	70,  // 247: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	69,  // 248: sluice.wire.Result.tables:type_name -> sluice.wire.TableNames
+	28,  // 249: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	34,  // 250: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	113, // 251: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	252, // [252:252] is the sub-list for method output_type
+	252, // [252:252] is the sub-list for method input_type
+	252, // [252:252] is the sub-list for extension type_name
+	252, // [252:252] is the sub-list for extension extendee
+	0,   // [0:252] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -14170,15 +14331,15 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[36].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[88].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[89].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[98].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[101].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[99].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[102].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
-			NumEnums:      10,
-			NumMessages:   110,
+			NumEnums:      11,
+			NumMessages:   111,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6424,6 +6424,7 @@ type RateRow struct {
 	BusyUs         int64                  `protobuf:"varint,12,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"`                          // the time that its pause and its permits stand for, and
 	RisenUs        int64                  `protobuf:"varint,13,opt,name=risen_us,json=risenUs,proto3" json:"risen_us,omitempty"`                       // how far its rate has come along its curve
 	LastCallUs     int64                  `protobuf:"varint,8300,opt,name=last_call_us,json=lastCallUs,proto3" json:"last_call_us,omitempty"`          // when the latest reversible call that has been logged should have its permit
+	Shutouts       []*Shutout             `protobuf:"bytes,10700,rep,name=shutouts,proto3" json:"shutouts,omitempty"`                                  // from level 6, in the row of a whole service
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -6577,6 +6578,90 @@ func (x *RateRow) GetLastCallUs() int64 {
 	return 0
 }
 
+func (x *RateRow) GetShutouts() []*Shutout {
+	if x != nil {
+		return x.Shutouts
+	}
+	return nil
+}
+
+// Shutout is a kind of request that its service has turned away for a while: see txn/rates/shutout.go.
+type Shutout struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Kind           uint64                 `protobuf:"fixed64,1,opt,name=kind,proto3" json:"kind,omitempty"` // as in ShutoutNews
+	SinceUs        int64                  `protobuf:"varint,2,opt,name=since_us,json=sinceUs,proto3" json:"since_us,omitempty"`
+	NextProbeUs    int64                  `protobuf:"varint,3,opt,name=next_probe_us,json=nextProbeUs,proto3" json:"next_probe_us,omitempty"`          // when another effect may be sent for the first time
+	Probes         uint32                 `protobuf:"varint,4,opt,name=probes,proto3" json:"probes,omitempty"`                                         // how many have been
+	RefusesUntilUs int64                  `protobuf:"varint,5,opt,name=refuses_until_us,json=refusesUntilUs,proto3" json:"refuses_until_us,omitempty"` // new commits for the service
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Shutout) Reset() {
+	*x = Shutout{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shutout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shutout) ProtoMessage() {}
+
+func (x *Shutout) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shutout.ProtoReflect.Descriptor instead.
+func (*Shutout) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *Shutout) GetKind() uint64 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *Shutout) GetSinceUs() int64 {
+	if x != nil {
+		return x.SinceUs
+	}
+	return 0
+}
+
+func (x *Shutout) GetNextProbeUs() int64 {
+	if x != nil {
+		return x.NextProbeUs
+	}
+	return 0
+}
+
+func (x *Shutout) GetProbes() uint32 {
+	if x != nil {
+		return x.Probes
+	}
+	return 0
+}
+
+func (x *Shutout) GetRefusesUntilUs() int64 {
+	if x != nil {
+		return x.RefusesUntilUs
+	}
+	return 0
+}
+
 // ShelfRow counts the submissions of one name that are on disk.
 type ShelfRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6591,7 +6676,7 @@ type ShelfRow struct {
 
 func (x *ShelfRow) Reset() {
 	*x = ShelfRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6603,7 +6688,7 @@ func (x *ShelfRow) String() string {
 func (*ShelfRow) ProtoMessage() {}
 
 func (x *ShelfRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6616,7 +6701,7 @@ func (x *ShelfRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShelfRow.ProtoReflect.Descriptor instead.
 func (*ShelfRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ShelfRow) GetName() string {
@@ -6665,7 +6750,7 @@ type ShelfPlaceRow struct {
 
 func (x *ShelfPlaceRow) Reset() {
 	*x = ShelfPlaceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6677,7 +6762,7 @@ func (x *ShelfPlaceRow) String() string {
 func (*ShelfPlaceRow) ProtoMessage() {}
 
 func (x *ShelfPlaceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6690,7 +6775,7 @@ func (x *ShelfPlaceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShelfPlaceRow.ProtoReflect.Descriptor instead.
 func (*ShelfPlaceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ShelfPlaceRow) GetState() int32 {
@@ -6720,7 +6805,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6732,7 +6817,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6745,7 +6830,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Watermark) GetPosition() uint64 {
@@ -6786,7 +6871,7 @@ type PhaseRow_Use struct {
 
 func (x *PhaseRow_Use) Reset() {
 	*x = PhaseRow_Use{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6798,7 +6883,7 @@ func (x *PhaseRow_Use) String() string {
 func (*PhaseRow_Use) ProtoMessage() {}
 
 func (x *PhaseRow_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6840,7 +6925,7 @@ type UnconfirmedRow_Write struct {
 
 func (x *UnconfirmedRow_Write) Reset() {
 	*x = UnconfirmedRow_Write{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6852,7 +6937,7 @@ func (x *UnconfirmedRow_Write) String() string {
 func (*UnconfirmedRow_Write) ProtoMessage() {}
 
 func (x *UnconfirmedRow_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6901,7 +6986,7 @@ type UnconfirmedRow_Child struct {
 
 func (x *UnconfirmedRow_Child) Reset() {
 	*x = UnconfirmedRow_Child{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6913,7 +6998,7 @@ func (x *UnconfirmedRow_Child) String() string {
 func (*UnconfirmedRow_Child) ProtoMessage() {}
 
 func (x *UnconfirmedRow_Child) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7634,7 +7719,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1a\n" +
 	"\bservices\x18\x02 \x03(\tR\bservices\x12\x19\n" +
 	"\bsince_us\x18\x03 \x01(\x03R\asinceUs\x12\x19\n" +
-	"\adropped\x18\x98C \x01(\tR\adropped\"\xf3\x03\n" +
+	"\adropped\x18\x98C \x01(\tR\adropped\"\xa6\x04\n" +
 	"\aRateRow\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\x06R\x03key\x12\x1e\n" +
@@ -7657,7 +7742,14 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\abusy_us\x18\f \x01(\x03R\x06busyUs\x12\x19\n" +
 	"\brisen_us\x18\r \x01(\x03R\arisenUs\x12!\n" +
 	"\flast_call_us\x18\xec@ \x01(\x03R\n" +
-	"lastCallUs\"z\n" +
+	"lastCallUs\x121\n" +
+	"\bshutouts\x18\xccS \x03(\v2\x14.sluice.wire.ShutoutR\bshutouts\"\x9e\x01\n" +
+	"\aShutout\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\x06R\x04kind\x12\x19\n" +
+	"\bsince_us\x18\x02 \x01(\x03R\asinceUs\x12\"\n" +
+	"\rnext_probe_us\x18\x03 \x01(\x03R\vnextProbeUs\x12\x16\n" +
+	"\x06probes\x18\x04 \x01(\rR\x06probes\x12(\n" +
+	"\x10refuses_until_us\x18\x05 \x01(\x03R\x0erefusesUntilUs\"z\n" +
 	"\bShelfRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06asleep\x18\x02 \x01(\x03R\x06asleep\x12\x16\n" +
@@ -7686,7 +7778,7 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_internal_transport_wire_state_proto_goTypes = []any{
 	(Turn_Phase)(0),              // 0: sluice.wire.Turn.Phase
 	(Promise_Stage)(0),           // 1: sluice.wire.Promise.Stage
@@ -7756,129 +7848,131 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*Detour)(nil),               // 65: sluice.wire.Detour
 	(*GivenUpRow)(nil),           // 66: sluice.wire.GivenUpRow
 	(*RateRow)(nil),              // 67: sluice.wire.RateRow
-	(*ShelfRow)(nil),             // 68: sluice.wire.ShelfRow
-	(*ShelfPlaceRow)(nil),        // 69: sluice.wire.ShelfPlaceRow
-	(*Watermark)(nil),            // 70: sluice.wire.Watermark
-	(*PhaseRow_Use)(nil),         // 71: sluice.wire.PhaseRow.Use
-	(*UnconfirmedRow_Write)(nil), // 72: sluice.wire.UnconfirmedRow.Write
-	(*UnconfirmedRow_Child)(nil), // 73: sluice.wire.UnconfirmedRow.Child
-	(*Identity)(nil),             // 74: sluice.wire.Identity
-	(*Settings)(nil),             // 75: sluice.wire.Settings
-	(*Mark)(nil),                 // 76: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 77: sluice.v1.Resolution
-	(*LostPromises)(nil),         // 78: sluice.wire.LostPromises
-	(*ErasingTools)(nil),         // 79: sluice.wire.ErasingTools
-	(*Digest)(nil),               // 80: sluice.wire.Digest
-	(*Attempt)(nil),              // 81: sluice.wire.Attempt
-	(*Standing)(nil),             // 82: sluice.wire.Standing
-	(api.Priority)(0),            // 83: sluice.v1.Priority
-	(api.Submission_State)(0),    // 84: sluice.v1.Submission.State
-	(*api.Question)(nil),         // 85: sluice.v1.Question
-	(api.After)(0),               // 86: sluice.v1.After
-	(*Signal)(nil),               // 87: sluice.wire.Signal
-	(*api.Offer)(nil),            // 88: sluice.v1.Offer
-	(*Told)(nil),                 // 89: sluice.wire.Told
-	(PendingCall_IdRule)(0),      // 90: sluice.wire.PendingCall.IdRule
-	(*BuriedRead)(nil),           // 91: sluice.wire.BuriedRead
-	(*api.Ending)(nil),           // 92: sluice.v1.Ending
-	(*api.ApprovalDecision)(nil), // 93: sluice.v1.ApprovalDecision
-	(*Payload)(nil),              // 94: sluice.wire.Payload
-	(*Base)(nil),                 // 95: sluice.wire.Base
-	(*Watched)(nil),              // 96: sluice.wire.Watched
-	(*api.Error)(nil),            // 97: sluice.v1.Error
-	(*Verdict)(nil),              // 98: sluice.wire.Verdict
-	(*ParticipantMark)(nil),      // 99: sluice.wire.ParticipantMark
-	(*Ask)(nil),                  // 100: sluice.wire.Ask
-	(*Op)(nil),                   // 101: sluice.wire.Op
-	(*Command)(nil),              // 102: sluice.wire.Command
-	(*api.Outcome)(nil),          // 103: sluice.v1.Outcome
-	(*Confirmed)(nil),            // 104: sluice.wire.Confirmed
-	(*Effect)(nil),               // 105: sluice.wire.Effect
-	(Result_Kind)(0),             // 106: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 107: sluice.wire.Offers
+	(*Shutout)(nil),              // 68: sluice.wire.Shutout
+	(*ShelfRow)(nil),             // 69: sluice.wire.ShelfRow
+	(*ShelfPlaceRow)(nil),        // 70: sluice.wire.ShelfPlaceRow
+	(*Watermark)(nil),            // 71: sluice.wire.Watermark
+	(*PhaseRow_Use)(nil),         // 72: sluice.wire.PhaseRow.Use
+	(*UnconfirmedRow_Write)(nil), // 73: sluice.wire.UnconfirmedRow.Write
+	(*UnconfirmedRow_Child)(nil), // 74: sluice.wire.UnconfirmedRow.Child
+	(*Identity)(nil),             // 75: sluice.wire.Identity
+	(*Settings)(nil),             // 76: sluice.wire.Settings
+	(*Mark)(nil),                 // 77: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 78: sluice.v1.Resolution
+	(*LostPromises)(nil),         // 79: sluice.wire.LostPromises
+	(*ErasingTools)(nil),         // 80: sluice.wire.ErasingTools
+	(*Digest)(nil),               // 81: sluice.wire.Digest
+	(*Attempt)(nil),              // 82: sluice.wire.Attempt
+	(*Standing)(nil),             // 83: sluice.wire.Standing
+	(api.Priority)(0),            // 84: sluice.v1.Priority
+	(api.Submission_State)(0),    // 85: sluice.v1.Submission.State
+	(*api.Question)(nil),         // 86: sluice.v1.Question
+	(api.After)(0),               // 87: sluice.v1.After
+	(*Signal)(nil),               // 88: sluice.wire.Signal
+	(*api.Offer)(nil),            // 89: sluice.v1.Offer
+	(*Told)(nil),                 // 90: sluice.wire.Told
+	(PendingCall_IdRule)(0),      // 91: sluice.wire.PendingCall.IdRule
+	(*BuriedRead)(nil),           // 92: sluice.wire.BuriedRead
+	(*api.Ending)(nil),           // 93: sluice.v1.Ending
+	(*api.ApprovalDecision)(nil), // 94: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 95: sluice.wire.Payload
+	(*Base)(nil),                 // 96: sluice.wire.Base
+	(*Watched)(nil),              // 97: sluice.wire.Watched
+	(*api.Error)(nil),            // 98: sluice.v1.Error
+	(*Verdict)(nil),              // 99: sluice.wire.Verdict
+	(*ParticipantMark)(nil),      // 100: sluice.wire.ParticipantMark
+	(*Ask)(nil),                  // 101: sluice.wire.Ask
+	(*Op)(nil),                   // 102: sluice.wire.Op
+	(*Command)(nil),              // 103: sluice.wire.Command
+	(*api.Outcome)(nil),          // 104: sluice.v1.Outcome
+	(*Confirmed)(nil),            // 105: sluice.wire.Confirmed
+	(*Effect)(nil),               // 106: sluice.wire.Effect
+	(Result_Kind)(0),             // 107: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 108: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	74,  // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	70,  // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
-	75,  // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	76,  // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	77,  // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	78,  // 5: sluice.wire.ClusterRow.lost_promises:type_name -> sluice.wire.LostPromises
-	79,  // 6: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
-	80,  // 7: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	75,  // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	71,  // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
+	76,  // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	77,  // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	78,  // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	79,  // 5: sluice.wire.ClusterRow.lost_promises:type_name -> sluice.wire.LostPromises
+	80,  // 6: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
+	81,  // 7: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
 	13,  // 8: sluice.wire.ClusterRow.unclaimed:type_name -> sluice.wire.Unclaimed
 	4,   // 9: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
 	5,   // 10: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	81,  // 11: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	82,  // 11: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
 	45,  // 12: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	82,  // 13: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	83,  // 14: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
-	84,  // 15: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	83,  // 13: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	84,  // 14: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
+	85,  // 15: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
 	32,  // 16: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
-	85,  // 17: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	86,  // 17: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
 	15,  // 18: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
 	11,  // 19: sluice.wire.SubmissionRow.stage:type_name -> sluice.wire.Stage
 	14,  // 20: sluice.wire.SubmissionRow.joins:type_name -> sluice.wire.Listener
-	86,  // 21: sluice.wire.Stage.after:type_name -> sluice.v1.After
-	87,  // 22: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
+	87,  // 21: sluice.wire.Stage.after:type_name -> sluice.v1.After
+	88,  // 22: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
 	15,  // 23: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	88,  // 24: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
-	89,  // 25: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	89,  // 24: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	90,  // 25: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
 	19,  // 26: sluice.wire.TraceRow.undone:type_name -> sluice.wire.UndoneCall
-	90,  // 27: sluice.wire.UndoneCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
+	91,  // 27: sluice.wire.UndoneCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
 	21,  // 28: sluice.wire.CoverRow.covers:type_name -> sluice.wire.Cover
 	21,  // 29: sluice.wire.CoverRow.changes:type_name -> sluice.wire.Cover
-	91,  // 30: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	92,  // 31: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
+	92,  // 30: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	93,  // 31: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
 	14,  // 32: sluice.wire.BlobRow.listener:type_name -> sluice.wire.Listener
 	44,  // 33: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
 	44,  // 34: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
 	53,  // 35: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
 	43,  // 36: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	93,  // 37: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	94,  // 37: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
 	53,  // 38: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
 	28,  // 39: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
 	31,  // 40: sluice.wire.ApprovalRow.unused:type_name -> sluice.wire.ExpiredRequest
 	0,   // 41: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
 	31,  // 42: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	93,  // 43: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	94,  // 44: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	93,  // 45: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	94,  // 43: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	95,  // 44: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	94,  // 45: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
 	54,  // 46: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	95,  // 47: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	96,  // 48: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	97,  // 49: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	96,  // 47: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	97,  // 48: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	98,  // 49: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
 	45,  // 50: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	98,  // 51: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	99,  // 51: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
 	37,  // 52: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
 	1,   // 53: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
-	98,  // 54: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
-	71,  // 55: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
+	99,  // 54: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
+	72,  // 55: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
 	41,  // 56: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	99,  // 57: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
-	100, // 58: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	101, // 59: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	102, // 60: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	100, // 57: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
+	101, // 58: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	102, // 59: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	103, // 60: sluice.wire.Wait.command:type_name -> sluice.wire.Command
 	52,  // 61: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	103, // 62: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	104, // 62: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
 	42,  // 63: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	104, // 64: sluice.wire.OutcomeRow.mark_statement:type_name -> sluice.wire.Confirmed
+	105, // 64: sluice.wire.OutcomeRow.mark_statement:type_name -> sluice.wire.Confirmed
 	18,  // 65: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
 	55,  // 66: sluice.wire.UnconfirmedRow.commit:type_name -> sluice.wire.OutcomeRow
-	103, // 67: sluice.wire.UnconfirmedRow.withheld:type_name -> sluice.v1.Outcome
-	72,  // 68: sluice.wire.UnconfirmedRow.writes:type_name -> sluice.wire.UnconfirmedRow.Write
+	104, // 67: sluice.wire.UnconfirmedRow.withheld:type_name -> sluice.v1.Outcome
+	73,  // 68: sluice.wire.UnconfirmedRow.writes:type_name -> sluice.wire.UnconfirmedRow.Write
 	14,  // 69: sluice.wire.UnconfirmedRow.joins:type_name -> sluice.wire.Listener
-	73,  // 70: sluice.wire.UnconfirmedRow.children:type_name -> sluice.wire.UnconfirmedRow.Child
-	105, // 71: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	106, // 72: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	107, // 73: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	74,  // 70: sluice.wire.UnconfirmedRow.children:type_name -> sluice.wire.UnconfirmedRow.Child
+	106, // 71: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	107, // 72: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	108, // 73: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
 	65,  // 74: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
 	64,  // 75: sluice.wire.RelayRow.vouched:type_name -> sluice.wire.Vouched
-	76,  // [76:76] is the sub-list for method output_type
-	76,  // [76:76] is the sub-list for method input_type
-	76,  // [76:76] is the sub-list for extension type_name
-	76,  // [76:76] is the sub-list for extension extendee
-	0,   // [0:76] is the sub-list for field type_name
+	68,  // 76: sluice.wire.RateRow.shutouts:type_name -> sluice.wire.Shutout
+	77,  // [77:77] is the sub-list for method output_type
+	77,  // [77:77] is the sub-list for method input_type
+	77,  // [77:77] is the sub-list for extension type_name
+	77,  // [77:77] is the sub-list for extension extendee
+	0,   // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }
@@ -7897,7 +7991,7 @@ func file_internal_transport_wire_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   72,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

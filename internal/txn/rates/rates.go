@@ -73,6 +73,9 @@ type limit struct {
 
 // Ask takes what a gateway has seen of a service, and answers its request for a permit, if it makes one.
 func (t *Table) Ask(ask *wire.AskPermit, nowUs int64) *wire.Permit {
+	if ask.Shutout != nil {
+		return t.hearShutout(ask.Service, ask.Shutout, nowUs)
+	}
 	l := limit{t.edit(ask.Service, ask.Key), nowUs}
 	l.configure(ask.PerSecond)
 	l.learn(ask)
@@ -179,10 +182,11 @@ func (t *Table) BusyKey(service string, key uint64, nowUs int64) (uint64, bool) 
 
 // Sweep forgets the rows that hold nobody back. That lifts a learned rate.
 func (t *Table) Sweep(nowUs int64) {
+	t.forgetShutouts(nowUs)
 	var idle []string
 	for row := range t.rows.All() {
 		l := limit{row, nowUs}
-		if max(l.NextUs, l.QueueEndUs, l.LastCallUs) <= nowUs && (!l.learned() || nowUs-max(l.WaitedUs, l.SlowedUs) > calmUs) {
+		if len(l.Shutouts) == 0 && max(l.NextUs, l.QueueEndUs, l.LastCallUs) <= nowUs && (!l.learned() || nowUs-max(l.WaitedUs, l.SlowedUs) > calmUs) {
 			idle = append(idle, nameOf(row.Service, row.Key))
 			t.keys[row.Service]--
 		}
@@ -204,9 +208,10 @@ func (t *Table) IntervalUs(service string, key uint64, configured float64) int64
 	return intervalUsOf(configured)
 }
 
-// Describe says which of the services have been slowed as a whole. From that, gateways know to ask for permits.
-func (t *Table) Describe(services []*api.ServiceStatus) {
+// Describe says which of the services have been slowed as a whole, or have a shutout. From that, gateways know to ask for permits.
+func (t *Table) Describe(services []*api.ServiceStatus, nowUs int64) {
 	for _, service := range services {
+		t.describeShutouts(service, nowUs)
 		if l := (limit{RateRow: t.rows.Get(service.Name)}); l.RateRow != nil && l.learned() {
 			service.SlowedTo, service.Paused = l.perSecond(), l.paused()
 		}

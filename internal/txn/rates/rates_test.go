@@ -43,7 +43,7 @@ func TestALearnedRateIsLiftedAfterACalmMinute(t *testing.T) {
 	slowedTo := func(nowUs int64) float64 {
 		services := []*api.ServiceStatus{{Name: "s"}}
 		rates.Sweep(nowUs)
-		rates.Describe(services)
+		rates.Describe(services, 0)
 		return services[0].SlowedTo
 	}
 	for range 2 { // gateways, of which the second had sent its requests before the first one's word

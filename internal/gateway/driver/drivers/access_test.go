@@ -22,7 +22,6 @@ import (
 	"sluice/client"
 	"sluice/client/clienttest"
 	"sluice/internal/gateway/driver"
-	"sluice/internal/lab/knownbug"
 )
 
 // carrier grants tokens, and takes only the latest.
@@ -254,12 +253,4 @@ func TestA429HadNoEffectUnlessItsServiceDeclaresOtherwise(t *testing.T) {
 	sender(t, serviceAt(url, ""))("a", driver.Retry, "429")
 	sender(t, serviceAt(url, "retry_statuses = []"))("a", driver.NoAnswer, "429")
 	sender(t, serviceAt(url, "in_doubt.status = [429]"))("a", driver.NoAnswer, "429")
-}
-
-func TestA429HadNoEffectIfItsServiceOnlyAddsARetryStatus(t *testing.T) {
-	if knownbug.Open(t, "429-parks-a-keyless-effect", "answered 429") {
-		return
-	}
-	url := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusTooManyRequests) }))
-	sender(t, serviceAt(url, "retry_statuses = [503]"))("a", driver.Retry, "429")
 }

@@ -1,9 +1,12 @@
 package httpdriver
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -11,7 +14,6 @@ import (
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
-	"sluice/internal/lab/knownbug"
 )
 
 // read returns a call of a read tool, whose request has these further keys.
@@ -80,10 +82,90 @@ func TestARetryAfterMayHaveAFraction(t *testing.T) {
 }
 
 func TestALoadIsNotAnsweredByACacheThatHidesItself(t *testing.T) {
-	if knownbug.Open(t, "cache-loses-updates", "the cache has answered") {
-		return
-	}
-	overEachProtocol(t, loadThroughAHiddenCache)
+	overEachProtocol(t, func(r *rig) {
+		r.service.HTTP.MayBeCached = true
+		loadThroughAHiddenCache(r)
+	})
+}
+
+// asksBothWays has a service that says one thing to a request with the tried parameter, and another to one without.
+// It returns the count of requests.
+func (r *rig) asksBothWays(busted, plain string) *atomic.Int32 {
+	var requests atomic.Int32
+	r.service.HTTP.MayBeCached = true
+	r.handle(func(w http.ResponseWriter, request *http.Request) {
+		requests.Add(1)
+		said := plain
+		if request.URL.Query().Has(triedBuster) {
+			said = busted
+		}
+		status, _ := strconv.Atoi(said[:3])
+		w.WriteHeader(status)
+		_, _ = io.WriteString(w, said[4:])
+	})
+	return &requests
+}
+
+func TestWithNoCacheBusterOnlyWhatIsFoundOrSaidBothWaysIsBelieved(t *testing.T) {
+	const one, two, absent = `200 {"value":"made","version":1}`, `200 {"value":"made","version":2}`, "404 never"
+	overEachProtocol(t, func(r *rig) {
+		for _, c := range []struct {
+			name, busted, plain string
+			read, load, lookup  driver.Kind
+		}{
+			{"no cache", one, one, driver.Done, driver.Done, driver.Done},
+			{"no cache, and nothing there", absent, absent, driver.NoAnswer, driver.Done, driver.NotSeen},
+			{"an old copy, or a filter", two, one, driver.NoAnswer, driver.Done, driver.Done},
+			{"an old absence", one, absent, driver.NoAnswer, driver.Done, driver.Done},
+			{"it routes on its whole target", absent, one, driver.NoAnswer, driver.NoAnswer, driver.Done},
+			{"it takes the query for a part of the key", `200 {"value":0,"version":0}`, one, driver.NoAnswer, driver.NoAnswer, driver.NoAnswer},
+			{"it rejects the parameter", "400 {}", absent, driver.NoAnswer, driver.NoAnswer, driver.NoAnswer},
+			{"the second request fails", absent, "503 {}", driver.Retry, driver.Retry, driver.Retry},
+		} {
+			r.asksBothWays(c.busted, c.plain)
+			read, load := r.Send(r.Context(), never, r.read("")), r.Load(r.Context(), never, r.catalog.Records["rows"], "a")
+			if lookup := r.Lookup(r.Context(), never, r.entry()); read.Kind != c.read || load.Kind != c.load || lookup.Kind != c.lookup {
+				r.Errorf("%s: the read got %+v, the load %+v, and the lookup %+v", c.name, read, load, lookup)
+			}
+			if c.busted == two && (load.Version != 2 || !strings.Contains(read.Reason, "cache_buster")) {
+				r.Errorf("%s: the read got %+v, and the load %+v", c.name, read, load)
+			}
+		}
+	})
+}
+
+func TestAnEffectThatIsAGETIsSentOnce(t *testing.T) {
+	overEachProtocol(t, func(r *rig) {
+		requests, call := r.asksBothWays("200 1", "200 1"), r.read("")
+		call.Tool.Tier = catalog.Irreversible
+		if answer := r.Send(r.Context(), never, call); answer.Kind != driver.Done || requests.Load() != 1 {
+			r.Errorf("got %+v after %d requests", answer, requests.Load())
+		}
+	})
+}
+
+func TestASecondGETWaitsForItsPermit(t *testing.T) {
+	overEachProtocol(t, func(r *rig) {
+		requests := r.asksBothWays("200 1", "200 1")
+		ctx := driver.WithPacer(r.Context(), func(driver.Answer) (time.Time, error) { return never, errors.New("no permit") })
+		if answer := r.Send(ctx, never, r.read("")); answer.Kind != driver.Retry || requests.Load() != 1 {
+			r.Errorf("got %+v after %d requests", answer, requests.Load())
+		}
+	})
+}
+
+func TestNotSeenNeedsADateOrAStatedClockError(t *testing.T) {
+	overEachProtocol(t, func(r *rig) {
+		r.handle(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header()["Date"] = nil
+			http.Error(w, "never", http.StatusNotFound)
+		})
+		if answer := r.Lookup(r.Context(), never, r.entry()); answer.Kind != driver.NoAnswer || !strings.Contains(answer.Reason, "clock_error") {
+			r.Errorf("got %+v", answer)
+		}
+		r.service.StatesClockError = true
+		r.expect(r.Lookup(r.Context(), never, r.entry()), driver.NotSeen, ``, 0)
+	})
 }
 
 func TestACacheBusterPassesACacheThatHidesItself(t *testing.T) {

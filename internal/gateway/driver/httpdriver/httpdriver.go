@@ -87,7 +87,9 @@ func (d *Driver) Check(ctx context.Context, _ *catalog.Catalog) []string {
 
 // Load implements driver.Driver.
 func (d *Driver) Load(ctx context.Context, deadline time.Time, records *catalog.Records, key string) driver.Answer {
-	answer, response := d.exchange(ctx, deadline, records.Load, &template.Values{Record: key})
+	answer, response := d.read(ctx, deadline, records.Load, &template.Values{Record: key}, handling{finds: func(body []byte) bool {
+		return showsRecord(records, body, key)
+	}})
 	switch {
 	case answer.Kind == driver.NotSeen && records.Account:
 		answer.Kind = driver.Refused
@@ -111,6 +113,12 @@ func (d *Driver) Load(ctx context.Context, deadline time.Time, records *catalog.
 		answer.Kind, answer.Reason = driver.Refused, fmt.Sprintf("the answer lacks %q or an integer %q", records.ValuePath, records.VersionPath)
 	}
 	return answer
+}
+
+// showsRecord is false for the empty record that a store may give for any key, such as one that ends in a query.
+func showsRecord(records *catalog.Records, body []byte, key string) bool {
+	isNamed := records.KeyPath != "" && gjson.GetBytes(body, records.KeyPath).String() == key
+	return isNamed || !namesAnother(records, body, key) && gjson.GetBytes(body, records.VersionPath).Uint() > 0
 }
 
 // namesAnother reports whether the answer to a load has a key, and not the one that was asked for.
@@ -147,10 +155,11 @@ func (d *Driver) Store(ctx context.Context, deadline time.Time, records *catalog
 // Send implements driver.Driver.
 func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
 	how := handling{headers: d.dedupeHeaders(call, deadline), unrepeatable: call.Unrepeatable()}
+	exchange := d.read
 	if call.Tool.Tier != catalog.Read {
-		how.maxBody = maxEffectAnswer
+		exchange, how.maxBody = d.exchangeAs, maxEffectAnswer
 	}
-	answer, response := d.exchangeAs(ctx, deadline, call.Request(), call.Values(), how)
+	answer, response := exchange(ctx, deadline, call.Request(), call.Values(), how)
 	switch answer.Kind {
 	case driver.Done:
 		answer.SetResult(d.result(response), d.service)
@@ -199,10 +208,16 @@ func (d *Driver) keyHeader(key string) header {
 
 // Lookup implements driver.Driver.
 func (d *Driver) Lookup(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
-	answer, response := d.exchangeAs(ctx, deadline, d.service.HTTP.Lookup, &template.Values{Key: call.Key}, handling{maxBody: maxEffectAnswer})
+	answer, response := d.read(ctx, deadline, d.service.HTTP.Lookup, &template.Values{Key: call.Key}, handling{maxBody: maxEffectAnswer, finds: func([]byte) bool { return true }})
 	switch path := d.service.HTTP.Lookup.ResultPath; answer.Kind {
 	case driver.NotSeen:
 		answer.ServiceClock, _ = http.ParseTime(response.date) // zero if there is none
+		// A service whose clock is behind may still take the send that it has not seen, after the relay has made another.
+		if answer.ServiceClock.IsZero() && !d.service.StatesClockError {
+			answer.Kind, answer.Particular = driver.NoAnswer, true
+			answer.Reason = fmt.Sprintf(`service %s says "not seen" with no Date header, so the last send may yet take effect. `+
+				"Have it send a Date, or state its clock_error", d.service.Name)
+		}
 	case driver.Done:
 		if path != "" {
 			response.body = []byte(gjson.GetBytes(driver.Mend(response.body), path).Raw)
@@ -228,11 +243,13 @@ const maxEffectAnswer = 16 << 20
 type handling struct {
 	headers      []header
 	unrepeatable bool
-	maxBody      int // if more than max_answer
+	maxBody      int                    // if more than max_answer
+	finds        func(body []byte) bool // of a load or a lookup: whether a success shows what was asked for
+	triesBuster  bool                   // it gets a cache buster that the file does not have
 }
 
 func (d *Driver) exchangeAs(ctx context.Context, deadline time.Time, pattern *catalog.Request, values *template.Values, how handling) (driver.Answer, response) {
-	request, err := d.render(pattern, values)
+	request, err := d.render(pattern, values, d.cacheBuster(pattern, how))
 	if err != nil {
 		return driver.Answer{Kind: driver.Refused, NotSent: true, Reason: "the request cannot be made: " + err.Error()}, response{}
 	}
@@ -258,7 +275,7 @@ func (d *Driver) exchangeAs(ctx context.Context, deadline time.Time, pattern *ca
 		return driver.Answer{Kind: driver.NoAnswer, Reason: "no answer: " + driver.Describe(err)}, response{}
 	case token != nil && d.bearer.Answered(access.Request{Endpoint: pattern, Key: values.Key}, token, got.status): // whatever signs it shows
 		reason := fmt.Sprintf("service %s answered 401: %.200s", d.service.Name, d.shown(got))
-		return driver.Answer{Kind: driver.Retry, Unauthorized: true, Reason: reason}, response{}
+		return driver.Answer{Kind: driver.Retry, Status: got.status, Reason: reason}, response{}
 	case isCached(got) && needsFreshAnswer(pattern):
 		reason := fmt.Sprintf("a cache answered for service %s, in spite of Cache-Control: no-cache", d.service.Name)
 		return driver.Answer{Reason: reason}, response{}
@@ -267,13 +284,13 @@ func (d *Driver) exchangeAs(ctx context.Context, deadline time.Time, pattern *ca
 	return d.classify(&pattern.Evidence, got), got
 }
 
-func (d *Driver) render(pattern *catalog.Request, values *template.Values) (*request, error) {
+func (d *Driver) render(pattern *catalog.Request, values *template.Values, cacheBuster string) (*request, error) {
 	path, err := pattern.Path.Path(values, url.PathEscape)
 	if err != nil {
 		return nil, err
 	}
 	r := requests.Get().(*request)
-	r.method, r.target = pattern.Method, d.prefix+path+d.query(pattern, values)
+	r.method, r.target = pattern.Method, d.prefix+path+d.query(pattern, values, cacheBuster)
 	r.headers = slices.Grow(r.headers, len(d.headers)+len(pattern.Headers)+3)
 	if pattern.Body != nil {
 		r.rendered = pattern.Body.Append(slices.Grow(r.rendered, len(values.Arguments)+len(values.Writes)+64), values)
@@ -302,9 +319,8 @@ func (d *Driver) render(pattern *catalog.Request, values *template.Values) (*req
 	return r, nil
 }
 
-func (d *Driver) query(pattern *catalog.Request, values *template.Values) string {
-	bustsCache := d.service.HTTP.CacheBuster != "" && needsFreshAnswer(pattern)
-	if len(pattern.Query) == 0 && d.service.HTTP.URL.RawQuery == "" && !bustsCache {
+func (d *Driver) query(pattern *catalog.Request, values *template.Values, cacheBuster string) string {
+	if len(pattern.Query) == 0 && d.service.HTTP.URL.RawQuery == "" && cacheBuster == "" {
 		return ""
 	}
 	query, _ := url.ParseQuery(strings.ReplaceAll(d.service.HTTP.URL.RawQuery, ";", "%3B")) // which would drop a parameter with a semicolon
@@ -313,8 +329,8 @@ func (d *Driver) query(pattern *catalog.Request, values *template.Values) string
 			query.Add(parameter.Name, value)
 		}
 	}
-	if bustsCache {
-		query.Add(d.service.HTTP.CacheBuster, rand.Text())
+	if cacheBuster != "" {
+		query.Add(cacheBuster, rand.Text())
 	}
 	return strings.TrimSuffix("?"+query.Encode(), "?")
 }

@@ -23,6 +23,7 @@ const (
 	configuration = `
 [services.s]
 url = "%s/base?v=2"
+cache_buster = ""
 done = "2xx"
 http2 = %t
 max_answer = 2000

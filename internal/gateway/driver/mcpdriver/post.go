@@ -141,9 +141,9 @@ func (p *poster) send(request *http.Request, sendBy time.Time) (*http.Response, 
 	case err == nil && isTurnedAway(request, response.StatusCode):
 		turnedAway = &driver.Answer{
 			Kind: driver.Retry, Reason: fmt.Sprintf("the server answered %d", response.StatusCode),
-			Unauthorized: response.StatusCode == http.StatusUnauthorized,
-			Throttled:    response.StatusCode == http.StatusTooManyRequests,
-			RetryAfter:   driver.RetryAfter(response.Header.Get("Retry-After"), response.Header.Get("Date")),
+			Status:     response.StatusCode,
+			Throttled:  response.StatusCode == http.StatusTooManyRequests,
+			RetryAfter: driver.RetryAfter(response.Header.Get("Retry-After"), response.Header.Get("Date")),
 		}
 	}
 	return response, turnedAway, err

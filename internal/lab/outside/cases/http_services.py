@@ -22,7 +22,7 @@ guarded = { url = "MOCK/guarded", done = "2xx", dedupe = "none", \
 oauth = { url = "MOCK/token", client_id = "check", client_secret = "${LAB_URL}" } }
 locking = { url = "MOCK/locking", done = "2xx", dedupe = "key", key_lifetime = "24h" }
 limited = { url = "MOCK/limited", done = "2xx", dedupe = "key", key_lifetime = "24h" }
-bank = { url = "${LAB_URL}/bank", done = { has = ["id"] }, dedupe = "key", key_lifetime = "24h", \
+bank = { url = "${LAB_URL}/bank", cache_buster = "", done = { has = ["id"] }, dedupe = "key", key_lifetime = "24h", \
 remembers_refusals = true }
 """,
     "[records]\n": '[records]\naccount = { service = "bank", account = true, load = { path = "/load/{@record}" } }\n',

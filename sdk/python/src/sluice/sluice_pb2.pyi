@@ -1339,7 +1339,7 @@ class Gateway(_message.Message):
     def __init__(self, name: _Optional[str] = ..., connected_ms: _Optional[int] = ..., level: _Optional[int] = ..., ping_us: _Optional[int] = ..., sick: bool = ...) -> None: ...
 
 class ServiceStatus(_message.Message):
-    __slots__ = ("name", "owed", "in_flight", "postponed", "may_be_owed", "slowed_to", "paused", "last_error", "last_error_ago_ms")
+    __slots__ = ("name", "owed", "in_flight", "postponed", "may_be_owed", "slowed_to", "paused", "last_error", "last_error_ago_ms", "shutouts", "refuses_commits")
     NAME_FIELD_NUMBER: _ClassVar[int]
     OWED_FIELD_NUMBER: _ClassVar[int]
     IN_FLIGHT_FIELD_NUMBER: _ClassVar[int]
@@ -1349,6 +1349,8 @@ class ServiceStatus(_message.Message):
     PAUSED_FIELD_NUMBER: _ClassVar[int]
     LAST_ERROR_FIELD_NUMBER: _ClassVar[int]
     LAST_ERROR_AGO_MS_FIELD_NUMBER: _ClassVar[int]
+    SHUTOUTS_FIELD_NUMBER: _ClassVar[int]
+    REFUSES_COMMITS_FIELD_NUMBER: _ClassVar[int]
     name: str
     owed: int
     in_flight: int
@@ -1358,7 +1360,9 @@ class ServiceStatus(_message.Message):
     paused: bool
     last_error: str
     last_error_ago_ms: int
-    def __init__(self, name: _Optional[str] = ..., owed: _Optional[int] = ..., in_flight: _Optional[int] = ..., postponed: _Optional[int] = ..., may_be_owed: _Optional[int] = ..., slowed_to: _Optional[float] = ..., paused: bool = ..., last_error: _Optional[str] = ..., last_error_ago_ms: _Optional[int] = ...) -> None: ...
+    shutouts: _containers.RepeatedScalarFieldContainer[int]
+    refuses_commits: bool
+    def __init__(self, name: _Optional[str] = ..., owed: _Optional[int] = ..., in_flight: _Optional[int] = ..., postponed: _Optional[int] = ..., may_be_owed: _Optional[int] = ..., slowed_to: _Optional[float] = ..., paused: bool = ..., last_error: _Optional[str] = ..., last_error_ago_ms: _Optional[int] = ..., shutouts: _Optional[_Iterable[int]] = ..., refuses_commits: bool = ...) -> None: ...
 
 class GetActivityRequest(_message.Message):
     __slots__ = ("window_ms", "limit")

@@ -1,6 +1,6 @@
 """D11d. A bank has ended a token early, and answers a payment with 401. Sluice gets another token, and the bank refuses
-the resend with its own 400. There is no proxy. One payment decides, and one is reversible.
-In the control the token stays valid."""
+the resend with its own 400, whose body the file describes.
+There is no proxy. One payment decides, and one is reversible. In the control the token stays valid."""
 
 import os
 
@@ -29,6 +29,7 @@ dedupe = "key"
 key_lifetime = "24h"
 remembers_refusals = true
 done.has = ["id"]
+refused = {{ status = [400], has = ["error"] }}
 oauth = {{ url = "{url}/token", client_id = "shop", client_secret = "${{BANK_SECRET}}" }}
 [tools]
 pay = {{ service = "bank", resources = [], decides = true, request.path = "/payments" }}

@@ -39,6 +39,7 @@ def test(rig):
 [services.inventory]
 url = "{rig.serve(store)}"
 timeout = "2s"
+cache_buster = ""
 never_refuses = true
 [records.stock]
 service = "inventory"

@@ -1,5 +1,5 @@
-"""D6. A broker with no keys makes a booking, is throttled on its next step, and passes that 429 on. So its file, written
-for 0.3.0, has no retry status, and names the one 429 that is harmless. In the control the broker passes on a 502."""
+"""D6. A broker with no keys makes a booking, is throttled on its next step, and passes that 429 on. So its file says that
+a 429 leaves doubt, and names the one that is harmless. In the control the broker passes on a 502."""
 
 from _rig import main, until
 
@@ -19,6 +19,7 @@ url = "{rig.serve(broker)}"
 dedupe = "none"
 done.has = ["id"]
 retry_statuses = []
+in_doubt.status = [429]
 throttled = {{ status = [429], body.error = "rate_limited" }}
 [tools]
 book = {{ service = "broker", resources = [], never_refuses = true, schema.additionalProperties = true, request.path = "/bookings" }}

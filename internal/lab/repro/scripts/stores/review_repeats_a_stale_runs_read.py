@@ -11,7 +11,7 @@ import database_lab
 
 CONFIG = """
 [services]
-carrier = { url = "http://@CARRIER@", dedupe = "key", key_lifetime = "24h", done = { has = ["id"] } }
+carrier = { url = "http://@CARRIER@", cache_buster = "", dedupe = "key", key_lifetime = "24h", done = { has = ["id"] } }
 [records]
 customers = {}
 [tools]
