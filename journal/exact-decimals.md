@@ -33,6 +33,7 @@ Go needs no mark. An `any` never kept an `int` either, and `UseNumber` is what G
 ## What went wrong on the way
 
 - The first plan gave Pydantic a `Decimal` for every fraction, since it converts one for a `float` field. A strict field and `JsonValue` refuse it. So the type's JSON Schema says where to convert, as it does for bytes.
+- A model's arguments were first left as its framework parses them. A function then got a `Decimal` over MCP and a float through an adapter, for the price that the model had just read. They are now converted after validation, and after the check for [rounded amounts](bugs/providers-client-drops-a-far-digit.md), whose advice would put a string where no type converts it.
 - `structuredClone` made a plain `{ text }` of an `ExactNumber`, which a record would then have stored. That was rare, and would have become common. It now throws.
 - A Go field of the type `json.Number` could not be read beside any number of 16 digits, although the error for a float advised that very type. The new test found it.
 

@@ -17,11 +17,11 @@ A tool that the cluster lists keeps the digits of a value with no type too, sinc
 
 ## Cost
 
-A local tool's `Any` is rounded to a float, as in 0.3.0, and so is a `Decimal` whose schema is overridden as a plain number. A strict model that has both a date and a long `Decimal` is still refused, and the model is told.
+A `Decimal` whose schema is overridden as a plain number is rounded. So was a local tool's `Any`, until [every fraction with no type became exact](../exact-decimals.md). A strict model that has both a date and a long `Decimal` is still refused, and the model is told.
 
 ## Tests
 
-`test_a_long_number_is_a_float_where_no_type_wants_its_digits` in sdk/python/tests/test_agent_values.py.
+`test_a_models_fraction_is_a_float_only_where_a_type_says_so` in sdk/python/tests/test_agent_values.py.
 The script is internal/lab/repro/scripts/clients/long_number_breaks_a_sound_tool.py.
 
 **The attempt to break it,** by a model that had not written it. A fraction of 21 digits for a union of float and str, alone and in a list, and an int of 23 digits, arrived as floats and the exact int in three Python adapters.

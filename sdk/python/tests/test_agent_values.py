@@ -72,6 +72,19 @@ def test_a_model_whose_client_keeps_no_text_is_asked_for_an_amount_as_a_string(a
     assert "write it as a string" in told
 
 
+def test_such_a_models_fraction_with_no_type_is_a_decimal(app):
+    paid = []
+
+    def pay(tx, invoice: dict) -> None:
+        paid.append(invoice["amount"])
+
+    middleware = SluiceMiddleware()
+    model = chat_model([[("pay", {"invoice": {"amount": 11.06}})], "Done."])
+    agent = create_agent(model, tools(pay), middleware=[middleware])
+    app.run(lambda tx: bool(middleware.invoke(tx, agent, {"messages": "Pay."})))
+    assert paid == [Decimal("11.06")]
+
+
 def test_nor_for_a_tool_of_the_catalog_in_a_repair(adapter, play, order, sent):
     charges = [("charge", f'{{"order": "{order.id}", "cents": {amount}}}') for amount in AMOUNTS]
     script = [*charges, ("get", order.key())], lambda: order.overwrite(11) or "Done.", "Done."
@@ -111,20 +124,20 @@ def test_a_record_can_keep_a_conversation_with_a_held_call(adapter, provider, pl
             play(*script)
 
 
-def test_a_long_number_is_a_float_where_no_type_wants_its_digits(adapter, play):
+def test_a_models_fraction_is_a_float_only_where_a_type_says_so(adapter, play):
     got = []
 
     class Split(pydantic.BaseModel, strict=type(adapter).__name__.startswith(("Pydantic", "OpenAI"))):
         day: datetime.date  # which LangChain never takes in a strict model
         share: float
 
-    def divide(tx, split: Split, loose: Any) -> None:
-        got.extend([split.share, loose])
+    def divide(tx, split: Split, loose: Any, price) -> None:
+        got.extend([split.share, loose, str(price)])
 
     third = "0.33333333333333333333"
-    text = f'{{"split": {{"day": "2027-01-01", "share": {third}}}, "loose": {third}}}'
+    text = f'{{"split": {{"day": "2027-01-01", "share": {third}}}, "loose": {third}, "price": 100.10}}'
     play(adapter.workflow(divide), [("divide", text)], "Done.")
-    assert got == [1 / 3, 1 / 3]
+    assert got == [1 / 3, Decimal(third), "100.10"]
 
 
 def test_an_amount_keeps_its_scale(adapter, play):

@@ -66,13 +66,14 @@ def tools(*functions: Callable[..., Any], **settings: Any) -> list[agents.Tool]:
             raise error
         return tell(context, error)
 
-    def mend(name: str, bound: inspect.BoundArguments) -> None:
+    def mend(name: str, bound: inspect.BoundArguments) -> Any:
         validate_unrounded(bound, written_arguments(), is_listed(name))
         restore_scales(bound, written_text())
         if settings.get("strict_mode", True):
             leave_out_all_nones(bound)
         else:
             leave_out_nones(bound, written_arguments())
+        return written_text()
 
     made = [
         f.with_context(agents.RunContextWrapper, "context", _make, functools.partial(mend, f.name), ToolContext)

@@ -129,12 +129,13 @@ def _recording(tx: BaseTx, style: Style, require: Iterable[Any]) -> AbstractAsyn
     return recording()
 
 
-def _mend(bound: inspect.BoundArguments) -> None:
+def _mend(bound: inspect.BoundArguments) -> Any:
     names = [name for name, value in bound.arguments.items() if not isinstance(value, RunContext)]
     if len(names) == 1:  # Pydantic AI unwraps a sole model, dataclass or TypedDict
         restore_scales_of_fields(bound, names[0], written_text())
     restore_scales(bound, written_text())
     leave_out_nones(bound, written_arguments())
+    return written_text()
 
 
 async def _make(context: RunContext[Any], work: Work) -> Any:

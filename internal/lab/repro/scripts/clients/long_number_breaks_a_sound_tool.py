@@ -1,11 +1,10 @@
 """A model writes a third as twenty digits. Tools that have no Decimal in their hints worked at ae0300e5, and now fail.
 
-One with `Any` is given a Decimal. One with a strict model is validated as Python, and not as JSON, so its date is refused.
+One with a float must not be given a Decimal. One with a strict model is validated as Python, and not as JSON, so its date is refused.
 --control writes 0.3333.
 """
 
 import datetime
-from typing import Any
 
 import _models
 import _rig
@@ -26,7 +25,7 @@ def trial():
     app = sluice.App(_rig.dev())
     shares = app.records("shares", float)
 
-    def loose(tx, key: str, share: Any) -> None:
+    def loose(tx, key: str, share: float) -> None:
         shares.set(tx, key, share * 1.5)
 
     def strict(tx, key: str, share: Split) -> None:

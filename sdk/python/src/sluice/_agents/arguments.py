@@ -4,6 +4,7 @@ import inspect
 import json
 import math
 from collections import Counter
+from collections.abc import Sequence
 from contextlib import suppress
 from decimal import Decimal
 from typing import Any
@@ -12,7 +13,8 @@ import pydantic
 
 from .._errors import Refused
 from .._values.binary import Places, Schemas, with_parts
-from .._values.json import decode_floats
+from .._values.decimals import Fractions
+from .._values.json import decode, decode_floats
 from .._values.parts import members, parts
 from .._values.signature import kind_of
 
@@ -76,6 +78,17 @@ def restore_scales_of_fields(bound: inspect.BoundArguments, name: str, text: Any
     """Is `restore_scales` for a parameter whose fields a model is shown as the tool's own arguments."""
     if isinstance(text, str) and as_written(text):
         bound.arguments[name] = _scaled(bound.arguments[name], _with_decimals(text))
+
+
+def exact_where_untyped(bound: inspect.BoundArguments, names: Sequence[str], asked: Any) -> None:
+    """Gives the named arguments the fractions that they would have from any other caller. A model may quote a price."""
+    written = decode(asked) if isinstance(asked, str) and as_written(asked) else as_written(asked)
+    if len(names) == 1 and names[0] not in written:  # a model is shown the fields of a sole parameter
+        written = {names[0]: written}
+    for name in names:
+        if has_float(bound.arguments[name]):
+            schema = pydantic.TypeAdapter(kind_of(bound.signature.parameters[name].annotation)).core_schema
+            bound.arguments[name] = Fractions(schema, False).restored(bound.arguments[name], written.get(name))
 
 
 def has_float(value: Any) -> bool:

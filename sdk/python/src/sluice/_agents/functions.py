@@ -14,13 +14,14 @@ from .._types import Tool
 from .._values.parts import parts
 from .._values.signature import signature_of
 from .._worker.client import BaseClient
+from .arguments import exact_where_untyped
 from .changes import tasks_are_separate
 from .loan import as_transactional
 
 F = TypeVar("F", bound=Callable[..., Any])
 
-Mend = Callable[[inspect.BoundArguments], None]
-"""Undoes what a framework has done to a model's arguments."""
+Mend = Callable[[inspect.BoundArguments], Any]
+"""Undoes what a framework has done to a model's arguments, and returns those as it wrote them."""
 
 ABORT_TOOL = Tool(
     name="abort_workflow",
@@ -47,6 +48,7 @@ class Work:
     context: Any = None  # the user's own part of what the framework supplies
     spelled: frozenset[object] = frozenset()  # as in `Arguments`
     may_be_final: bool = False  # its result may be the agent's output
+    validated: Any = None  # what a model's arguments were before the floats with no type became `Decimal`
 
 
 class Function:
@@ -69,8 +71,11 @@ class Function:
     ) -> Work:
         """`supplied` names the parameters that the framework fills in, and that a model does not see."""
         bound = self.signature.bind(*args, **kwargs)
+        validated = None
         if mend:
-            mend(bound)
+            asked = mend(bound)
+            validated = {name: value for name, value in bound.arguments.items() if name not in set(supplied)}
+            exact_where_untyped(bound, list(validated), asked)
             args, kwargs = bound.args, bound.kwargs
         given = {name: value for name, value in bound.arguments.items() if name not in set(supplied)}
         bound.apply_defaults()
@@ -80,7 +85,7 @@ class Function:
             return self._function(tx, *args, **kwargs)
 
         known, code = self._declared, getattr(inspect.unwrap(self._function), "__code__", None)
-        work = Work(self.name, do, arguments, code=code, spelled=self._spelled(given))
+        work = Work(self.name, do, arguments, code=code, validated=validated, spelled=self._spelled(given))
         if known:
             configured, may_change = known.kind == "configured", known.kind not in ("read", "recorded")
             return dataclasses.replace(work, repeat=known.repeat, configured=configured, may_change=may_change)

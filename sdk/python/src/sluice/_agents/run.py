@@ -339,7 +339,7 @@ class AgentRun:
     async def make(self, style: Style, use: Use, work: Work) -> Any:
         """Does a tool's work with a `tx` of its own, unless that would make a change twice."""
         if use.call.id != BY_CODE:
-            require_exact_amounts(self.as_asked(use.call), work.arguments)
+            require_exact_amounts(self.as_asked(use.call), work.validated)
         given, validated = describe(use.given), _exact_json(work.arguments)
         arguments = Arguments(given, validated, work.code, _contents(work.context), work.spelled, _copy(work.arguments))
         listed = self.loan.frame.listed(work.name) if work.configured else None

@@ -4,8 +4,9 @@ from collections.abc import Callable, Mapping
 from decimal import Decimal
 from typing import Any
 
-from .binary import Places, Schemas, WithOwnSpellings
+from .binary import Places, Schemas, WithOwnSpellings, with_parts
 from .json import EXACT_SCALARS, Verbatim, encode, float_if_exact
+from .parts import members
 
 
 class _WithDecimals(WithOwnSpellings):
@@ -33,11 +34,20 @@ class Fractions(Places):
         """Takes what is about to be encoded, and marks the floats in the exact places. The others need no mark."""
         return self._map(document, self._root, _marked)
 
+    def restored(self, value: Any, written: Any, schemas: Schemas | None = None) -> Any:
+        """Takes what a framework has loaded from `written`, and makes a `Decimal` of each float in an exact place."""
+        schemas = self._root if schemas is None else schemas
+        if type(value) is float and isinstance(written, float | Decimal) and value == float(written):
+            return Decimal(str(written)) if _is_exact(schemas) else value
+        if not isinstance(written, dict | list):
+            return value
+        given, old = dict(members(written)), list(members(value))
+        new = [self.restored(part, given.get(step), self._at(schemas, step)) for step, part in old]
+        return value if all(ours is part for ours, (_, part) in zip(new, old, strict=True)) else with_parts(value, new)
+
     def _map(self, document: Any, schemas: Schemas, convert: Callable[[Any, bool], Any]) -> Any:
         if isinstance(document, float | Decimal):
-            return convert(
-                document, not schemas or not all({"type", "enum", "const"} & each.keys() for each in schemas)
-            )
+            return convert(document, _is_exact(schemas))
 
         def at(step: str | int, part: Any) -> Any:
             return part if type(part) in EXACT_SCALARS else self._map(part, self._at(schemas, step), convert)
@@ -48,6 +58,10 @@ class Fractions(Places):
 
     def _at(self, schemas: Schemas, step: str | int) -> Schemas:
         return [schema for schema in schemas if "throughout" in schema] or super()._at(schemas, step)
+
+
+def _is_exact(schemas: Schemas) -> bool:
+    return not schemas or not all({"type", "enum", "const"} & schema.keys() for schema in schemas)
 
 
 def _as_typed(number: float | Decimal, is_exact: bool) -> Any:

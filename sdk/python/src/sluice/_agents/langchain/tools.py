@@ -104,10 +104,11 @@ def catalog_tool(tool: Tool) -> BaseTool:
 
 
 def function_tool(function: Function, settings: dict[str, Any]) -> BaseTool:
-    def mend(bound: inspect.BoundArguments) -> None:
+    def mend(bound: inspect.BoundArguments) -> Any:
         id, given = _asked.get()
-        restore_scales(bound, tool._text_of(id, given))
+        restore_scales(bound, text := tool._text_of(id, given))
         leave_out_nones(bound, as_written(given))
+        return text or given
 
     def work(args: Any, kwargs: dict[str, Any]) -> Work:
         supplied = kwargs.keys() - tool._filter_injected_args(kwargs).keys()
