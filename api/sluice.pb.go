@@ -2628,8 +2628,11 @@ type ToolDeclaration struct {
 	// It is no part of the contract, so a worker may add or change it. Where no worker has stated it, it is true.
 	UndoLeavesTrace *bool  `protobuf:"varint,1000,opt,name=undo_leaves_trace,json=undoLeavesTrace,proto3,oneof" json:"undo_leaves_trace,omitempty"`
 	Isolation       string `protobuf:"bytes,1300,opt,name=isolation,proto3" json:"isolation,omitempty"` // of a read: "snapshot", which is a part of the contract, or "claim", which is the same as none
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The JSON Schema of an irreversible function's result. A placeholder may quote only what this requires, and does not let be null.
+	// It is no part of the contract.
+	ResultSchemaJson string `protobuf:"bytes,10100,opt,name=result_schema_json,json=resultSchemaJson,proto3" json:"result_schema_json,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ToolDeclaration) Reset() {
@@ -2784,6 +2787,13 @@ func (x *ToolDeclaration) GetUndoLeavesTrace() bool {
 func (x *ToolDeclaration) GetIsolation() string {
 	if x != nil {
 		return x.Isolation
+	}
+	return ""
+}
+
+func (x *ToolDeclaration) GetResultSchemaJson() string {
+	if x != nil {
+		return x.ResultSchemaJson
 	}
 	return ""
 }
@@ -11098,7 +11108,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"approvalMs\x12$\n" +
 	"\vqueue_reads\x18\x04 \x01(\bH\x00R\n" +
 	"queueReads\x88\x01\x01B\x0e\n" +
-	"\f_queue_reads\"\xe2\x04\n" +
+	"\f_queue_reads\"\x91\x05\n" +
 	"\x0fToolDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12 \n" +
@@ -11123,7 +11133,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"may_refuse\x18\x0f \x01(\bR\tmayRefuse\x120\n" +
 	"\x11undo_leaves_trace\x18\xe8\a \x01(\bH\x00R\x0fundoLeavesTrace\x88\x01\x01\x12\x1d\n" +
 	"\tisolation\x18\x94\n" +
-	" \x01(\tR\tisolationB\x14\n" +
+	" \x01(\tR\tisolation\x12-\n" +
+	"\x12result_schema_json\x18\xf4N \x01(\tR\x10resultSchemaJsonB\x14\n" +
 	"\x12_undo_leaves_trace\"\x8e\x02\n" +
 	"\n" +
 	"Invocation\x12\x0e\n" +

@@ -1548,6 +1548,17 @@ func (m *ToolDeclaration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ResultSchemaJson) > 0 {
+		i -= len(m.ResultSchemaJson)
+		copy(dAtA[i:], m.ResultSchemaJson)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ResultSchemaJson)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xf7
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.Isolation) > 0 {
 		i -= len(m.Isolation)
 		copy(dAtA[i:], m.Isolation)
@@ -10119,6 +10130,10 @@ func (m *ToolDeclaration) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.ResultSchemaJson)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -16905,6 +16920,38 @@ func (m *ToolDeclaration) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Isolation = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 10100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultSchemaJson", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ResultSchemaJson = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -113,6 +113,7 @@ func Reversible[In, Out any](app *App, tool Tool, fn func(context.Context, In) (
 }
 
 // Irreversible makes a tool of a function that runs only after its workflow has committed, in any worker.
+// A [Placeholder] may quote only what Out always has: no pointer, and no field with omitempty.
 func Irreversible[In, Out any](app *App, tool Tool, fn func(context.Context, In) (Out, error)) Function[In, Placeholder] {
 	return Function[In, Placeholder](declare(app, tool, "irreversible", fn, nil))
 }
@@ -154,11 +155,15 @@ func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context
 	} else if t.Decides {
 		tier = "deciding"
 	}
+	var resultSchema string
+	if tier == "irreversible" || tier == "deciding" {
+		resultSchema = resultSchemaOf[Out]()
+	}
 	app.declarations = append(app.declarations, &api.Declaration{Kind: &api.Declaration_Tool{Tool: &api.ToolDeclaration{
 		Name: t.Name, Version: uint32(t.Version), Description: t.Description, Tier: tier, SchemaJson: schemaJSON, Resources: t.Resources,
 		Keyed: t.Keyed, Unkeyed: t.Unkeyed, RemembersRefusals: t.RemembersRefusals,
 		NoResources: t.Resources != nil && len(t.Resources) == 0, NeverRefuses: t.NeverRefuses, MayRefuse: t.MayRefuse,
-		UndoLeavesTrace: t.UndoLeavesTrace, Repeat: t.Repeat, Isolation: t.Isolation,
+		UndoLeavesTrace: t.UndoLeavesTrace, Repeat: t.Repeat, Isolation: t.Isolation, ResultSchemaJson: resultSchema,
 		ApprovalMs: t.Approval.Milliseconds(), TimeoutMs: t.Timeout.Milliseconds(), KeyLifetimeMs: t.KeyLifetime.Milliseconds(),
 	}}})
 	if (t.UndoLeavesTrace != nil) != (tier == "reversible") {

@@ -35,6 +35,16 @@ func schemaOf[In any](tool Tool) (text string, derived *jsonschema.Schema, err e
 	return string(data), derived, err
 }
 
+// resultSchemaOf is empty for a type that cannot be described, of which nothing can then be quoted.
+func resultSchemaOf[Out any]() string {
+	schema, err := describeType(reflect.TypeFor[Out](), nil)
+	if err != nil {
+		return ""
+	}
+	data, _ := json.Marshal(schema)
+	return string(data)
+}
+
 // describeType is also given the types that hold t.
 func describeType(t reflect.Type, outer []reflect.Type) (*jsonschema.Schema, error) {
 	switch {

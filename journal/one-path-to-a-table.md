@@ -17,7 +17,8 @@ With no fault, `statement_on_a_collections_table.py` showed three wrong results 
 | refuse a statement that writes the table | built first. A statement that reads the table still missed its own run's put, and could name no resource for that |
 | **refuse the call of a statement that may read or write the table** | chosen. A record tool or a bufferable statement does the same job, and a refusal there comes before the commit |
 
-`gateway/run/onepath.go` has the rule. It covers a hold's statement, an undo, a deciding statement, triggers, cascades and partitions. Code whose tables are not known may use any.
+`gateway/run/onepath.go` has the rule. It covers a hold's statement, an undo, a deciding statement, triggers, cascades and partitions. An irreversible statement whose code does not show its tables may use any.
+A reversible one comes before the commit, so it runs, and is rolled back if `pg_locks` shows such a table.
 
 ## Cost
 

@@ -126,7 +126,8 @@ type Service struct {
 	trustsNetwork     bool // the user's word that its credentials may travel without verified TLS
 	keepsDocuments    bool // runtime.records names it
 
-	optional optionalArguments // of a hosted function
+	optional optionalArguments // of a hosted function, as is
+	result   resultSchema
 }
 
 // The kinds of service.

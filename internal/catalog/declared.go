@@ -34,6 +34,7 @@ type Declared struct {
 	values   map[string]any // of its table
 	service  map[string]any // of its hosted service, if workers run it
 	contract map[string]any // all that two workers must agree on, whatever their language
+	result   resultSchema
 }
 
 // Describe returns what a declaration adds. Its Table is empty if the declaration is of no known kind.
@@ -74,6 +75,7 @@ func (d Declared) Unversioned() string { return versionSuffix.ReplaceAllString(d
 
 func describeTool(t *api.ToolDeclaration) Declared {
 	d := identifyTool(t)
+	d.result = resultSchema(t.GetResultSchemaJson())
 	d.service = map[string]any{
 		"dedupe":             string(DedupeNone),
 		"remembers_refusals": t.GetRemembersRefusals(),
@@ -198,7 +200,7 @@ func parseHosted(d Declared, t *table) *Service {
 	contract := d.Contract()
 	service := &Service{
 		Name: d.Service(), Driver: DriverWorker, function: d.Function, optional: optionalArgumentsOf(d.contract["schema"]),
-		Contract: contract, Definition: contract, terms: contract,
+		result: d.result, Contract: contract, Definition: contract, terms: contract,
 		Concurrency: 1_000_000, MaxBacklog: 5_000_000, MaxAnswer: MaxHostedAnswer,
 		RetryTimeout: 30 * time.Second, RetryFor: 30 * time.Minute, ClockError: time.Second,
 
@@ -258,7 +260,7 @@ func MergeDeclarations(present, own []*api.Declaration, describe bool) Merge {
 }
 
 // reworded returns what takes the place of a stored function with the same contract as a worker's, or nil if that stays.
-// Any worker's word on traces replaces silence, and no worker's silence replaces a word.
+// Any worker's word on traces or on the result replaces silence, and no worker's silence replaces a word.
 func reworded(stored, own *api.ToolDeclaration, describe bool) *api.Declaration {
 	if !isStated(stored) && isStated(own) { // `upgrade finish` waits for this
 		return &api.Declaration{Kind: &api.Declaration_Tool{Tool: own}}
@@ -268,7 +270,9 @@ func reworded(stored, own *api.ToolDeclaration, describe bool) *api.Declaration 
 		next = wire.Copy(own)
 	}
 	next.UndoLeavesTrace = cmp.Or(next.UndoLeavesTrace, stored.UndoLeavesTrace, own.UndoLeavesTrace)
-	if next.Description == stored.Description && next.Repeat == stored.Repeat && reflect.DeepEqual(next.UndoLeavesTrace, stored.UndoLeavesTrace) {
+	next.ResultSchemaJson = cmp.Or(next.ResultSchemaJson, stored.ResultSchemaJson, own.ResultSchemaJson)
+	if next.Description == stored.Description && next.Repeat == stored.Repeat && next.ResultSchemaJson == stored.ResultSchemaJson &&
+		reflect.DeepEqual(next.UndoLeavesTrace, stored.UndoLeavesTrace) {
 		return nil
 	}
 	return &api.Declaration{Kind: &api.Declaration_Tool{Tool: next}}

@@ -52,10 +52,8 @@ func (c *Catalog) digestTermsOf(file *table, withStatements bool) {
 		delete(terms, "never_refuses_undo") // and these whether an entry does
 		delete(terms, "may_refuse")
 		delete(terms, "exact_bounds")
-		if load, isTable := terms["load"].(map[string]any); isTable && !withStatements {
-			load = maps.Clone(load)
-			delete(load, "absent")
-			terms["load"] = load
+		if !withStatements {
+			dropSign(terms, "load", "absent")
 		}
 		records := c.Records[name]
 		if records.Documents {
@@ -80,6 +78,7 @@ func (c *Catalog) digestTermsOf(file *table, withStatements bool) {
 			delete(terms, "undo_leaves_trace")
 		}
 		if !withStatements {
+			dropSign(terms, "request", "done")                 // which may have to name what placeholders quote
 			delete(terms, "dedupe")                            // tool.Dedupe says the same
 			if len(tool.resources) == 0 && !mayInherit[tool] { // a hold that says nothing has its tool's
 				delete(terms, "resources")
@@ -94,6 +93,15 @@ func (c *Catalog) digestTermsOf(file *table, withStatements bool) {
 		if tool.Records != nil {
 			tool.Terms = digest(terms, tool.Records.Terms)
 		}
+	}
+}
+
+// dropSign leaves a sign out of a copy of a request. Like a service's own signs, it says how an answer is read, and not what is sent.
+func dropSign(terms map[string]any, request, sign string) {
+	if values, isTable := terms[request].(map[string]any); isTable {
+		values = maps.Clone(values)
+		delete(values, sign)
+		terms[request] = values
 	}
 }
 

@@ -23,18 +23,21 @@ func TestNoStatementOutsideTheLaneUsesACollectionsTable(t *testing.T) {
 		"decides":        irreversible + "decides = true, request.sql = " + take,
 		"its_hold_takes": irreversible + `hold = "updates", request.sql = ` + idle,
 	}
-	tools := `apart = { service = "db", resources = [], ` + reversible + `request.sql = "INSERT INTO notes VALUES (1)", undo.sql = "DELETE FROM notes" }` + "\n"
+	tools := `apart = { service = "db", resources = [], ` + reversible + `request.sql = "INSERT INTO notes VALUES ('bob')", undo.sql = "DELETE FROM notes" }` + "\n"
+	tools += `reads_unseen = { service = "db", resources = [], ` + reversible + `request.sql = "SELECT peek()", undo.sql = "SELECT 1" }` + "\n"
 	for name, tool := range refused {
 		tools += fmt.Sprintf("%s = { service = 'db', resources = [], %s }\n", name, tool)
 	}
 	db, c := startWithWallets(t, tools+"[records.part]\nservice = 'db'\ntable = 'part'\nkey_columns = ['id']\ncolumns = ['n']\n")
-	db.Run(t, `CREATE TABLE notes (n int); CREATE TABLE fees (n int);
+	db.Run(t, `CREATE TABLE notes (wallet text REFERENCES wallets); CREATE TABLE fees (n int);
+		CREATE FUNCTION peek() RETURNS int LANGUAGE plpgsql AS $$DECLARE n int; BEGIN EXECUTE 'SELECT count(*) FROM wal' || 'lets' INTO n; RETURN n; END$$;
 		CREATE TABLE parted (id text PRIMARY KEY, n int) PARTITION BY LIST (id); CREATE TABLE part PARTITION OF parted DEFAULT;
 		CREATE FUNCTION pay() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN UPDATE wallets SET cents = cents - 1; RETURN NULL; END';
 		CREATE TRIGGER pay AFTER INSERT ON fees FOR EACH ROW EXECUTE FUNCTION pay()`)
 	for name := range refused {
 		c.begin(name).call(name, "{}").fails(400, "INVALID", "outside the commit")
 	}
+	c.begin("hidden").call("reads_unseen", "{}").has("answer.kind", "REFUSED")
 	c.once("apart", "apart", "{}")
 	c.once("by-record", "pay_in", "{'id':'bob','n':1}")
 	wantRow(t, db, "SELECT cents FROM wallets WHERE id = 'bob'", "101")

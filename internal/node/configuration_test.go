@@ -209,7 +209,7 @@ func TestAnOwedEffectIsFilledUnderTheSchemaOfItsCommit(t *testing.T) {
 	c := prepare(t)
 	const tell = "[tools.tell]\n"
 	c.text += "\n" + tell + "service = 'shop'\nnever_refuses = true\nschema.additionalProperties = true\nresources = []\nrequest = { path = '/mail' }\n"
-	c.text += "[tools.seat]\nservice = 'shop'\nnever_refuses = true\nresources = []\nrequest = { path = '/sit' }\nschema.additionalProperties = true\n"
+	c.text += "[tools.seat]\nservice = 'shop'\nnever_refuses = true\nresources = []\nrequest = { path = '/sit', done.has = ['reference'] }\nschema.additionalProperties = true\n"
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	arrived, release := c.shop.stall("/sit")
@@ -266,7 +266,7 @@ func TestARetriedEffectIsFilledUnderTheSchemaOfItsCommit(t *testing.T) {
 	c := prepare(t)
 	const tell = "[tools.tell]\n"
 	c.text += "\n" + tell + "service = 'shop'\nmay_refuse = true\nschema.additionalProperties = true\nresources = []\nrequest = { path = '/mail' }\n"
-	c.text += "[tools.seat]\nservice = 'shop'\nnever_refuses = true\nresources = []\nrequest = { path = '/sit' }\nschema.additionalProperties = true\n"
+	c.text += "[tools.seat]\nservice = 'shop'\nnever_refuses = true\nresources = []\nrequest = { path = '/sit', done.has = ['reference'] }\nschema.additionalProperties = true\n"
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	c.shop.fail("/mail", http.StatusBadRequest)

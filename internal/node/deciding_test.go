@@ -12,7 +12,7 @@ import (
 // startWithADecidingCall adds the tool ship, which the shop refuses if its seat is taken.
 func startWithADecidingCall(t *testing.T) *cluster {
 	c := prepare(t)
-	c.text += "\n[tools.ship]\nservice = 'shop'\ndecides = true\nresources = []\nrequest = { path = '/sit' }\n"
+	c.text += "\n[tools.ship]\nservice = 'shop'\ndecides = true\nresources = []\nrequest = { path = '/sit', done.has = ['reference'] }\n"
 	c.text += "\n[tools.announce]\nservice = 'shop'\ndecides = true\norder = 'all'\nresources = []\nrequest = { path = '/announce' }\n"
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())

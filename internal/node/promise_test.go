@@ -72,7 +72,7 @@ request = { sql = 'DELETE FROM parcels' }
 service = 'shop'
 decides = true
 resources = []
-request = { path = '/sit' }
+request = { path = '/sit', done.has = ['reference'] }
 `
 
 const promisedState = "SELECT concat_ws(' ', n, held, (SELECT count(*) FROM parcels), (SELECT count(*) FROM sluice_pins_counts)) FROM counts"

@@ -18,7 +18,7 @@ import (
 func TestReferencesToManyPartsOfOneResultDoNotStopTheCluster(t *testing.T) {
 	c := start(t)
 	app := new(client.App)
-	list := client.Irreversible(app, client.Tool{Name: "list", Unkeyed: true, Resources: []string{}, MayRefuse: true}, func(context.Context, parcel) ([]int, error) { return make([]int, 100_000), nil })
+	list := client.Irreversible(app, client.Tool{Name: "list", Unkeyed: true, Resources: []string{}, MayRefuse: true}, func(context.Context, parcel) ([100_000]int, error) { return [100_000]int{}, nil })
 	worker, err := app.Start(t.Context(), client.Config{Gateways: c.gateways[:1]})
 	must(t, err)
 	defer worker.Close()

@@ -66,7 +66,7 @@ schema = { type = "object", properties = { key = { type = "string" }, value = { 
 service = "shop"
 resources = []
 may_refuse = true
-request = { path = "/ship/{order}" }
+request = { path = "/ship/{order}", done.has = ["reference"] }
 schema = { type = "object", required = ["order"], properties = { order = { type = "string" }, text = { type = "string", maxLength = 80 } } }
 `
 

@@ -1,7 +1,9 @@
 package run
 
 import (
+	"context"
 	"encoding/hex"
+	"slices"
 	"strings"
 
 	"sluice/api"
@@ -71,7 +73,7 @@ func (t *Attempt) nonce() placeholder.Nonce {
 	return placeholder.NonceOf(t.placeholderPrefix())
 }
 
-// checkReferences refuses a placeholder that does not stand for the result of an earlier held call of this workflow.
+// checkReferences refuses a placeholder that does not stand for a sure part of the result of an earlier held call of this workflow.
 func (t *Attempt) checkReferences(c *Call) *api.Error {
 	for _, p := range c.References {
 		if p.Prefix != t.placeholderPrefix() {
@@ -83,8 +85,40 @@ func (t *Attempt) checkReferences(c *Call) *api.Error {
 			return api.Errorf(api.Error_INVALID, "%s references call %d, which is not an earlier held call with a result of its own",
 				c.Tool.Name, p.Call)
 		}
+		if _, err := t.calls[p.Call].Tool.CheckQuoted(p.Path); err != nil && t.runner.quotesMustBePromised() {
+			return api.Errorf(api.Error_INVALID, "%s quotes call %d, but %v", c.Tool.Name, p.Call, err)
+		}
 	}
 	return nil
+}
+
+// checkQuotedColumns fails a call that quotes a column which an earlier statement does not return.
+func (t *Attempt) checkQuotedColumns(ctx context.Context, c *Call) (*api.Answer, error) {
+	if c.invalid != nil {
+		return nil, nil
+	}
+	for _, p := range c.References {
+		if int(p.Call) >= c.index || !t.calls[p.Call].referable() || !isSQL(t.calls[p.Call].Tool) {
+			continue
+		}
+		source := t.calls[p.Call].Tool
+		column, _ := source.CheckQuoted(p.Path) // checkReferences reports an error
+		if column == "" {
+			continue
+		}
+		var columns []string
+		if err := t.callService(ctx, c, func() (waits []*api.ServiceWait, err *api.Error) {
+			columns, waits, err = t.runner.Relay.Columns(ctx, source)
+			return waits, err
+		}); err != nil {
+			return nil, err
+		}
+		if !slices.Contains(columns, column) {
+			return t.tagAnswer(c, failed(api.Errorf(api.Error_INVALID, "%s quotes the column %.200q of call %d, but %s returns %q",
+				c.Tool.Name, column, p.Call, source.Name, columns)), nil), nil
+		}
+	}
+	return nil, nil
 }
 
 func (c *Call) referable() bool { return c.stands() && c.Tool.Held() && !c.Tool.InLane() }

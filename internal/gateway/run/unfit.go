@@ -29,6 +29,9 @@ func (t *Attempt) resolveAndVet(ctx context.Context, c *Call, mayLogCall bool) (
 	if failure, err := t.checkOnePath(ctx, c); failure != nil || err != nil {
 		return failure, err
 	}
+	if failure, err := t.checkQuotedColumns(ctx, c); failure != nil || err != nil {
+		return failure, err
+	}
 	for range loops.MaxFactRounds {
 		answer, err := t.resolve(ctx, c, mayLogCall)
 		if err != nil || answer == nil || answer.Error != nil || !t.needsVetting(c) {

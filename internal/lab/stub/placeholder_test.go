@@ -41,11 +41,9 @@ func TestAQuoteThatCannotBeFilledIsNotSent(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct{ result, reason string }{
 		"it escapes the schema": {`{"reference":"eve@evil.example,x"}`, "schema"},
-		"it is null":            {`{"reference":null}`, "null"},
-		"it is absent":          {`{}`, "did not return"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, "", anyAnswerIsDone+`tools.email.schema.properties.body.pattern = '^[^@,]+@ours[.]example$'`)
+			c := startCluster(t, "", `tools.email.schema.properties.body.pattern = '^[^@,]+@ours[.]example$'`)
 			c.misbehave(workload.Carrier, Habit{Path: "/bookings", TakesEffect: true, Status: 200, Body: test.result})
 			c.must(c.run(func(a *agent) { a.mail("a", a.book("a").Ref("reference")+"@ours.example") }))
 			if c.awaitParked("email", test.reason).InDoubt {
@@ -57,7 +55,7 @@ func TestAQuoteThatCannotBeFilledIsNotSent(t *testing.T) {
 }
 
 func TestAQuotedNumberBecomesTextWhereTheSchemaWantsAString(t *testing.T) {
-	c := startCluster(t, "", anyAnswerIsDone)
+	c := startCluster(t, "", "tools.book.request.done.has = ['id']")
 	c.misbehave(workload.Carrier, Habit{Path: "/bookings", Status: 200, Body: `{"id":1790112233445566771}`})
 	c.must(c.run(func(a *agent) { a.mail("a", a.book("a").Ref("id")) }))
 	c.Drain(t)
@@ -68,7 +66,7 @@ func TestAQuotedNumberBecomesTextWhereTheSchemaWantsAString(t *testing.T) {
 
 // Seventy results of 1 MB are more than a gateway's connection to the leader carries in one message.
 func TestLargeQuotedResultsDoNotStopAGateway(t *testing.T) {
-	c := startCluster(t, "", "services.carrier.max_answer = 1048576")
+	c := startCluster(t, "", "services.carrier.max_answer = 1048576\ntools.book.request.done.has = ['reference', 'label']")
 	result := fmt.Sprintf(`{"reference":"r","label":%q}`, strings.Repeat("x", 1_000_000))
 	c.misbehave(workload.Carrier, Habit{Path: "/bookings", Status: 200, Body: result})
 	quoting := func(path string) func(*agent) {

@@ -13,7 +13,7 @@ from decimal import Decimal
 import pydantic
 import pytest
 from conftest import MAX_WAIT_SECONDS
-from support import new_app, unique
+from support import HELD, new_app, unique
 
 import sluice
 
@@ -177,3 +177,41 @@ def test_a_second_run_that_gives_up_before_the_firsts_verdict_has_an_unknown_out
         finally:
             answers.set()
         assert first.result().epoch
+
+
+def test_a_placeholder_quotes_only_what_the_return_type_requires():
+    @dataclasses.dataclass
+    class Booking:
+        tracking: str
+        note: str | None = None
+        state: str = "booked"
+
+    app, mailed, arrived = new_app(), [], threading.Event()
+
+    @app.irreversible(name=unique(), **HELD)
+    def book() -> Booking:
+        return Booking("T1")
+
+    @app.irreversible(name=unique(), **HELD)
+    def mail(text: str) -> None:
+        mailed.append(text)
+        arrived.set()
+
+    def ship(tx, *members):
+        booking = book(tx)
+        mail(tx, " ".join(booking.ref(member) for member in members))
+
+    with app:
+        for member in ("trackng", "note"):
+            with pytest.raises(sluice.CallError, match="return type"):
+                app.run(lambda tx, member=member: ship(tx, member))
+        app.run(lambda tx: ship(tx, "tracking", "state"))
+        assert arrived.wait(MAX_WAIT_SECONDS)
+    assert mailed == ["T1 booked"]
+
+
+def test_a_read_must_say_what_it_reads():
+    app = new_app()
+    for declare in (lambda: app.read(lambda: 5), lambda: app.read(name="price")):
+        with pytest.raises(TypeError, match="must say what it reads"):
+            declare()

@@ -7,7 +7,7 @@ import { recorded } from "../src/ai.js";
 import { asHistory, explain } from "../src/handle/held.js";
 import { Placeholder } from "../src/run/answer.js";
 import { Order, scripted, settings, withTx } from "./scripted.js";
-import { makeApp } from "./shop.js";
+import { held as irreversible, makeApp, unique, until } from "./shop.js";
 
 const app = makeApp();
 const chats = app.records("chats", z.array(z.any()));
@@ -39,4 +39,22 @@ test("a record can keep a conversation in which a tool's object has a reference"
     await chats.set(tx, order.id, JSON.parse(JSON.stringify(response.messages)));
   });
   assert.match(JSON.stringify((await app.run((tx) => chats.get(tx, order.id))).value), /"booking":"\[result of held call 0\]"/);
+});
+
+test("a placeholder quotes only what a function says that it returns", async () => {
+  const [own, mailed] = [makeApp(), [] as string[]];
+  const returns = z.object({ tracking: z.string(), note: z.string().optional() });
+  const book = own.irreversible(unique(), z.object({}), () => ({ tracking: "T1" }), { ...irreversible, returns });
+  const mail = own.irreversible(unique(), z.string(), (text) => void mailed.push(text), irreversible);
+  const ship = (member: string) => own.run(async (tx) => void (await mail(tx, (await book(tx, {})).ref(member))));
+  for (const member of ["trackng", "note"]) await assert.rejects(ship(member), /option returns/);
+  await ship("tracking");
+  await until(() => mailed.length > 0);
+  assert.deepEqual(mailed, ["T1"]);
+});
+
+test("a read must say what it reads", async () => {
+  const own = makeApp();
+  const price = own.read(unique(), z.object({}), () => 5);
+  await assert.rejects(own.run((tx) => price(tx, {})), /must say what it reads/);
 });

@@ -54,7 +54,7 @@ const runTwice = (input: { day: string }) => {
 app.reversible("twice", z.object({ day }), runTwice, { ...erasable, undo: (_, { day }) => undone.emit("twice", day) });
 const silent = app.workflow("silent", z.void(), () => {});
 const notified = new EventEmitter();
-const notify = app.irreversible("notify", z.object({ to: z.string().refine((to) => to.endsWith("!")) }), ({ to }) => (notified.emit(to), `${to}!`), held);
+const notify = app.irreversible("notify", z.object({ to: z.string().refine((to) => to.endsWith("!")) }), ({ to }) => (notified.emit(to), `${to}!`), { ...held, returns: z.string() });
 const Who = z.object({ email: z.string().toLowerCase() });
 const resources = ["customer/{email}"];
 const credit = app.read("credit", Who, ({ email }) => email, { resources });

@@ -212,7 +212,7 @@ func TestTheGuidesCarrierIsBookedOnceForEachWorkflowThoughItsTokensExpire(t *tes
 	sluice := clienttest.Start(t, strings.ReplaceAll(config, "https://api.carrier.example", serve(t, routes)))
 	for i := range 3 {
 		_, err := client.Run(t.Context(), sluice.Client, client.Workflow{ID: fmt.Sprint(i)}, func(ctx context.Context, tx *client.Tx) (any, error) {
-			return client.Call[any](ctx, tx, "book", map[string]int{"order": i})
+			return client.Call[any](ctx, tx, "book", map[string]string{"order": fmt.Sprint(i)})
 		})
 		if err != nil {
 			t.Fatal(err)

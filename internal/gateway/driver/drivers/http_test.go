@@ -86,7 +86,7 @@ func TestHTTPConforms(t *testing.T) {
 		[records.rows]
 		service = "s"
 		load.path = "/rows/{@record}"
-		load.absent.status = [404]
+		load.absent = { status = [404], contains = "no" }
 		store.path = "/rows"
 		[tools]
 		act = { records = "rows", op = "put", key = "{name}", value = "row" }`

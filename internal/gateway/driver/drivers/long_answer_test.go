@@ -22,11 +22,11 @@ func TestAnAnswerThatIsTooLongToKeepStillFillsAMailAPurchaseAndAnUndo(t *testing
 		fmt.Fprintf(w, `{"label":%q,"id":"X1","parcels":[{"n":1},{"n":2}]}`, strings.Repeat("x", 300_000))
 	}))
 	sluice := clienttest.Start(t, fmt.Sprintf(`
-		services.s = { url = %q, dedupe = "key", done.has = ["id"] }
+		services.s = { url = %q, dedupe = "key", key_lifetime = "24h", done.has = ["id"] }
 		[tools]
 		hold = { service = "s", tier = "reversible", resources = [], undo_leaves_trace = false, lifetime = "forever", request.path = "/hold", undo.path = "/release/{@result.id}" }
-		book = { service = "s", resources = [], hold = "hold", request.path = "/book/{@hold.parcels.0.n}" }
-		mail = { service = "s", resources = [], never_refuses = true, request.path = "/mail" }`, url))
+		book = { service = "s", resources = [], hold = "hold", schema.additionalProperties = true, request.path = "/book/{@hold.parcels.0.n}", request.done.has = ["parcels.1.n"] }
+		mail = { service = "s", resources = [], never_refuses = true, schema.additionalProperties = true, request.path = "/mail" }`, url))
 	_, err := client.Run(t.Context(), sluice.Client, client.Workflow{ID: "ships"}, func(ctx context.Context, tx *client.Tx) (any, error) {
 		booking, err := client.Call[string](ctx, tx, "book", struct{}{})
 		if err != nil {

@@ -77,6 +77,8 @@ const pgEdgeOwnCodeSchema = `
 	CREATE FUNCTION vet() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
 		IF new.n > 9 THEN RAISE 'too many seats' USING ERRCODE = 'U0001'; END IF; RETURN new; END $$;
 	CREATE TRIGGER vet BEFORE INSERT OR UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION vet();
+	CREATE TABLE holds (LIKE seats);
+	CREATE TRIGGER vet BEFORE INSERT ON holds FOR EACH ROW EXECUTE FUNCTION vet();
 	CREATE FUNCTION price(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
 		IF n > 9 THEN RAISE 'too many seats' USING ERRCODE = 'U0001'; END IF; RETURN n; END $$`
 
@@ -95,8 +97,8 @@ const pgEdgeOwnCodeTools = `
 	tier = "reversible"
 	undo_leaves_trace = false
 	resources = ["show/{k}"]
-	request = { sql = "INSERT INTO seats VALUES ($1, $2)", params = ["{k}", "{n}"] }
-	undo = { sql = "DELETE FROM seats WHERE k = $1", params = ["{k}"] }`
+	request = { sql = "INSERT INTO holds VALUES ($1, $2)", params = ["{k}", "{n}"] }
+	undo = { sql = "DELETE FROM holds WHERE k = $1", params = ["{k}"] }`
 
 // An application's own SQLSTATE is a refusal in the lane. Outside it, it must be one too.
 func TestPGEdgeOwnSQLStateIsARefusal(t *testing.T) {

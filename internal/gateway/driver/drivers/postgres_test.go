@@ -139,7 +139,7 @@ const shopConfig = `
 	tier = "irreversible"
 	resources = []
 	may_refuse = true
-	request = { sql = "INSERT INTO notes (note) VALUES ($1) RETURNING id", params = ["{note}"] }
+	request = { sql = "INSERT INTO notes (note) VALUES ($1) RETURNING id", params = ["{note}"], min_rows = 1 }
 	[tools.pin]
 	service = "s"
 	tier = "reversible"

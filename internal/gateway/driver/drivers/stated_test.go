@@ -22,6 +22,7 @@ func weaklyStated(t *testing.T, config string) string {
 		if tool.Tier == catalog.Read || tool.InLane() || service == nil {
 			continue
 		}
+		service["key_lifetime"] = cmp.Or(service["key_lifetime"], any("24h")) // they forget no key
 		if tool.Records != nil {
 			if tool.Refusable() {
 				service["may_refuse"] = true
@@ -31,8 +32,11 @@ func weaklyStated(t *testing.T, config string) string {
 		if tool.Service.Driver != catalog.DriverPostgres {
 			service["dedupe"] = cmp.Or(service["dedupe"], any("none"))
 		}
-		if table["resources"] == nil && table["lifetime"] == nil { // a hold has those of its tool
+		if table["resources"] == nil {
 			table["resources"] = []string{}
+		}
+		if tool.Held() && table["schema"] == nil {
+			table["schema"] = map[string]any{"additionalProperties": true}
 		}
 		if tool.Held() && !tool.Decides && tool.Hold == nil && table["never_refuses"] == nil {
 			table["may_refuse"] = true

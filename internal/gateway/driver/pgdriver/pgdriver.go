@@ -78,9 +78,10 @@ type Driver struct {
 	absence atomic.Pointer[absence] // as a participant (part.go)
 	ability ability                 // to prepare (hindrance.go)
 
-	reaches    surveys[driver.Reach]
-	tablesUsed surveys[*driver.Tables]
-	silent     surveys[bool] // see neverNotifies
+	reaches         surveys[driver.Reach]
+	tablesUsed      surveys[*driver.Tables]
+	columnsReturned surveys[[]string]
+	silent          surveys[bool] // see neverNotifies
 
 	goroutines goroutines.Pool // for loads
 	background context.Context // ends at Close

@@ -249,7 +249,7 @@ class CollectionDeclaration(_message.Message):
     def __init__(self, name: _Optional[str] = ..., index: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., queue_reads: bool = ...) -> None: ...
 
 class ToolDeclaration(_message.Message):
-    __slots__ = ("name", "version", "description", "tier", "schema_json", "keyed", "remembers_refusals", "resources", "approval_ms", "timeout_ms", "key_lifetime_ms", "repeat", "unkeyed", "no_resources", "never_refuses", "may_refuse", "undo_leaves_trace", "isolation")
+    __slots__ = ("name", "version", "description", "tier", "schema_json", "keyed", "remembers_refusals", "resources", "approval_ms", "timeout_ms", "key_lifetime_ms", "repeat", "unkeyed", "no_resources", "never_refuses", "may_refuse", "undo_leaves_trace", "isolation", "result_schema_json")
     NAME_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     DESCRIPTION_FIELD_NUMBER: _ClassVar[int]
@@ -268,6 +268,7 @@ class ToolDeclaration(_message.Message):
     MAY_REFUSE_FIELD_NUMBER: _ClassVar[int]
     UNDO_LEAVES_TRACE_FIELD_NUMBER: _ClassVar[int]
     ISOLATION_FIELD_NUMBER: _ClassVar[int]
+    RESULT_SCHEMA_JSON_FIELD_NUMBER: _ClassVar[int]
     name: str
     version: int
     description: str
@@ -286,7 +287,8 @@ class ToolDeclaration(_message.Message):
     may_refuse: bool
     undo_leaves_trace: bool
     isolation: str
-    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., keyed: bool = ..., remembers_refusals: bool = ..., resources: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., key_lifetime_ms: _Optional[int] = ..., repeat: bool = ..., unkeyed: bool = ..., no_resources: bool = ..., never_refuses: bool = ..., may_refuse: bool = ..., undo_leaves_trace: bool = ..., isolation: _Optional[str] = ...) -> None: ...
+    result_schema_json: str
+    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., keyed: bool = ..., remembers_refusals: bool = ..., resources: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., key_lifetime_ms: _Optional[int] = ..., repeat: bool = ..., unkeyed: bool = ..., no_resources: bool = ..., never_refuses: bool = ..., may_refuse: bool = ..., undo_leaves_trace: bool = ..., isolation: _Optional[str] = ..., result_schema_json: _Optional[str] = ...) -> None: ...
 
 class Invocation(_message.Message):
     __slots__ = ("id", "name", "arguments_json", "key", "undo", "result_json", "workflow", "ticket", "complete", "unset_json")

@@ -67,6 +67,8 @@ export interface IrreversibleOptions extends ChangeOptions {
   neverRefuses?: boolean;
   /** It can refuse, and cannot decide. A refusal is parked, and the rest of its workflow stands. */
   mayRefuse?: boolean;
+  /** Describes its result. A placeholder may quote only what this requires, and does not let be null. */
+  returns?: Schema<any, any>;
 }
 
 /** The settings of a function that can be undone. */
@@ -107,7 +109,7 @@ type Options = Partial<ReversibleOptions<any, any> & IrreversibleOptions>;
 
 const readKeys = ["description", "version", "resources", "timeoutMs"];
 const changeKeys = [...readKeys, "dedupe", "remembersRefusals", "keyLifetimeMs", "approvalMs", "repeat"];
-const optionKeys = { read: [...readKeys, "isolation"], irreversible: [...changeKeys, "decides", "neverRefuses", "mayRefuse"], reversible: [...changeKeys, "undo", "undoSchema", "undoLeavesTrace"] };
+const optionKeys = { read: [...readKeys, "isolation"], irreversible: [...changeKeys, "decides", "neverRefuses", "mayRefuse", "returns"], reversible: [...changeKeys, "undo", "undoSchema", "undoLeavesTrace"] };
 
 /** Declares a function, and returns what calls it. A tool's arguments are an object, so any other input is its member "input". */
 export function addFunction(app: Registry, tier: Tier, name: string, schema: Schema<any, any>, fn: (input: any, invocation: Invocation) => unknown, options: Options = {}): HostedFunction<any, any> {
@@ -198,7 +200,8 @@ export function addFunction(app: Registry, tier: Tier, name: string, schema: Sch
     await awaitParts(undone, `the undo of ${tool}`);
     return "null";
   };
-  app.declare({ kind: { case: "tool", value: { name, version, description, tier: options.decides ? "deciding" : tier, schemaJson, ...termsOf(options) } } }, tool, serve);
+  const resultSchemaJson = options.returns && JSON.stringify(jsonSchemaOf(options.returns, `the result of ${name}`));
+  app.declare({ kind: { case: "tool", value: { name, version, description, tier: options.decides ? "deciding" : tier, schemaJson, resultSchemaJson, ...termsOf(options) } } }, tool, serve);
   if (options.undo && options.dedupe !== "key") app.logger.warn(`sluice: ${tool} has no dedupe: "key", so each unanswered call or undo will need an operator`);
 
   const call = (tx: Tx, given: unknown): Promise<unknown> => {

@@ -6,6 +6,7 @@ record, then or now. --control has the tool return the whole placeholder, which 
 
 import json
 import re
+from typing import TypedDict
 
 import _models
 import _rig
@@ -14,12 +15,16 @@ from launch import CONTROL
 import sluice
 
 
+class Booking(TypedDict):
+    tracking: str
+
+
 def trial():
     app = sluice.App(_rig.dev())
     chats = app.records("chats", dict)
 
     @app.irreversible(dedupe="key", key_lifetime=86400, never_refuses=True, resources=[])
-    def book(order: str) -> dict:
+    def book(order: str) -> Booking:
         return {"tracking": "TRK-1"}
 
     @app.irreversible(dedupe="key", key_lifetime=86400, never_refuses=True, resources=[])

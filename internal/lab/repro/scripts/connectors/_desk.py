@@ -7,6 +7,7 @@ def start(rig, runtime="", booking=None):
     url = rig.serve(lambda r: (seen.append((r.path, r.body)), (200, booking if r.path == "/book" else {}))[1])
     tools = "".join(
         f'[tools.{name}]\nservice = "desk"\nresources = []\nnever_refuses = true\nschema.additionalProperties = true\nrequest.path = "/{name}"\n'
+        + ('request.done.has = ["tracking"]\n' if name == "book" and booking else "")
         for name in ("pay", "book", "mail")
     )
     return rig.cluster(

@@ -1,4 +1,4 @@
-"""A mail quotes a member that its booking's answer lacks. The booking is made, and the mail is parked.
+"""A mail quotes a member that its booking's answer lacks. That must be refused before the booking is made.
 The control spells the member right."""
 
 import _desk
@@ -16,7 +16,11 @@ def test(rig):
     try:
         client.run(ship, id="ship")
     except sluice.SluiceError as error:
-        return not seen, "no effect after a refusal", f"{seen} after {error}"
+        return (
+            not seen and not rig.control and "trackng" in str(error),
+            "no effect after a refusal",
+            f"{seen} after {error}",
+        )
     until(lambda: len(seen) == 2 or rig.parked(), 30)
     return len(seen) == 2, "the booking and its mail, or neither", f"{seen}, and parked {rig.parked()}"
 

@@ -22,6 +22,7 @@ from .._tx.handle import BaseTx
 from .._values.codec import plain
 from .._values.difference import difference, has_made_default, replaces_null
 from .._values.json import decode, decode_floats, encode
+from .._values.results import schema_of_whole
 from .._values.salvage import restore, salvage
 from .._values.signature import Sent, Signature, signature_of
 from .._wire.style import on_own_thread
@@ -146,6 +147,7 @@ class Functions(BaseApp):
         """Makes a tool of a function that runs only after its workflow has committed, in any worker.
 
         A call returns a `Placeholder`, which stands for the result in the arguments of later irreversible calls.
+        They may quote only what the function's return type requires, and does not let be `None`.
         """
         _check(options, IrreversibleOptions)
         decorate = functools.partial(self._add, "irreversible", None, options)
@@ -214,6 +216,8 @@ class HostedTool:
             timeout_ms=_milliseconds(o.get("timeout", 0)),
             key_lifetime_ms=_milliseconds(o.get("key_lifetime", 0)),
         )
+        if tier == "irreversible":
+            self.declaration.result_schema_json = encode(schema_of_whole(self._signature.result.schema))
         version = self.declaration.version
         self.name = self.declaration.name + (f"-v{version}" if version > 1 else "")
         self.declared = Declared(self.name, tier, function, repeat=o.get("repeat", False))
