@@ -10,6 +10,26 @@ Testers broke the first rule for that in [two](bugs/new-url-forgets-a-former-nam
 | every service with the url answers for every history there | It would also cover a collection that moves between two services which both stay. But a bar, a replay and its order each belong to one service, and would all have to span several |
 | **the service with the url that takes over the routes, which then keeps it** | Chosen. A route is a collection or a tool that writes, so its service is the one that could commit on top of a loss |
 
-These were weighed by reasoning, and only the first and the last were built. `Tail.Heirs` ranks the claims. If the best is shared, the file is refused, and the operator renames in a step of its own.
+These were weighed by reasoning, and only the first and the last were built. `Tail.HeirsAtLevel5` ranks the claims. If the best is shared, the file is refused, and the operator renames in a step of its own.
 
-Two services that both stay in the configuration still count as two databases, even with one url. Each is barred only by the loss of its own commits.
+## An id in the database
+
+That rule was level 5's, and it was a guess with five ranks. Four bugs were in it. It could not see that two spellings lead to one database, or that a dropped name now leads to an empty one, which it barred for "lost" commits.
+
+| option | verdict |
+| --- | --- |
+| refuse every rename | The least code, but users lose a feature |
+| read the names from the database's own lane rows | It needs no new state, and works on old dumps. But a copy of a database shows the original's names for ever, and a database with only statements shows none |
+| key the tail, the floors and the lanes' rows by the id | Then former names could go altogether. But every stored row, in the log and in users' databases, has the name, so both forms would stay |
+| let a renamed service report its id when it first connects | It could commit before the log has heard, and so on top of a loss |
+| **the gateway that applies a file asks for the ids, and the log compares them** | Chosen. The heir is known at the position at which the name changes |
+
+The log learns an id only from a database that has shown its floor, so a wrong url or a restore cannot change it. A gateway writes the id only then, and so never into an empty database that awaits a dump.
+
+An id is not enough by itself. A dump from before the id lacks it, so a service keeps its history whatever id it shows, and a rename that keeps its url counts too. And a copy has its original's id, so it is refused as a second service until that row is deleted.
+
+**What it did not delete.** The estimate was 210 lines fewer. But the rows in a database still go by the names under which they were written, so `pgdriver/renamed.go` stays, and the old rule stays until level 5 goes. What went is the two-step rename.
+
+**Cost.** Each gateway asks each database one more question a second. A change of a url waits up to 3 s for the new one.
+
+Two services of a cluster's first file may still lead to one database, by spellings that the file's check cannot match. Each is then barred only by the loss of its own commits, and no tool or collection may move between them.

@@ -27,6 +27,8 @@ The first version recorded a vouched statement as an empty intent, like the othe
 
 **Cost.** The loss of a database's very first commit needs the flag. Eight tests lost exactly that, and now commit once before. Nothing was added to a commit.
 
+**An empty database.** Gateways still make their tables in one that awaits a dump, so `pg_restore` reports that those exist, and the whole tail is parked until a replay has found it. A replay there now writes nothing. To wait for the dump was weighed and not built: a joint commit's lane must be closed there or the other database waits too, and a url that names an empty database by mistake would have no loss named.
+
 **Out of reach.** Sluice's tables may be put back to an older state by themselves. The database is then, byte for byte, one that was restored whole and to which another program has made the same adds.
 
 ## Beyond the tail

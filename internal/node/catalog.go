@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway"
 	"sluice/internal/gateway/apiserver"
+	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/driver/drivers"
 )
 
@@ -57,4 +59,15 @@ func checkCatalog(c *catalog.Catalog) error {
 	defer trial.Close()
 	_, err := trial.Open(c)
 	return errors.Join(err, c.CheckNoSecrets())
+}
+
+// readID asks a database of a configuration that is not yet in force. It writes nothing there.
+func readID(ctx context.Context, deadline time.Time, service *catalog.Service) (id uint64, answered bool) {
+	d, err := drivers.Open(service)
+	if err != nil {
+		return 0, false
+	}
+	defer d.Close()
+	id, answer := d.(driver.Renamable).ID(ctx, deadline, false)
+	return id, answer.Kind == driver.Done
 }

@@ -5,6 +5,7 @@ package node_test
 import (
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -72,4 +73,28 @@ func TestADumpWithoutOurTablesIsReplayedFromItsFirstMissingCommit(t *testing.T) 
 	c.replayFrom("db", first).fails(http.StatusBadRequest, "INVALID", "not parked as lost")
 	c.commitAll("later", "db_add", "{'key':'b','n':1}")
 	c.wantCounts(db, "a,111;b,1")
+}
+
+func TestAnIntentThatMeetsDroppedTablesIsLeftToAPerson(t *testing.T) {
+	var held sync.RWMutex
+	c, east, _ := startHalves(t, func(_, _ string, toServer bool) bool {
+		if toServer {
+			held.RLock()
+			defer held.RUnlock()
+		}
+		return true
+	})
+	w := c.begin("in flight")
+	w.call("east_add", "{'key':'a','n':10}")
+	held.Lock()
+	answered := commitAside(w)
+	c.await("it awaits its verdict", func() bool { return strings.Contains(c.curl("ListWorkflows", "{}").Raw, "verdict") })
+	east.primary.Run(t, dropOwnTables)
+	held.Unlock()
+	c.awaitLost("['shipped']")
+	c.replayFrom("east", "none").has("found", "1", "in_doubt", "1")
+	c.wantCounts(east.primary, "a,5;b,0")
+	c.resolveListed(c.curl("ListParked", "{}"), 0, "RETRY").has("code", "")
+	(<-answered).has("outcome.state", "COMMITTED")
+	c.wantCounts(east.primary, "a,15;b,0")
 }

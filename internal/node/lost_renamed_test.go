@@ -5,6 +5,8 @@ package node_test
 import (
 	"strings"
 	"testing"
+
+	"sluice/internal/gateway/driver/pgdriver/pgtest"
 )
 
 // renaming returns the changes that give a service of lossyConfig another name.
@@ -73,6 +75,31 @@ func TestAReplayFindsACommitFromBeforeARename(t *testing.T) {
 	c.wantCounts(db, "a,15;b,1")
 }
 
+func TestAHistoryFollowsItsDatabaseToANewNameAndURL(t *testing.T) {
+	c, databases := startLossy(t, "db")
+	db := databases["db"]
+	c.commitFirst()
+	dump := db.primary.Dump(t)
+	c.commitAll("before", "db_add", "{'key':'a','n':5}")
+	must(t, c.apply(false, append(renaming("db", "ledger"), db.url, db.primary.URL)...))
+	db.primary.Restore(t, dump)
+	c.resolveListed(c.awaitLost("['before']"), 0, "GIVE_UP").has("code", "")
+	c.awaitCommit("db_add", "{'key':'a','n':1}")
+}
+
+func TestADroppedNameIsNotGivenToAnEmptyDatabase(t *testing.T) {
+	c, databases := startLossy(t, "db")
+	db, whole := databases["db"], strings.NewReplacer("DB", "db", "URL", databases["db"].url).Replace(lossyConfig)
+	c.commitFirst()
+	must(t, c.apply(false, whole, ""))
+	empty := pgtest.Start(t)
+	if err := c.apply(false, db.url, empty.URL); err == nil || !strings.Contains(err.Error(), "another name") {
+		t.Fatalf("the change is answered with %v", err)
+	}
+	must(t, c.apply(false, db.url, db.primary.URL))
+	c.awaitCommit("db_add", "{'key':'a','n':1}")
+}
+
 func TestARenameThatAHistoryCannotFollowIsRefused(t *testing.T) {
 	c, databases := startLossy(t, "db")
 	db := databases["db"]
@@ -84,7 +111,9 @@ func TestARenameThatAHistoryCannotFollowIsRefused(t *testing.T) {
 	}
 	db.detach()
 	c.commitAll("lost", "db_add", "{'key':'a','n':10}")
-	wantRefused(c.apply(false, append(renaming("db", "ledger"), db.url, db.primary.URL)...), "in two steps")
+	wantRefused(c.apply(false, append(renaming("db", "ledger"), db.url, db.primary.URL+"&dbname=template1")...), "in two steps")
+	respelled := db.primary.Tap(t, func([]byte, bool) bool { return true })
+	wantRefused(c.apply(true, "[services.db]", "[services.second]\ndriver = 'postgres'\nurl = '"+respelled+"'\n[services.db]"), "keep one service")
 	another := "[services.db]\ndriver = 'postgres'\nurl = '" + db.primary.URL + "&dbname=template1'\n[services.ledger]"
 	wantRefused(c.apply(true, append([]string{"[services.db]", another}, renaming("db", "ledger")...)...), "another name")
 	db.promote()

@@ -104,7 +104,7 @@ func (m owner) Floor(database string) *wire.Floor { return m.tail.WholeFloor(dat
 // floorOf returns a copy of a database's floor, with what is not stored.
 func (m *Machine) floorOf(database string) *wire.Floor {
 	floor := wire.Copy(cmp.Or(m.tail.WholeFloor(database), &wire.Floor{Database: database}))
-	floor.Barred = m.losses.Get(database) != nil
+	floor.Barred, floor.Id = m.losses.Get(database) != nil, m.tail.ID(database)
 	floor.Lag = m.tail.Lag(database)
 	floor.HoldsUp = floor.Barred && len(m.intents.HoldingUp(database)) > 0
 	return floor

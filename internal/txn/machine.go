@@ -231,6 +231,9 @@ func (m *Machine) execute(gateway uint64, command *wire.Command) *wire.Reply {
 	case *wire.Command_Replicated:
 		m.tail.NoteReplicated(body.Replicated)
 		return m.blank()
+	case *wire.Command_Identified:
+		m.noteID(body.Identified)
+		return m.blank()
 	case *wire.Command_Reached:
 		return m.noteTimeline(body.Reached)
 	case *wire.Command_Replay:

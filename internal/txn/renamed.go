@@ -6,42 +6,50 @@ import (
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/losses"
 )
 
-// checkHistoriesStay refuses the renames that a database's history cannot follow: see losses/renamed.go.
-func (m *Machine) checkHistoriesStay(c *wire.Configure) (err *api.Error) {
-	for _, database := range m.tail.Databases() {
-		switch heirs := m.tail.Heirs(database, m.log.Settings, c.Settings, m.timelines); {
-		case c.Settings.Service(database) != nil:
-			err = cmp.Or(err, m.checkNameIsFree(database, heirs, c.Settings))
-		case len(heirs) > 0:
-			err = cmp.Or(err, m.checkHistoryPasses(database, heirs))
-		case !c.Request.ParkUnroutable:
-			err = cmp.Or(err, m.checkRoutesKeepTheirURL(database, c.Settings))
-		}
+// A history follows the id that its database stores: see losses/renamed.go. This file refuses the configurations that it cannot follow.
+
+// noteID takes a gateway's word, unless that may be about another url, or about a database whose floor a loss has lowered.
+func (m *Machine) noteID(identified *wire.Identified) {
+	if losses.FollowsIDs(m.log) && identified.ConfigurationVersion == m.configurationVersion() && m.losses.Get(identified.Database) == nil {
+		m.tail.NoteID(identified.Database, identified.Id)
 	}
-	return err
 }
 
-// checkNameIsFree refuses to give a database's name to another one, which would be asked for the first one's commits.
-func (m *Machine) checkNameIsFree(database string, heirs []string, next *wire.Settings) *api.Error {
-	before, url := m.log.Settings, m.tail.URLOf(database, m.log.Settings, m.timelines)
-	nextURL := next.Service(database).Url
-	for _, heir := range heirs {
-		isPresent, heirsURL := heir == m.tail.PresentName(database), next.Service(heir).Url
-		keepsRoutes := isPresent && next.RoutesAnyTo(heir, m.tail.RoutesOf(database, before))
-		if keepsRoutes || nextURL != heirsURL && (isPresent || before.Service(heir) == nil) {
-			return api.Errorf(api.Error_INVALID, "service %s was named %s, and its earlier commits still go by that: give the new service another name", heir, database)
-		}
+func (m *Machine) checkHistoriesStay(c *wire.Configure) (err *api.Error) {
+	if !losses.FollowsIDs(m.log) {
+		return m.checkHistoriesStayAtLevel5(c)
 	}
-	for _, other := range before.DatabasesAt(nextURL) {
-		isRenamed := other != database && m.tail.Floor(other) != nil && next.Service(other).GetUrl() != nextURL
-		if isRenamed && url != nextURL {
-			return api.Errorf(api.Error_INVALID, "this configuration renames service %[1]s to %[2]s, and the earlier commits of a database with another url "+
-				"still go by that name: choose another. If that database has moved, first give %[2]s its new url in a step that leaves %[1]s as it is", other, database)
-		}
+	for _, database := range m.tail.Databases() {
+		err = cmp.Or(err, m.checkHistoryStays(database, c))
 	}
-	return nil
+	return cmp.Or(err, m.checkOneServiceEach(c.Settings))
+}
+
+func (m *Machine) checkHistoryStays(database string, c *wire.Configure) *api.Error {
+	heirs, keepsName := m.tail.Heirs(database, m.log.Settings, c.Settings), c.Settings.Service(database).GetUrl() != 0
+	switch {
+	case len(heirs) == 1 && heirs[0] == database:
+		return nil
+	case !m.tail.HasCommitted(database) && m.losses.Get(database) == nil:
+		return nil
+	case len(heirs) > 0 && keepsName:
+		return nameIsTaken(heirs[0], database)
+	case len(heirs) > 0:
+		return m.checkHistoryPasses(database, heirs)
+	case c.Request.ParkUnroutable:
+		return nil
+	case keepsName:
+		return api.Errorf(api.Error_INVALID, "a database has committed under the name %s, and this one does not show its id: give the new service another name. "+
+			"If it is that database, force it with --park-unroutable, and whatever it lacks is parked as lost", database)
+	}
+	return m.checkHistoryEnds(database, c.Settings)
+}
+
+func nameIsTaken(service, name string) *api.Error {
+	return api.Errorf(api.Error_INVALID, "service %s was named %s, and its earlier commits still go by that: give the new service another name", service, name)
 }
 
 func (m *Machine) checkHistoryPasses(database string, heirs []string) *api.Error {
@@ -56,13 +64,44 @@ func (m *Machine) checkHistoryPasses(database string, heirs []string) *api.Error
 	return nil
 }
 
-func (m *Machine) checkRoutesKeepTheirURL(database string, next *wire.Settings) *api.Error {
-	routes := m.routes()
-	for _, route := range next.Routes {
-		if routes[route.Name].GetService() == database && next.Service(route.Service).GetUrl() != 0 {
-			return api.Errorf(api.Error_INVALID, "this configuration drops service %s, and moves %s to %s, which has another url. "+
+// checkHistoryEnds refuses to leave a history to nobody while one of the next services may be its database.
+func (m *Machine) checkHistoryEnds(database string, next *wire.Settings) *api.Error {
+	before, holder := m.log.Settings, m.tail.PresentName(database)
+	for _, s := range next.Services {
+		switch {
+		case s.Url == 0:
+		case s.ShownId == nil && before.Service(s.Name).GetUrl() == 0:
+			return api.Errorf(api.Error_INVALID, "service %s has not answered, so it may be the database that was named %s: try again when it answers. "+
+				"If it is another, force it with --park-unroutable", s.Name, holder)
+		case next.RoutesAnyTo(s.Name, before.RoutesTo(holder)):
+			return api.Errorf(api.Error_INVALID, "this configuration drops service %s, and moves its tools to %s, which does not show its id. "+
 				"If that is the same database, change the url and the name in two steps, or a loss of its earlier commits would go unnoticed. "+
-				"If it is another, force it with --park-unroutable", database, route.Name, route.Service)
+				"If it is another, force it with --park-unroutable", holder, s.Name)
+		}
+	}
+	return nil
+}
+
+// checkOneServiceEach keeps a database from getting a second service, however its url is spelled. Otherwise:
+//
+//	A commits through "db"     its collection moves to "main", at the same database     a restore loses A, and bars only "db"
+func (m *Machine) checkOneServiceEach(next *wire.Settings) *api.Error {
+	before := m.log.Settings
+	for _, s := range next.Services {
+		id := m.tail.IDAt(s, before)
+		isNewThere := before.Service(s.Name).GetUrl() == 0 || id != m.tail.ID(s.Name)
+		for _, other := range before.Services {
+			switch {
+			case id == 0, other.Name == s.Name, other.Url == 0, m.tail.ID(other.Name) != id:
+			case isNewThere && next.Service(other.Name) != nil && next.Service(other.Name).Url != other.Url:
+				return nameIsTaken(s.Name, other.Name)
+			case next.Service(other.Name) != nil && (isNewThere || next.RoutesAnyTo(s.Name, before.RoutesTo(other.Name))):
+				return api.Errorf(api.Error_INVALID, "service %[1]s leads to the database of service %[2]s: keep one service for it. If %[1]s is a copy, "+
+					"let it have an id of its own, by running there: DELETE FROM sluice_progress WHERE lane LIKE 'id #%%'", s.Name, other.Name)
+			case isNewThere && m.tail.ID(s.Name) != 0 && before.Service(s.Name) != nil:
+				return api.Errorf(api.Error_INVALID, "this configuration gives the name %s to the database of service %s, and another database's commits "+
+					"still go by that name: choose another", s.Name, other.Name)
+			}
 		}
 	}
 	return nil

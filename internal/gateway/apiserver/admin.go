@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"time"
 
 	"sluice/api"
 	"sluice/internal/catalog"
@@ -21,6 +22,7 @@ type admin struct {
 	Watch
 	gateway      *gateway.Gateway
 	checkCatalog func(*catalog.Catalog) error
+	readID       func(context.Context, time.Time, *catalog.Service) (id uint64, answered bool)
 	dev          bool // as in Config
 }
 

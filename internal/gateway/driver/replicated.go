@@ -33,6 +33,8 @@ type Replicated interface {
 type Renamable interface {
 	// Formerly returns the driver with a Progress and an Applied that tell of those commits.
 	Formerly(name string) Replicated
+	// ID returns the random number that the database stores, or 0. With give, one that has Sluice's tables and no number gets one.
+	ID(ctx context.Context, deadline time.Time, give bool) (uint64, Answer)
 }
 
 // Promotable is a Replicated driver whose servers can tell their timelines.

@@ -92,9 +92,12 @@ func (c *Relay) tendDatabase(ctx context.Context, name string) {
 		return
 	}
 	floor := c.heardFloor(name)
-	if db.Prove(ctx, db.now().Add(proveEvery), db.bindFloor(floor)).Kind == driver.Mismatch {
+	switch proof := db.Prove(ctx, db.now().Add(proveEvery), db.bindFloor(floor)); {
+	case proof.Kind == driver.Mismatch:
 		c.audited.Delete(name)
-	} else if floor.GetHoldsUp() {
+	case floor.GetHoldsUp():
 		_ = c.withdrawStopped(ctx, name) // it is tried again in the next round
+	case proof.Kind == driver.Done:
+		db.identify(ctx, floor)
 	}
 }

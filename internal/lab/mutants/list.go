@@ -580,6 +580,12 @@ var mutants = []mutant{
 	{name: "stale-answer-becomes-known", file: "internal/txn/trace.go", edits: []edit{
 		{"if !m.changedSince(t, told.Resources, told.Since) {", "if true {"},
 	}},
+	{name: "tombstone-lacks-its-mark", file: "internal/txn/marks.go", edits: []edit{
+		{"outcome.CopyMark(row, &mark.row)\n\t\tmark.workflow", "mark.workflow"},
+	}},
+	{name: "history-ignores-its-id", file: "internal/txn/losses/renamed.go", edits: []edit{
+		{"id != 0 && t.IDAt(s, before) == id ||", ""},
+	}},
 	{name: "undone-call-is-kept", file: "internal/txn/traces/undone.go", edits: []edit{
 		{"return a.Target == b.Target &&", "return false && a.Target == b.Target &&"},
 	}},

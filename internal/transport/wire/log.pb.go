@@ -777,6 +777,7 @@ type Command struct {
 	//	*Command_Confirmed
 	//	*Command_Lacking
 	//	*Command_Replicated
+	//	*Command_Identified
 	//	*Command_Reached
 	//	*Command_Replay
 	//	*Command_Chunks
@@ -1263,6 +1264,15 @@ func (x *Command) GetReplicated() *Replicated {
 	return nil
 }
 
+func (x *Command) GetIdentified() *Identified {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Identified); ok {
+			return x.Identified
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetReached() *Reached {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Reached); ok {
@@ -1511,6 +1521,10 @@ type Command_Replicated struct {
 	Replicated *Replicated `protobuf:"bytes,8100,opt,name=replicated,proto3,oneof"`
 }
 
+type Command_Identified struct {
+	Identified *Identified `protobuf:"bytes,10500,opt,name=identified,proto3,oneof"`
+}
+
 type Command_Reached struct {
 	Reached *Reached `protobuf:"bytes,1500,opt,name=reached,proto3,oneof"`
 }
@@ -1628,6 +1642,8 @@ func (*Command_Confirmed) isCommand_Body() {}
 func (*Command_Lacking) isCommand_Body() {}
 
 func (*Command_Replicated) isCommand_Body() {}
+
+func (*Command_Identified) isCommand_Body() {}
 
 func (*Command_Reached) isCommand_Body() {}
 
@@ -9355,9 +9371,10 @@ type ServiceLimits struct {
 	DrainRate     uint32                 `protobuf:"varint,4,opt,name=drain_rate,json=drainRate,proto3" json:"drain_rate,omitempty"`     // 0 to go by how its queue filled
 	PerSecond     float64                `protobuf:"fixed64,1255,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"` // its configured rate, or that of each of its keys; or 0
 	KeyLifetimeMs int64                  `protobuf:"varint,205,opt,name=key_lifetime_ms,json=keyLifetimeMs,proto3" json:"key_lifetime_ms,omitempty"`
-	Definition    uint64                 `protobuf:"fixed64,7500,opt,name=definition,proto3" json:"definition,omitempty"` // a digest of its whole table
-	Mixed         bool                   `protobuf:"varint,300,opt,name=mixed,proto3" json:"mixed,omitempty"`             // it gets reversible calls or intents, which the built-in home sends, and committed effects too
-	Url           uint64                 `protobuf:"fixed64,8600,opt,name=url,proto3" json:"url,omitempty"`               // of a database, as in Reached
+	Definition    uint64                 `protobuf:"fixed64,7500,opt,name=definition,proto3" json:"definition,omitempty"`                 // a digest of its whole table
+	Mixed         bool                   `protobuf:"varint,300,opt,name=mixed,proto3" json:"mixed,omitempty"`                             // it gets reversible calls or intents, which the built-in home sends, and committed effects too
+	Url           uint64                 `protobuf:"fixed64,8600,opt,name=url,proto3" json:"url,omitempty"`                               // of a database, as in Reached
+	ShownId       *uint64                `protobuf:"fixed64,10500,opt,name=shown_id,json=shownId,proto3,oneof" json:"shown_id,omitempty"` // in a Configure, if its name or its url is new and it has answered: its id, or 0 for none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -9451,6 +9468,13 @@ func (x *ServiceLimits) GetMixed() bool {
 func (x *ServiceLimits) GetUrl() uint64 {
 	if x != nil {
 		return x.Url
+	}
+	return 0
+}
+
+func (x *ServiceLimits) GetShownId() uint64 {
+	if x != nil && x.ShownId != nil {
+		return *x.ShownId
 	}
 	return 0
 }
@@ -12538,7 +12562,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tcommitted\x18\xb0; \x01(\x04R\tcommitted\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xe8\x17\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xa4\x18\n" +
 	"\aCommand\x12 \n" +
 	"\vstops_clock\x18\x94\n" +
 	" \x01(\bR\n" +
@@ -12602,7 +12626,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\alacking\x18\x93\t \x01(\v2\x14.sluice.wire.LackingH\x00R\alacking\x12:\n" +
 	"\n" +
 	"replicated\x18\xa4? \x01(\v2\x17.sluice.wire.ReplicatedH\x00R\n" +
-	"replicated\x121\n" +
+	"replicated\x12:\n" +
+	"\n" +
+	"identified\x18\x84R \x01(\v2\x17.sluice.wire.IdentifiedH\x00R\n" +
+	"identified\x121\n" +
 	"\areached\x18\xdc\v \x01(\v2\x14.sluice.wire.ReachedH\x00R\areached\x12.\n" +
 	"\x06replay\x18\x94\t \x01(\v2\x13.sluice.wire.ReplayH\x00R\x06replay\x12.\n" +
 	"\x06chunks\x18\xac\x02 \x01(\v2\x13.sluice.wire.ChunksH\x00R\x06chunks\x12/\n" +
@@ -13409,7 +13436,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05since\x18f \x01(\x04R\x05since\x12\x1b\n" +
 	"\brestated\x18\x8e\a \x01(\bR\brestated\x129\n" +
 	"\x18inherits_other_resources\x18\xac\x1b \x01(\bR\x16inheritsOtherResources\x12&\n" +
-	"\x0edrops_resource\x18\xb6\x1b \x01(\bR\rdropsResource\"\x99\x02\n" +
+	"\x0edrops_resource\x18\xb6\x1b \x01(\bR\rdropsResource\"\xc7\x02\n" +
 	"\rServiceLimits\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\x12\x1f\n" +
@@ -13424,7 +13451,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"definition\x18\xcc: \x01(\x06R\n" +
 	"definition\x12\x15\n" +
 	"\x05mixed\x18\xac\x02 \x01(\bR\x05mixed\x12\x11\n" +
-	"\x03url\x18\x98C \x01(\x06R\x03url\"\xf4\x02\n" +
+	"\x03url\x18\x98C \x01(\x06R\x03url\x12\x1f\n" +
+	"\bshown_id\x18\x84R \x01(\x06H\x00R\ashownId\x88\x01\x01B\v\n" +
+	"\t_shown_id\"\xf4\x02\n" +
 	"\x0eHeartbeatBatch\x12\x16\n" +
 	"\x06leases\x18\x01 \x03(\x04R\x06leases\x12\x1b\n" +
 	"\tclocks_us\x18\x02 \x03(\x03R\bclocksUs\x12\x16\n" +
@@ -13928,51 +13957,52 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Confirmed)(nil),                   // 129: sluice.wire.Confirmed
 	(*Lacking)(nil),                     // 130: sluice.wire.Lacking
 	(*Replicated)(nil),                  // 131: sluice.wire.Replicated
-	(*Reached)(nil),                     // 132: sluice.wire.Reached
-	(*Replay)(nil),                      // 133: sluice.wire.Replay
-	(*api.GetOutcomeRequest)(nil),       // 134: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 135: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 136: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 137: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 138: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 139: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 140: sluice.v1.ListSubmissionsRequest
-	(*api.ListSchedulesRequest)(nil),    // 141: sluice.v1.ListSchedulesRequest
-	(*api.ListResolutionsRequest)(nil),  // 142: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 143: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 144: sluice.v1.ListApprovalsRequest
-	(*Audit)(nil),                       // 145: sluice.wire.Audit
-	(*api.Error)(nil),                   // 146: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 147: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 148: sluice.v1.Status
-	(*api.HotResource)(nil),             // 149: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 150: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 151: sluice.v1.ListWorkflowsResponse
-	(*AuditReply)(nil),                  // 152: sluice.wire.AuditReply
-	(*Timeline)(nil),                    // 153: sluice.wire.Timeline
-	(*Reach)(nil),                       // 154: sluice.wire.Reach
-	(*ReplayReply)(nil),                 // 155: sluice.wire.ReplayReply
-	(*api.Submission)(nil),              // 156: sluice.v1.Submission
-	(*api.ListSchedulesResponse)(nil),   // 157: sluice.v1.ListSchedulesResponse
-	(*DueSchedules)(nil),                // 158: sluice.wire.DueSchedules
-	(*Skip)(nil),                        // 159: sluice.wire.Skip
-	(*api.Assignment)(nil),              // 160: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 161: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 162: sluice.v1.ListApprovalsResponse
-	(*api.Owed)(nil),                    // 163: sluice.v1.Owed
-	(*Floor)(nil),                       // 164: sluice.wire.Floor
-	(*api.Preview)(nil),                 // 165: sluice.v1.Preview
-	(Reservation)(0),                    // 166: sluice.wire.Reservation
-	(*api.SubmitRequest)(nil),           // 167: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 168: sluice.v1.Take
-	(*LostPromises)(nil),                // 169: sluice.wire.LostPromises
-	(*Pass)(nil),                        // 170: sluice.wire.Pass
-	(*api.ConfigureRequest)(nil),        // 171: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 172: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 173: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 174: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 175: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 176: sluice.v1.Return
+	(*Identified)(nil),                  // 132: sluice.wire.Identified
+	(*Reached)(nil),                     // 133: sluice.wire.Reached
+	(*Replay)(nil),                      // 134: sluice.wire.Replay
+	(*api.GetOutcomeRequest)(nil),       // 135: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 136: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 137: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 138: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 139: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 140: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 141: sluice.v1.ListSubmissionsRequest
+	(*api.ListSchedulesRequest)(nil),    // 142: sluice.v1.ListSchedulesRequest
+	(*api.ListResolutionsRequest)(nil),  // 143: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 144: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 145: sluice.v1.ListApprovalsRequest
+	(*Audit)(nil),                       // 146: sluice.wire.Audit
+	(*api.Error)(nil),                   // 147: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 148: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 149: sluice.v1.Status
+	(*api.HotResource)(nil),             // 150: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 151: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 152: sluice.v1.ListWorkflowsResponse
+	(*AuditReply)(nil),                  // 153: sluice.wire.AuditReply
+	(*Timeline)(nil),                    // 154: sluice.wire.Timeline
+	(*Reach)(nil),                       // 155: sluice.wire.Reach
+	(*ReplayReply)(nil),                 // 156: sluice.wire.ReplayReply
+	(*api.Submission)(nil),              // 157: sluice.v1.Submission
+	(*api.ListSchedulesResponse)(nil),   // 158: sluice.v1.ListSchedulesResponse
+	(*DueSchedules)(nil),                // 159: sluice.wire.DueSchedules
+	(*Skip)(nil),                        // 160: sluice.wire.Skip
+	(*api.Assignment)(nil),              // 161: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 162: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 163: sluice.v1.ListApprovalsResponse
+	(*api.Owed)(nil),                    // 164: sluice.v1.Owed
+	(*Floor)(nil),                       // 165: sluice.wire.Floor
+	(*api.Preview)(nil),                 // 166: sluice.v1.Preview
+	(Reservation)(0),                    // 167: sluice.wire.Reservation
+	(*api.SubmitRequest)(nil),           // 168: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 169: sluice.v1.Take
+	(*LostPromises)(nil),                // 170: sluice.wire.LostPromises
+	(*Pass)(nil),                        // 171: sluice.wire.Pass
+	(*api.ConfigureRequest)(nil),        // 172: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 173: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 174: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 175: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 176: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 177: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	12,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -14021,217 +14051,218 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	129, // 43: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
 	130, // 44: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
 	131, // 45: sluice.wire.Command.replicated:type_name -> sluice.wire.Replicated
-	132, // 46: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
-	133, // 47: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
-	25,  // 48: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	18,  // 49: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	78,  // 50: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
-	19,  // 51: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	26,  // 52: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	17,  // 53: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	24,  // 54: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	26,  // 55: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	29,  // 56: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	46,  // 57: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	34,  // 58: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	104, // 59: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	117, // 60: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
-	134, // 61: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	135, // 62: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	136, // 63: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	137, // 64: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	138, // 65: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	139, // 66: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	140, // 67: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	141, // 68: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
-	142, // 69: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	143, // 70: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	144, // 71: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	145, // 72: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
-	42,  // 73: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	16,  // 74: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	146, // 75: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	147, // 76: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	28,  // 77: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	38,  // 78: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	103, // 79: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	49,  // 80: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	98,  // 81: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	59,  // 82: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	43,  // 83: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	86,  // 84: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	77,  // 85: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	148, // 86: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	149, // 87: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	150, // 88: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	151, // 89: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	99,  // 90: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	152, // 91: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
-	153, // 92: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
-	154, // 93: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
-	155, // 94: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
-	65,  // 95: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	156, // 96: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	156, // 97: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	157, // 98: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
-	158, // 99: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
-	159, // 100: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
-	160, // 101: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	161, // 102: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	162, // 103: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	17,  // 104: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	21,  // 105: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	25,  // 106: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	22,  // 107: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	115, // 108: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	109, // 109: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	163, // 110: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
-	35,  // 111: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
-	164, // 112: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
-	20,  // 113: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	18,  // 114: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	23,  // 115: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	22,  // 116: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	22,  // 117: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	1,   // 118: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	28,  // 119: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	28,  // 120: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	28,  // 121: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	31,  // 122: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	33,  // 123: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	124, // 124: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	45,  // 125: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	46,  // 126: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	26,  // 127: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	26,  // 128: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
-	63,  // 129: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
-	38,  // 130: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	41,  // 131: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	113, // 132: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	2,   // 133: sluice.wire.PendingCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
-	45,  // 134: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	34,  // 135: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	46,  // 136: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	48,  // 137: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	55,  // 138: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	146, // 139: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	44,  // 140: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	61,  // 141: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	59,  // 142: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	43,  // 143: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	41,  // 144: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	26,  // 145: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
-	34,  // 146: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
-	41,  // 147: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	121, // 148: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	165, // 149: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	28,  // 150: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	47,  // 151: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	166, // 152: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
-	3,   // 153: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	70,  // 154: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	50,  // 155: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	98,  // 156: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
-	146, // 157: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	98,  // 158: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	146, // 159: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	59,  // 160: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	167, // 161: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	17,  // 162: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
-	98,  // 163: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
-	125, // 164: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	59,  // 165: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	34,  // 166: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	113, // 167: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	168, // 168: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	4,   // 169: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	64,  // 170: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	63,  // 171: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	169, // 172: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
-	164, // 173: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
-	170, // 174: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	70,  // 175: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	63,  // 176: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	63,  // 177: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
-	68,  // 178: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 179: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	47,  // 180: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	166, // 181: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	113, // 182: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	5,   // 183: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	71,  // 184: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	87,  // 185: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	86,  // 186: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	171, // 187: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	87,  // 188: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	74,  // 189: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	84,  // 190: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	82,  // 191: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	75,  // 192: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	90,  // 193: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	172, // 194: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	83,  // 195: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	84,  // 196: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	82,  // 197: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	74,  // 198: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	76,  // 199: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	173, // 200: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	78,  // 201: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
-	80,  // 202: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
-	79,  // 203: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
-	173, // 204: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	87,  // 205: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	82,  // 206: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	82,  // 207: sluice.wire.Declare.newly_ordered:type_name -> sluice.wire.DroppedTool
-	91,  // 208: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	90,  // 209: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	89,  // 210: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	54,  // 211: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	174, // 212: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	88,  // 213: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
-	93,  // 214: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	115, // 215: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	116, // 216: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	94,  // 217: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	175, // 218: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	176, // 219: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	110, // 220: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	105, // 221: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	6,   // 222: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 223: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	101, // 224: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	102, // 225: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	113, // 226: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	112, // 227: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	100, // 228: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	47,  // 229: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	129, // 230: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	129, // 231: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
-	38,  // 232: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	7,   // 233: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	99,  // 234: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	62,  // 235: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	95,  // 236: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	8,   // 237: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	108, // 238: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	107, // 239: sluice.wire.AskPermit.shutout:type_name -> sluice.wire.ShutoutNews
-	9,   // 240: sluice.wire.ShutoutNews.event:type_name -> sluice.wire.ShutoutNews.Event
-	113, // 241: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	111, // 242: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	112, // 243: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	113, // 244: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	101, // 245: sluice.wire.Failing.stored:type_name -> sluice.wire.Write
-	10,  // 246: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	70,  // 247: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	69,  // 248: sluice.wire.Result.tables:type_name -> sluice.wire.TableNames
-	28,  // 249: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	34,  // 250: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	113, // 251: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	252, // [252:252] is the sub-list for method output_type
-	252, // [252:252] is the sub-list for method input_type
-	252, // [252:252] is the sub-list for extension type_name
-	252, // [252:252] is the sub-list for extension extendee
-	0,   // [0:252] is the sub-list for field type_name
+	132, // 46: sluice.wire.Command.identified:type_name -> sluice.wire.Identified
+	133, // 47: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
+	134, // 48: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
+	25,  // 49: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	18,  // 50: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	78,  // 51: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
+	19,  // 52: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	26,  // 53: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	17,  // 54: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	24,  // 55: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	26,  // 56: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	29,  // 57: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	46,  // 58: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	34,  // 59: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	104, // 60: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	117, // 61: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
+	135, // 62: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	136, // 63: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	137, // 64: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	138, // 65: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	139, // 66: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	140, // 67: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	141, // 68: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	142, // 69: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
+	143, // 70: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	144, // 71: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	145, // 72: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	146, // 73: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	42,  // 74: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	16,  // 75: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	147, // 76: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	148, // 77: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	28,  // 78: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	38,  // 79: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	103, // 80: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	49,  // 81: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	98,  // 82: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	59,  // 83: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	43,  // 84: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	86,  // 85: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	77,  // 86: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	149, // 87: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	150, // 88: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	151, // 89: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	152, // 90: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	99,  // 91: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	153, // 92: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	154, // 93: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
+	155, // 94: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
+	156, // 95: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	65,  // 96: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	157, // 97: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	157, // 98: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	158, // 99: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
+	159, // 100: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
+	160, // 101: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
+	161, // 102: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	162, // 103: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	163, // 104: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	17,  // 105: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	21,  // 106: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	25,  // 107: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	22,  // 108: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	115, // 109: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	109, // 110: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	164, // 111: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	35,  // 112: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
+	165, // 113: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
+	20,  // 114: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	18,  // 115: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	23,  // 116: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	22,  // 117: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	22,  // 118: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	1,   // 119: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	28,  // 120: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	28,  // 121: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	28,  // 122: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	31,  // 123: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	33,  // 124: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	124, // 125: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	45,  // 126: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	46,  // 127: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	26,  // 128: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	26,  // 129: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
+	63,  // 130: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
+	38,  // 131: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	41,  // 132: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	113, // 133: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	2,   // 134: sluice.wire.PendingCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
+	45,  // 135: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	34,  // 136: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	46,  // 137: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	48,  // 138: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	55,  // 139: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	147, // 140: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	44,  // 141: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	61,  // 142: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	59,  // 143: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	43,  // 144: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
+	41,  // 145: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	26,  // 146: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
+	34,  // 147: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
+	41,  // 148: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	121, // 149: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
+	166, // 150: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	28,  // 151: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	47,  // 152: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	167, // 153: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	3,   // 154: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	70,  // 155: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	50,  // 156: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	98,  // 157: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
+	147, // 158: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	98,  // 159: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	147, // 160: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
+	59,  // 161: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
+	168, // 162: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	17,  // 163: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
+	98,  // 164: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
+	125, // 165: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	59,  // 166: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	34,  // 167: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	113, // 168: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	169, // 169: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	4,   // 170: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	64,  // 171: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	63,  // 172: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	170, // 173: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
+	165, // 174: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
+	171, // 175: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	70,  // 176: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	63,  // 177: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	63,  // 178: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
+	68,  // 179: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 180: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	47,  // 181: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	167, // 182: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	113, // 183: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	5,   // 184: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	71,  // 185: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	87,  // 186: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	86,  // 187: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	172, // 188: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	87,  // 189: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	74,  // 190: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	84,  // 191: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	82,  // 192: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	75,  // 193: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	90,  // 194: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	173, // 195: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	83,  // 196: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	84,  // 197: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	82,  // 198: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	74,  // 199: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	76,  // 200: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	174, // 201: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	78,  // 202: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
+	80,  // 203: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
+	79,  // 204: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
+	174, // 205: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	87,  // 206: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	82,  // 207: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	82,  // 208: sluice.wire.Declare.newly_ordered:type_name -> sluice.wire.DroppedTool
+	91,  // 209: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	90,  // 210: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	89,  // 211: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	54,  // 212: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	175, // 213: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	88,  // 214: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
+	93,  // 215: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	115, // 216: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	116, // 217: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	94,  // 218: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	176, // 219: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	177, // 220: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	110, // 221: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	105, // 222: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	6,   // 223: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 224: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	101, // 225: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	102, // 226: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	113, // 227: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	112, // 228: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	100, // 229: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	47,  // 230: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	129, // 231: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	129, // 232: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
+	38,  // 233: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	7,   // 234: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	99,  // 235: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	62,  // 236: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	95,  // 237: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	8,   // 238: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	108, // 239: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	107, // 240: sluice.wire.AskPermit.shutout:type_name -> sluice.wire.ShutoutNews
+	9,   // 241: sluice.wire.ShutoutNews.event:type_name -> sluice.wire.ShutoutNews.Event
+	113, // 242: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	111, // 243: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	112, // 244: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	113, // 245: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	101, // 246: sluice.wire.Failing.stored:type_name -> sluice.wire.Write
+	10,  // 247: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	70,  // 248: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	69,  // 249: sluice.wire.Result.tables:type_name -> sluice.wire.TableNames
+	28,  // 250: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	34,  // 251: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	113, // 252: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	253, // [253:253] is the sub-list for method output_type
+	253, // [253:253] is the sub-list for method input_type
+	253, // [253:253] is the sub-list for extension type_name
+	253, // [253:253] is the sub-list for extension extendee
+	0,   // [0:253] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -14286,6 +14317,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Command_Confirmed)(nil),
 		(*Command_Lacking)(nil),
 		(*Command_Replicated)(nil),
+		(*Command_Identified)(nil),
 		(*Command_Reached)(nil),
 		(*Command_Replay)(nil),
 		(*Command_Chunks)(nil),
@@ -14329,6 +14361,7 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[27].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[29].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[36].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[80].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[88].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[89].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[99].OneofWrappers = []any{}

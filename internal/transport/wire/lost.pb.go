@@ -1836,6 +1836,7 @@ type Floor struct {
 	HoldsUp       bool                   `protobuf:"varint,5,opt,name=holds_up,json=holdsUp,proto3" json:"holds_up,omitempty"`        // AuditReply.holding_up is not empty
 	Lag           Floor_Lag              `protobuf:"varint,8100,opt,name=lag,proto3,enum=sluice.wire.Floor_Lag" json:"lag,omitempty"` // not stored
 	Former        []*Floor               `protobuf:"bytes,8600,rep,name=former,proto3" json:"former,omitempty"`                       // those of the names that it has had before. They are not stored here
+	Id            uint64                 `protobuf:"fixed64,10500,opt,name=id,proto3" json:"id,omitempty"`                            // as in HistoryRow. It is not stored here
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1919,6 +1920,13 @@ func (x *Floor) GetFormer() []*Floor {
 	return nil
 }
 
+func (x *Floor) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // HistoryRow is what a database must show to prove that its history is the log's.
 type HistoryRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1927,7 +1935,8 @@ type HistoryRow struct {
 	Replicated    *uint64                `protobuf:"varint,8100,opt,name=replicated,proto3,oneof" json:"replicated,omitempty"`         // the greatest Replicated.last
 	Url           uint64                 `protobuf:"fixed64,8600,opt,name=url,proto3" json:"url,omitempty"`                            // as in ServiceLimits, once its name has left the configuration
 	RenamedTo     string                 `protobuf:"bytes,8601,opt,name=renamed_to,json=renamedTo,proto3" json:"renamed_to,omitempty"` // the service that answers for it now
-	Routes        []string               `protobuf:"bytes,8602,rep,name=routes,proto3" json:"routes,omitempty"`                        // that its own service had last
+	Routes        []string               `protobuf:"bytes,8602,rep,name=routes,proto3" json:"routes,omitempty"`                        // that its own service had last. Only level 5 keeps them
+	Id            uint64                 `protobuf:"fixed64,10501,opt,name=id,proto3" json:"id,omitempty"`                             // the one that its database stores, or 0
 	Earlier       []*Reach               `protobuf:"bytes,10500,rep,name=earlier,proto3" json:"earlier,omitempty"`                     // the last floor in each other lane that has written to it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2003,6 +2012,13 @@ func (x *HistoryRow) GetRoutes() []string {
 		return x.Routes
 	}
 	return nil
+}
+
+func (x *HistoryRow) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 func (x *HistoryRow) GetEarlier() []*Reach {
@@ -2126,6 +2142,67 @@ func (x *Replicated) GetLast() uint64 {
 	return 0
 }
 
+// Identified tells of the id in a database that has shown its floor.
+type Identified struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Database             string                 `protobuf:"bytes,1,opt,name=database,proto3" json:"database,omitempty"`
+	Id                   uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	ConfigurationVersion uint64                 `protobuf:"varint,3,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Identified) Reset() {
+	*x = Identified{}
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Identified) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Identified) ProtoMessage() {}
+
+func (x *Identified) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Identified.ProtoReflect.Descriptor instead.
+func (*Identified) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_lost_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Identified) GetDatabase() string {
+	if x != nil {
+		return x.Database
+	}
+	return ""
+}
+
+func (x *Identified) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Identified) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
+}
+
 type EndedLane_Intent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Effect        uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
@@ -2137,7 +2214,7 @@ type EndedLane_Intent struct {
 
 func (x *EndedLane_Intent) Reset() {
 	*x = EndedLane_Intent{}
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2149,7 +2226,7 @@ func (x *EndedLane_Intent) String() string {
 func (*EndedLane_Intent) ProtoMessage() {}
 
 func (x *EndedLane_Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_lost_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_lost_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2451,7 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"promotions\x18\x02 \x01(\x04R\n" +
 	"promotions\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\x06R\x03url\x123\n" +
-	"\x15configuration_version\x18\x04 \x01(\x04R\x14configurationVersion\"\xdb\x02\n" +
+	"\x15configuration_version\x18\x04 \x01(\x04R\x14configurationVersion\"\xec\x02\n" +
 	"\x05Floor\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12,\n" +
 	"\areaches\x18\x02 \x03(\v2\x12.sluice.wire.ReachR\areaches\x126\n" +
@@ -2384,13 +2461,14 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x06barred\x18\x04 \x01(\bR\x06barred\x12\x19\n" +
 	"\bholds_up\x18\x05 \x01(\bR\aholdsUp\x12)\n" +
 	"\x03lag\x18\xa4? \x01(\x0e2\x16.sluice.wire.Floor.LagR\x03lag\x12+\n" +
-	"\x06former\x18\x98C \x03(\v2\x12.sluice.wire.FloorR\x06former\"E\n" +
+	"\x06former\x18\x98C \x03(\v2\x12.sluice.wire.FloorR\x06former\x12\x0f\n" +
+	"\x02id\x18\x84R \x01(\x06R\x02id\"E\n" +
 	"\x03Lag\x12\x0f\n" +
 	"\vNO_STANDBYS\x10\x00\x12\r\n" +
 	"\tCAUGHT_UP\x10\x01\x12\n" +
 	"\n" +
 	"\x06BEHIND\x10\x02\x12\x12\n" +
-	"\x0eTOO_FAR_BEHIND\x10\x03\"\x9c\x02\n" +
+	"\x0eTOO_FAR_BEHIND\x10\x03\"\xad\x02\n" +
 	"\n" +
 	"HistoryRow\x12(\n" +
 	"\x05floor\x18\x01 \x01(\v2\x12.sluice.wire.FloorR\x05floor\x124\n" +
@@ -2401,7 +2479,8 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x03url\x18\x98C \x01(\x06R\x03url\x12\x1e\n" +
 	"\n" +
 	"renamed_to\x18\x99C \x01(\tR\trenamedTo\x12\x17\n" +
-	"\x06routes\x18\x9aC \x03(\tR\x06routes\x12-\n" +
+	"\x06routes\x18\x9aC \x03(\tR\x06routes\x12\x0f\n" +
+	"\x02id\x18\x85R \x01(\x06R\x02id\x12-\n" +
 	"\aearlier\x18\x84R \x03(\v2\x12.sluice.wire.ReachR\aearlierB\r\n" +
 	"\v_replicated\"=\n" +
 	"\x03Gap\x12\x12\n" +
@@ -2412,7 +2491,12 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"Replicated\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x17\n" +
 	"\x04last\x18\x02 \x01(\x04H\x00R\x04last\x88\x01\x01B\a\n" +
-	"\x05_lastB Z\x1esluice/internal/transport/wireb\x06proto3"
+	"\x05_last\"m\n" +
+	"\n" +
+	"Identified\x12\x1a\n" +
+	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x123\n" +
+	"\x15configuration_version\x18\x03 \x01(\x04R\x14configurationVersionB Z\x1esluice/internal/transport/wireb\x06proto3"
 
 var (
 	file_internal_transport_wire_lost_proto_rawDescOnce sync.Once
@@ -2427,7 +2511,7 @@ func file_internal_transport_wire_lost_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_lost_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_transport_wire_lost_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_transport_wire_lost_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_transport_wire_lost_proto_goTypes = []any{
 	(Replay_Step)(0),         // 0: sluice.wire.Replay.Step
 	(Floor_Lag)(0),           // 1: sluice.wire.Floor.Lag
@@ -2452,11 +2536,12 @@ var file_internal_transport_wire_lost_proto_goTypes = []any{
 	(*HistoryRow)(nil),       // 20: sluice.wire.HistoryRow
 	(*Gap)(nil),              // 21: sluice.wire.Gap
 	(*Replicated)(nil),       // 22: sluice.wire.Replicated
-	(*EndedLane_Intent)(nil), // 23: sluice.wire.EndedLane.Intent
-	(*Pass)(nil),             // 24: sluice.wire.Pass
+	(*Identified)(nil),       // 23: sluice.wire.Identified
+	(*EndedLane_Intent)(nil), // 24: sluice.wire.EndedLane.Intent
+	(*Pass)(nil),             // 25: sluice.wire.Pass
 }
 var file_internal_transport_wire_lost_proto_depIdxs = []int32{
-	24, // 0: sluice.wire.Confirmed.pass:type_name -> sluice.wire.Pass
+	25, // 0: sluice.wire.Confirmed.pass:type_name -> sluice.wire.Pass
 	2,  // 1: sluice.wire.Confirmed.copies:type_name -> sluice.wire.Confirmed
 	3,  // 2: sluice.wire.Confirmed.older:type_name -> sluice.wire.MarkSearch
 	2,  // 3: sluice.wire.ConfirmedList.entries:type_name -> sluice.wire.Confirmed
@@ -2483,7 +2568,7 @@ var file_internal_transport_wire_lost_proto_depIdxs = []int32{
 	15, // 24: sluice.wire.ReplayReply.lanes:type_name -> sluice.wire.EndedLane
 	2,  // 25: sluice.wire.ReplayReply.intent:type_name -> sluice.wire.Confirmed
 	21, // 26: sluice.wire.ReplayReply.gaps:type_name -> sluice.wire.Gap
-	23, // 27: sluice.wire.EndedLane.intents:type_name -> sluice.wire.EndedLane.Intent
+	24, // 27: sluice.wire.EndedLane.intents:type_name -> sluice.wire.EndedLane.Intent
 	16, // 28: sluice.wire.Reached.timeline:type_name -> sluice.wire.Timeline
 	16, // 29: sluice.wire.TimelineRow.newest:type_name -> sluice.wire.Timeline
 	5,  // 30: sluice.wire.Floor.reaches:type_name -> sluice.wire.Reach
@@ -2515,7 +2600,7 @@ func file_internal_transport_wire_lost_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_lost_proto_rawDesc), len(file_internal_transport_wire_lost_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

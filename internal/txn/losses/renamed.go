@@ -2,14 +2,12 @@ package losses
 
 import (
 	"cmp"
-	"slices"
-	"strings"
 
 	"sluice/internal/transport/wire"
 )
 
 // The tail, the floors and a database's own rows all go by its service's name. So a history whose name has left the configuration
-// stays as it is, and passes to a service that has its url. That must show both floors, and answers for both losses. Otherwise:
+// stays as it is, and passes to the service whose database stores its **id**. That must show both floors, and answers for both losses. Otherwise:
 //
 //	A commits in "db", which is renamed "main"     B commits     a dump is restored     only B is named, and the replay succeeds
 
@@ -18,59 +16,71 @@ func (t *Tail) URLOf(database string, settings *wire.Settings, timelines *Timeli
 	return cmp.Or(settings.Service(t.PresentName(database)).GetUrl(), t.history(database).GetUrl(), timelines.rows.Get(database).GetUrl())
 }
 
-// RoutesOf names the routes that a database's own service has in some settings, or last had.
-func (t *Tail) RoutesOf(database string, settings *wire.Settings) []string {
-	if settings.Service(database) == nil {
-		return t.history(database).GetRoutes()
-	}
-	return settings.RoutesTo(database)
-}
-
-// Heirs names the other services that have the best claim to a database's history after a change. The history may have passed to a service already,
-// which keeps it under any url. Only a service that takes over its routes has a better claim. Otherwise:
-//
-//	"db" is renamed "main"     "analytics" is added with the same url     a dump is restored, and "main" goes on committing
-func (t *Tail) Heirs(database string, before, next *wire.Settings, timelines *Timelines) []string {
-	var present []string
-	url := t.URLOf(database, before, timelines)
-	if heir := next.Service(t.history(database).GetRenamedTo()); heir.GetUrl() != 0 {
-		present, url = []string{heir.Name}, heir.Url
-	}
-	atURL := only(next.DatabasesAt(url), func(name string) bool { return name != database })
-	hasItsRoutes := func(name string) bool { return next.RoutesAnyTo(name, t.RoutesOf(database, before)) }
-	hasItsHeirsRoutes := func(name string) bool { return next.RoutesAnyTo(name, before.RoutesTo(t.PresentName(database))) }
-	isNew := func(name string) bool { return before.Service(name).GetUrl() != url }
-	for _, claimants := range [][]string{
-		only(present, hasItsRoutes), only(atURL, hasItsRoutes), present, only(atURL, hasItsHeirsRoutes), only(atURL, isNew),
-	} {
-		if len(claimants) > 0 {
-			return claimants
+// NoteID takes the id of a service's database, which has shown the floors of all its names.
+func (t *Tail) NoteID(service string, id uint64) {
+	for _, database := range t.Databases() {
+		if t.PresentName(database) == service {
+			t.editHistory(database).Id = id
 		}
 	}
-	return atURL[:min(1, len(atURL))]
 }
 
-func only(names []string, keeps func(string) bool) []string {
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !keeps(name) })
+// ID returns that of the database which has a history, or 0.
+func (t *Tail) ID(database string) uint64 { return t.history(database).GetId() }
+
+// HasCommitted reports whether a history has anything that its database must show.
+func (t *Tail) HasCommitted(database string) bool {
+	return len(t.Floor(database).GetReaches())+len(t.Floor(database).GetStatements()) > 0
+}
+
+// Heirs names the services that answer for a history in the next settings. A service that has it keeps it under any url,
+// and must show its floor there. Otherwise it goes to those whose database has its id.
+//
+// A url stands in for the id if that is not known. It also does in a plain rename, whose database may just have lost its id with its commits.
+func (t *Tail) Heirs(database string, before, next *wire.Settings) (heirs []string) {
+	holder, id := t.PresentName(database), t.ID(database)
+	isHeld := before.Service(holder).GetUrl() != 0
+	if isHeld && next.Service(holder).GetUrl() != 0 {
+		return []string{holder}
+	}
+	url := cmp.Or(before.Service(holder).GetUrl(), t.history(database).GetUrl())
+	for _, s := range next.Services {
+		if s.Url != 0 && (id != 0 && t.IDAt(s, before) == id || (id == 0 || isHeld) && s.Url == url) {
+			heirs = append(heirs, s.Name)
+		}
+	}
+	return heirs
+}
+
+// IDAt returns the id of the database that a service of the next settings leads to, or 0.
+func (t *Tail) IDAt(s *wire.ServiceLimits, before *wire.Settings) uint64 {
+	if before.Service(s.Name).GetUrl() == 0 {
+		return s.GetShownId()
+	}
+	return cmp.Or(s.GetShownId(), t.ID(s.Name))
 }
 
 // FollowRenames takes each change of the settings.
 func (t *Tail) FollowRenames(before, next *wire.Settings, timelines *Timelines) {
+	if !FollowsIDs(t.log) {
+		t.followRenamesAtLevel5(before, next, timelines)
+		return
+	}
 	for _, database := range t.Databases() {
-		h := t.editHistory(database)
-		if next.Service(database) != nil {
-			h.Url, h.RenamedTo, h.Routes = 0, "", nil
-			continue
-		}
-		heir := ""
-		if heirs := t.Heirs(database, before, next, timelines); len(heirs) > 0 {
-			heir = strings.Clone(heirs[0])
-			t.editHistory(heir) // so that heartbeats tell its floor before its first commit
-			if before.Service(heir) == nil {
-				timelines.pass(t.PresentName(database), heir)
+		h, heirs := t.editHistory(database), t.Heirs(database, before, next)
+		switch {
+		case next.Service(database).GetUrl() != 0:
+			h.Url, h.RenamedTo = 0, ""
+		case len(heirs) == 0:
+			h.Url, h.RenamedTo = t.URLOf(database, before, timelines), ""
+		default:
+			heir := t.editHistory(heirs[0]) // so that heartbeats tell its floor before its first commit
+			if before.Service(heirs[0]) == nil {
+				heir.Id = cmp.Or(h.Id, heir.Id)
+				timelines.pass(t.PresentName(database), heir.Floor.Database)
 			}
+			h.Url, h.RenamedTo = t.URLOf(database, before, timelines), heir.Floor.Database
 		}
-		h.Url, h.RenamedTo, h.Routes = t.URLOf(database, before, timelines), heir, t.RoutesOf(database, before)
 	}
 }
 

@@ -2,12 +2,36 @@ package pgdriver
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"sluice/internal/gateway/driver"
 )
 
 var _ driver.Renamable = (*Driver)(nil)
+
+// A database's id is a note (notes.go), so a standby, a backup and a dump have it too. If there are several, the oldest counts.
+const (
+	giveIDSQL = `INSERT INTO sluice_progress (lane, intent_id) SELECT 'id' || ` + noteEndSQL + `, $1::numeric ON CONFLICT DO NOTHING`
+	idSQL     = `SELECT intent_id FROM sluice_progress WHERE starts_with(lane, 'id #') ORDER BY lane COLLATE "C" LIMIT 1`
+)
+
+// ID implements driver.Renamable.
+func (d *Driver) ID(ctx context.Context, deadline time.Time, give bool) (id uint64, _ driver.Answer) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	read := query{sql: idSQL, onRow: func(_ []pgconn.FieldDescription, c [][]byte) { id = parseNumber(c[0]) }}
+	err := d.ask(ctx, read)
+	if err == nil && id == 0 && give {
+		err = d.ask(ctx, query{sql: giveIDSQL, params: texts(number(rand.Uint64() | 1))}, read, query{sql: flushOnlySQL})
+	}
+	if err != nil && !hasCode(err, undefinedTable) {
+		return 0, d.failed(driver.Retry, err)
+	}
+	return id, driver.Answer{Kind: driver.Done}
+}
 
 // named reads the rows that a database has kept under one name of its service.
 type named struct {

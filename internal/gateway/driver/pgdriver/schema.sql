@@ -10,6 +10,7 @@ CREATE INDEX IF NOT EXISTS sluice_calls_expires ON sluice_calls (expires);
 -- its verdict, and `intent_id` identifies the last of them. A relay whose grant is below `last_grant` is turned away.
 -- The greatest grant closes a lane for good. It is in a row named "closed ..." if the lane had decided nothing.
 -- The rows named "vote ..." and "decision ..." are for workflows over several databases.
+-- The one named "id ..." tells this database from others, whatever its service is called.
 -- Those named "mark ..." tell a promoted server from its rivals, and "primary at ..." a superseded primary from a standby.
 -- The one named "run ..." tells a standby that follows this run of the server from one that has another history.
 CREATE TABLE IF NOT EXISTS sluice_progress (

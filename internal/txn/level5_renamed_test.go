@@ -8,21 +8,7 @@ import (
 	"sluice/internal/transport/wire"
 )
 
-// settingsOf reads services such as "ledger@1:pay,refund", which has the url 1 and two routes.
-func settingsOf(services string) *wire.Settings {
-	settings := &wire.Settings{Level: wire.Level}
-	for service := range strings.FieldsSeq(services) {
-		service, routes, _ := strings.Cut(service, ":")
-		name, url, _ := strings.Cut(service, "@")
-		settings.Services = append(settings.Services, &wire.ServiceLimits{Name: name, Url: uint64(url[0])})
-		for _, route := range strings.FieldsFunc(routes, func(r rune) bool { return r == ',' }) {
-			settings.Routes = append(settings.Routes, &wire.Route{Name: route, Service: name})
-		}
-	}
-	return settings
-}
-
-func TestAHistoryFollowsItsDatabase(t *testing.T) {
+func TestAtLevel5AHistoryFollowsItsURLAndItsRoutes(t *testing.T) {
 	// Each service of the first file has committed. The result is the service that answers for "a", or a part of the last file's refusal.
 	for files, want := range map[string]string{
 		"a@1:pay | l@1:pay | l@2:pay":                     "l",
@@ -54,12 +40,12 @@ func TestAHistoryFollowsItsDatabase(t *testing.T) {
 	} {
 		t.Run(files, func(t *testing.T) {
 			m, steps := newWorld(t).machine, strings.Split(files, "|")
-			m.log.Settings = settingsOf(steps[0])
+			m.log.Settings = settingsOf(5, steps[0])
 			for _, service := range m.log.Settings.Services {
 				m.tail.Require(service.Name, &wire.Confirmed{Lane: service.Name, Number: 1})
 			}
 			for i, file := range steps[1:] {
-				next := settingsOf(file)
+				next := settingsOf(5, file)
 				if err := m.checkHistoriesStay(&wire.Configure{Request: &api.ConfigureRequest{ParkUnroutable: true}, Settings: next}); err != nil {
 					if i+2 < len(steps) || len(want) == 1 || !strings.Contains(err.Message, want) {
 						t.Fatalf("%s is refused: %v", file, err)

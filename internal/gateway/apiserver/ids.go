@@ -1,0 +1,36 @@
+package apiserver
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"sluice/internal/catalog"
+	"sluice/internal/transport/wire"
+)
+
+// idPatience bounds the wait for a database that a new file names. The log decides whether its silence matters.
+const idPatience = 3 * time.Second
+
+// showIDs has the next settings say which database each new name or url leads to: see txn/renamed.go.
+func (a admin) showIDs(ctx context.Context, before, next *catalog.Catalog, settings *wire.Settings) {
+	var asking sync.WaitGroup
+	var changed bool
+	for _, service := range next.Databases() {
+		if old := before.Services[service.Name]; old != nil && old.HasLane && old.Postgres.URLDigest == service.Postgres.URLDigest {
+			continue
+		}
+		changed = true
+		asking.Go(func() {
+			if id, answered := a.readID(ctx, time.Now().Add(idPatience), service); answered {
+				settings.Service(service.Name).ShownId = &id
+			}
+		})
+	}
+	for _, service := range before.Databases() {
+		if changed || next.Services[service.Name] == nil {
+			asking.Go(func() { a.gateway.Relay.Identify(ctx, service.Name) })
+		}
+	}
+	asking.Wait()
+}
