@@ -6,7 +6,7 @@ record, then or now. --control has the tool return the whole placeholder, which 
 
 import json
 import re
-from typing import TypedDict
+from dataclasses import dataclass
 
 import _models
 import _rig
@@ -15,7 +15,8 @@ from launch import CONTROL
 import sluice
 
 
-class Booking(TypedDict):
+@dataclass
+class Booking:
     tracking: str
 
 
@@ -25,7 +26,7 @@ def trial():
 
     @app.irreversible(dedupe="key", key_lifetime=86400, never_refuses=True, resources=[])
     def book(order: str) -> Booking:
-        return {"tracking": "TRK-1"}
+        return Booking("TRK-1")
 
     @app.irreversible(dedupe="key", key_lifetime=86400, never_refuses=True, resources=[])
     def mail(text: str) -> None: ...
