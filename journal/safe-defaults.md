@@ -10,7 +10,8 @@ The rule is now: **if all of a file's statements are true and a result can still
 
 | it was | what could happen | now |
 | --- | --- | --- |
-| a read with no `resources`: a warning, and nothing for a function | a lost update | refused. A SQL read is made again at the commit, and needs none |
+| a read with no `resources`: a warning, and nothing for a function | a lost update | refused |
+| a SQL read or a bufferable statement with no `resources`: nothing | the first plan spared both, since the lane orders them. But a read then committed on another workflow's open reversible statement, and nothing ordered either with an irreversible one | refused if the database has such a statement. A bufferable one [goes by tables](unnamed-statements.md) beside reversible ones |
 | `key_lifetime` of 24 hours | a service that forgets sooner acts twice on a late resend | required with a key, a lookup or `decide`, and of a keyed function. PostgreSQL's keys are Sluice's own |
 | `absent` with only a status: a warning | an ingress's 404 reads as "no record" | refused, unless the status is a 2xx |
 | neither a hold nor its purchase has resources: a warning | B commits "sold out" on A's hold, and A aborts | the hold must say its own |

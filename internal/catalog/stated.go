@@ -72,6 +72,10 @@ func (c *Catalog) unstated() (missing []string) {
 				missing = append(missing, line)
 			}
 		}
+		if other := c.unorderedWith(tool); other != nil {
+			missing = append(missing, fmt.Sprintf(`tools.%s: must say what it touches, since tools.%s changes its database outside the commit: `+
+				`resources = ["order/{id}"], say, or resources = [] if it uses no row that such a tool changes`, tool.Name, other.Name))
+		}
 	}
 	for _, records := range inOrder(c.Records) {
 		if records.Load != nil && !records.Account && slices.ContainsFunc(records.Load.Absent, Sign.couldBeAProxys) {
@@ -80,6 +84,22 @@ func (c *Catalog) unstated() (missing []string) {
 		}
 	}
 	return append(missing, c.sharedDatabases()...)
+}
+
+// unorderedWith returns a statement outside the lane that only resources could order with a statement which is silent about them, or nil.
+// A bufferable one waits for reversible ones by their tables. Otherwise:
+//
+//	A marks an order as paid, reversibly     B reads that, reads it again in its lane, and commits     A aborts
+func (c *Catalog) unorderedWith(t *Tool) *Tool {
+	if !t.Service.HasLane || t.Records != nil || t.Searches != nil || t.declaresResources || t.Tier != Read && t.Tier != Bufferable {
+		return nil
+	}
+	for _, other := range inOrder(c.Tools) {
+		if other.Service == t.Service && !other.Retired && (other.Tier == Irreversible || other.Tier == Reversible && t.Tier == Read) {
+			return other
+		}
+	}
+	return nil
 }
 
 func reportUnstated(name string, missing []string) error {

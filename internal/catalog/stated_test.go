@@ -38,6 +38,9 @@ func TestEachStatementIsAskedFor(t *testing.T) {
 	const none = "resources = []\n"
 	const remembers, takes = "services.s: must say how long a key is remembered", "tools.t: must say what arguments"
 	const lookup = "dedupe = 'lookup'\nlookup = { path = '/', found.has = ['id'], not_seen.has = ['no'] }"
+	const statement = "[tools.o]\nservice = 's'\nresources = ['o/{id}']\nrequest.sql = 'DELETE FROM t'\n"
+	const sqlNow = statement + "tier = 'reversible'\nundo_leaves_trace = false\nundo.sql = 'SELECT 1'"
+	const sqlLater = statement + anyArguments + "tier = 'irreversible'\nnever_refuses = true"
 	silent := strings.NewReplacer("key_lifetime = '24h'\n", "").Replace
 	withSchema := func(schema string) string { return strings.Replace(heldTool, anyArguments, schema, 1) }
 	withAbsent := func(signs string) string {
@@ -52,6 +55,11 @@ func TestEachStatementIsAskedFor(t *testing.T) {
 		{plainService, heldTool + "tier = 'read'", []string{"tools.t: must say what it reads"}},
 		{plainService, heldTool + none + "tier = 'read'", nil},
 		{sqlService, sqlTool + "tier = 'read'", nil},
+		{sqlService, sqlTool + "tier = 'read'\n" + sqlNow, []string{touches}},
+		{sqlService, sqlTool + "tier = 'read'\n" + sqlLater, []string{touches}},
+		{sqlService, sqlTool + none + "tier = 'read'\n" + sqlNow, nil},
+		{sqlService, sqlTool + sqlNow, nil},
+		{sqlService, sqlTool + sqlLater, []string{touches}},
 		{silent(keyedService), heldTool + none + "tier = 'read'", nil},
 		{silent(keyedService), heldTool + none + "never_refuses = true", []string{remembers}},
 		{silent(keyedService), heldTool + none + "never_refuses = true\ndedupe = 'none'", nil},

@@ -43,7 +43,7 @@ func slotTools() string {
 	tools := `set = { service = "db", request = { sql = "UPDATE slots SET n = 110 WHERE at = $1", params = ["{at}"] } }
 hold = { service = "db", tier = "reversible", resources = ["hold"], lifetime = "forever", undo_leaves_trace = false, request.sql = "UPDATE slots SET n = 100", undo.sql = "SELECT 1" }
 buy = { service = "db", tier = "irreversible", hold = "hold", resources = ["hold"], request.sql = "INSERT INTO notes VALUES (1)", schema.additionalProperties = true }
-add = { service = "db", request.sql = "UPDATE slots SET n = n + 10" }`
+add = { service = "db", resources = [], request.sql = "UPDATE slots SET n = n + 10" }`
 	for name, sql := range sparedReads {
 		tools += fmt.Sprintf("\n%s = { service = 'db', tier = 'read', resources = ['slot/1'], isolation = 'claim', request.sql = %q }", name, sql)
 	}

@@ -19,6 +19,9 @@ func weaklyStated(t *testing.T, config string) string {
 	for name, values := range file["tools"] {
 		tool, table := c.Tools[name], values.(map[string]any)
 		service, _ := file["services"][tool.Service.Name].(map[string]any)
+		if table["resources"] == nil && tool.Records == nil {
+			table["resources"] = []string{}
+		}
 		if tool.Tier == catalog.Read || tool.InLane() || service == nil {
 			continue
 		}
@@ -31,9 +34,6 @@ func weaklyStated(t *testing.T, config string) string {
 		}
 		if tool.Service.Driver != catalog.DriverPostgres {
 			service["dedupe"] = cmp.Or(service["dedupe"], any("none"))
-		}
-		if table["resources"] == nil {
-			table["resources"] = []string{}
 		}
 		if tool.Held() && table["schema"] == nil {
 			table["schema"] = map[string]any{"additionalProperties": true}
