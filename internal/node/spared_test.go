@@ -40,7 +40,7 @@ func startWithSlots(t *testing.T) (*pgtest.Database, *cluster) {
 
 // slotTools has some that run the statement in their argument, from a trigger.
 func slotTools() string {
-	tools := `set = { service = "db", request = { sql = "UPDATE slots SET n = 110 WHERE at = $1", params = ["{at}"] } }
+	tools := `set = { service = "db", resources = [], request = { sql = "UPDATE slots SET n = 110 WHERE at = $1", params = ["{at}"] } }
 hold = { service = "db", tier = "reversible", resources = ["hold"], lifetime = "forever", undo_leaves_trace = false, request.sql = "UPDATE slots SET n = 100", undo.sql = "SELECT 1" }
 buy = { service = "db", tier = "irreversible", hold = "hold", resources = ["hold"], request.sql = "INSERT INTO notes VALUES (1)", schema.additionalProperties = true }
 add = { service = "db", resources = [], request.sql = "UPDATE slots SET n = n + 10" }`
