@@ -10,4 +10,4 @@
 
 The same cause parked a Python workflow whose step returned a model with a short `Decimal` in an `Any`. That was written as a string, would have come back as one, and so was refused at every try.
 
-**Tests.** sdk/python/tests/test_long_numbers.py, sdk/typescript/test/fractions.test.ts, and `TestAnUntypedAnswerHasNoFloat` in client.
+**Tests.** The script internal/lab/repro/scripts/shipper/money_arrives_as_a_float.py, sdk/python/tests/test_long_numbers.py, sdk/typescript/test/fractions.test.ts, and `TestAnUntypedAnswerHasNoFloat` in client.
