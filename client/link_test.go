@@ -71,11 +71,11 @@ func TestWorkflowsFailWhileEveryGatewayRefusesTheToken(t *testing.T) {
 			s.locked(func() { s.refusing[last.gateway] = true })
 			close(last.broken)
 			err := r.wait()
-			if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); unknown != (request == commitOne) || !strings.Contains(err.Error(), "worker's token") {
+			if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); unknown != (request == commitOne) || !strings.Contains(err.Error(), "worker or its token") {
 				s.Errorf("the open workflow got %v", err)
 			}
 			err = s.run(client.Workflow{}, one).wait()
-			if _, aborted := errors.AsType[*client.AbortedError](err); !aborted || !strings.Contains(err.Error(), "worker's token") {
+			if _, aborted := errors.AsType[*client.AbortedError](err); !aborted || !strings.Contains(err.Error(), "worker or its token") {
 				s.Errorf("a new workflow got %v", err)
 			}
 

@@ -416,7 +416,7 @@ def test_a_workflow_does_not_charge_on_each_pass_of_an_outage():
     def charge() -> None:
         charges.append(1)
 
-    @worker.read(name=name + "track")
+    @worker.read(name=name + "track", resources=[])
     def track() -> None:
         if len(tries) < 7:
             raise ConnectionError("the tracker is down")
