@@ -19,6 +19,21 @@ It cannot share a row that the batch writes. So a batch ends before an intent th
 It writes nothing, so it needs no vote and no decision. If its relay dies, any gateway's sweep fences the lane, finishes the subordinates that have its token, and rolls it back. Its rows stay locked for two or three seconds then.
 Its name has another prefix, so a gateway of 0.4.0 ignores it, and it needs no protocol level.
 
+### What it costs
+
+No shape of `real-day.toml`, or of any other shared workload on two databases, reads a row that it does not write. Such a batch has its four round trips as before.
+Looking for those rows takes 70 to 125 ns for an intent of eight steps, twice, and allocates nothing.
+
+`BenchmarkJointLane` folds 25 of that day's commonest workflows in each batch. These are intents a second, on four cores of a busy host, with PostgreSQL 15 and `fsync`. The builds took turns.
+
+| | without the rule | with it | with it, and each intent also checks a row that it does not write |
+| --- | --- | --- | --- |
+| in this order | 4,849, 5,102, 4,706 | 4,752, 4,968, 4,468 | 3,540, 3,825, 3,648 |
+| the first two swapped | 4,565, 4,500, 4,450 | 4,503, 4,528, 4,528 | |
+
+The first row looked like a cost of 3%, which 5 µs in a batch of 5 ms cannot explain, and the second shows none. A batch that needs a lock holder takes two more round trips and two more syncs, or about 1.5 ms here.
+A popular row that some workflows only check and others write cuts batches short. That was not timed.
+
 **It does not cover** a row that the workflow also writes: a commit must free that, and one database commits first. Nor an absent row or a SQL read, which have no lock in one database either.
 
 ## A promise

@@ -154,3 +154,20 @@ func TestADatabaseGoesDownInTheMiddleOfACommit(t *testing.T) {
 		})
 	}
 }
+
+func TestASweepEndsALockHolderThatItsLaneHasLeft(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	a, b := server.Another(t), server.Another(t)
+	var left atomic.Bool
+	c := withDatabases(t, func(_, data string) bool {
+		return !strings.Contains(data, "ROLLBACK PREPARED 'sluice-reads") || left.Swap(true)
+	}, a, b)
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	w := c.begin("reader")
+	w.call("get_a", "{'key':'x'}")
+	w.call("add_b", "{'key':'x','n':1}")
+	w.commit().has("outcome.state", "COMMITTED")
+	c.await("the sweep ends it", func() bool { return left.Load() && a.Text(t, "SELECT count(*) FROM pg_prepared_xacts") == "0" })
+	wantCounts(t, "5 6", a, b)
+}

@@ -44,7 +44,9 @@ func Hindrances(ctx context.Context, c *catalog.Catalog) (warnings []string) {
 	defer closeAll()
 	var earlier []unprepared
 	for _, service := range c.Databases() {
-		own := unpreparedIn(ctx, c, service, databases[service.Name].(driver.Joiner))
+		database := databases[service.Name].(driver.Joiner)
+		warnings = append(warnings, unheldIn(ctx, c, service, database)...)
+		own := unpreparedIn(ctx, c, service, database)
 		if len(own.tools) == 0 {
 			continue
 		}
@@ -57,6 +59,26 @@ func Hindrances(ctx context.Context, c *catalog.Catalog) (warnings []string) {
 		earlier = append(earlier, own)
 	}
 	return warnings
+}
+
+// unheldIn names the reads of rows that a database cannot keep locked, since it can prepare no lock holder.
+func unheldIn(ctx context.Context, c *catalog.Catalog, service *catalog.Service, database driver.Joiner) []string {
+	var reads []string
+	var hindrance driver.Hindrance
+	for _, name := range slices.Sorted(maps.Keys(c.Tools)) {
+		tool := c.Tools[name]
+		if tool.Service != service || !service.Joins || tool.Records == nil || tool.InLane() || !tool.ReadsWhatOthersWrite() || tool.Records.Promising.SoleWriter {
+			continue
+		}
+		if hindrance = database.Hindrance(ctx, time.Now().Add(service.Timeout), &driver.Step{Records: tool.Records}); !hindrance.Certain {
+			return nil
+		}
+		reads = append(reads, "tools."+name)
+	}
+	if len(reads) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("a workflow that only reads a row with %s cannot write in another database, because %s", strings.Join(reads, ", "), hindrance.Reason)}
 }
 
 func unpreparedIn(ctx context.Context, c *catalog.Catalog, service *catalog.Service, database driver.Joiner) (found unprepared) {
