@@ -12,6 +12,7 @@ import (
 const bankTools = `
 [services.bank]
 url = "$BANK"
+cache_buster = ""
 done = "2xx"
 dedupe = "key"
 key_lifetime = "24h"

@@ -40,6 +40,7 @@ schema = { type = "object", properties = { key = { type = "string" }, value = { 
 
 [services.depot]
 url = "$URL"
+cache_buster = ""
 never_refuses = true
 
 [records.bins]
