@@ -162,7 +162,9 @@ func (s *store) open(binary string) (refusal string) {
 // openAsAdvised is open, and follows the advice of a refusal.
 func (s *store) openAsAdvised(binary string) {
 	if refusal := s.open(binary); refusal != "" {
-		s.wantIn(refusal, "stopped before it had saved the new level")
+		if s.wantIn(refusal, "by way of"); strings.Contains(refusal, fmt.Sprint("at least ", wire.OldestLevel)) {
+			s.wantIn(refusal, "stopped before it had saved the new level")
+		}
 		s.wantIn("<"+s.open(s.binary)+">", "<>")
 		s.takeCheckpoint() // as it would within the time that the advice gives
 		s.wantIn("<"+s.open(binary)+">", "<>")

@@ -22,9 +22,6 @@ type OAuth struct {
 	Params                           url.Values // such as an audience
 }
 
-// accessKeys are the keys that parseAccess reads.
-var accessKeys = []string{"oauth", "token_file", "cert_file", "key_file", "ca_file"}
-
 // parseAccess follows the service's url and headers.
 func parseAccess(t *table, service *Service) Access {
 	a := Access{TokenFile: t.text("token_file", ""), CertFile: t.text("cert_file", ""), Roots: parseRoots(t)}

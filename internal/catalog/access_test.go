@@ -21,15 +21,12 @@ func TestAServiceLogsInInOneWay(t *testing.T) {
 	}
 }
 
-func TestAClientSecretIsNotStoredAndWaitsForLevel4(t *testing.T) {
+func TestAClientSecretIsNotStored(t *testing.T) {
 	c, err := Parse("f", []byte("[services.s]\nurl = 'https://s.invalid'\n"+oauthLine))
 	if err != nil {
 		t.Fatal(err)
 	}
 	if got := fmt.Sprint(c.CheckNoSecrets()); !strings.HasPrefix(got, "services.s.oauth.client_secret") || strings.Contains(got, "hunter2") {
 		t.Errorf("got %s", got)
-	}
-	if c.CheckKnownAt(3) == nil || c.CheckKnownAt(4) != nil {
-		t.Error("a gateway of level 3 cannot parse it, and one of level 4 can")
 	}
 }

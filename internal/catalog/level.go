@@ -12,8 +12,6 @@ type newKey struct {
 }
 
 func (c *Catalog) findNewKeys(file *table) {
-	c.findKeysOfLevel4(file)
-	c.findKeysOfLevel5(file)
 	c.findKeysOfLevel6(file)
 }
 

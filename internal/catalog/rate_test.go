@@ -34,7 +34,4 @@ func TestARatesKeyIsTheSameHoweverItsArgumentIsSpelt(t *testing.T) {
 	if ups := key(`{"carrier":"ups"}`); ups != key(`{"n":1,"carrier":"\u0075ps"}`) || ups == key(`{"carrier":"dhl"}`) || key(`{}`) != 0 {
 		t.Error("calls have the wrong keys")
 	}
-	if c.CheckKnownAt(3) == nil {
-		t.Error("a gateway of level 3 would be given the file")
-	}
 }

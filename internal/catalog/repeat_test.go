@@ -30,15 +30,4 @@ func TestAWorkerMayDeclareARepeatWithoutANewContract(t *testing.T) {
 	if err != nil || merge.Differences != nil || !c.Tools["f"].Describe().Repeat {
 		t.Errorf("got %+v, %v", merge, err)
 	}
-	if err := c.CheckKnownAt(3); err != nil { // an old gateway passes over a declaration's new field
-		t.Error(err)
-	}
-}
-
-// A gateway of level 3 stops on a key that it does not know, even if the key is false.
-func TestARepeatInTheFileWaitsForLevel4(t *testing.T) {
-	c := parseStated(t, keyedService, heldTool+"repeat = false")
-	if c.CheckKnownAt(3) == nil || c.CheckKnownAt(4) != nil {
-		t.Errorf("at level 3: %v; at level 4: %v", c.CheckKnownAt(3), c.CheckKnownAt(4))
-	}
 }

@@ -12,9 +12,6 @@ func scheduleOf(t *testing.T, cron, zone string) *Schedule {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if c.CheckKnownAt(3) == nil {
-		t.Error("a gateway of level 3 would be given a schedule")
-	}
 	return c.Schedules["s"]
 }
 

@@ -13,8 +13,8 @@ func TestEveryReversibleToolAndEntryMustSayWhetherItsUndoLeavesATrace(t *testing
 		if err := c.CheckStated("test"); err == nil || !strings.Contains(err.Error(), "undo_leaves_trace") {
 			t.Errorf("%s\ngets %v", text, err)
 		}
-		if err := c.CheckStatedButTraces("test"); err != nil || !inOrder(c.Tools)[0].UndoLeavesTrace {
-			t.Errorf("%s\nmust pass at level 3, and leave a trace afterwards: %v", text, err)
+		if !inOrder(c.Tools)[0].UndoLeavesTrace {
+			t.Errorf("%s\nmust count as leaving a trace", text)
 		}
 	}
 }

@@ -138,8 +138,7 @@ type Renewals func(int) (*api.Lease, error)
 // it several times a second, without waiting for the last call to return.
 // With tokens, owners says who sent each heartbeat. done and wait are as in LeaderClient.Start.
 func (g *Gateway) HeartbeatBatch(ctx context.Context, heartbeats []*api.Heartbeat, owners []string, done func(Renewals)) (wait func()) {
-	heartbeatBatch := &wire.HeartbeatBatch{Owners: owners, Offers: g.offersToLog(), Level: wire.Level, Digest: g.digest.Load()}
-	heartbeatBatch.Sick = g.Sick() && g.logsSickness()
+	heartbeatBatch := &wire.HeartbeatBatch{Owners: owners, Offers: g.offersToLog(), Level: wire.Level, Digest: g.digest.Load(), Sick: g.Sick()}
 	for _, h := range heartbeats {
 		heartbeatBatch.Leases, heartbeatBatch.ClocksUs = append(heartbeatBatch.Leases, h.Lease), append(heartbeatBatch.ClocksUs, h.ClockUs)
 	}

@@ -48,7 +48,7 @@ func (g *Gateway) offersToLog() *wire.Offers {
 // LogOffers logs the present offers. It returns with a catalog that is at least as new as the cluster's was then.
 // If that has a contract which was offered, nobody can replace the contract until the offer is withdrawn.
 func (g *Gateway) LogOffers(ctx context.Context) (*catalog.Catalog, error) {
-	batch := &wire.HeartbeatBatch{Offers: g.Offers(), Level: wire.Level, Sick: g.Sick() && g.logsSickness()}
+	batch := &wire.HeartbeatBatch{Offers: g.Offers(), Level: wire.Level, Sick: g.Sick()}
 	reply, err := g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_HeartbeatBatch{HeartbeatBatch: batch}})
 	if err != nil {
 		return nil, err
@@ -92,9 +92,7 @@ func (g *Gateway) Declare(ctx context.Context, r *api.Register, owner, by string
 			return api.Errorf(api.Error_INVALID, "%s", strings.ToValidUTF8(err.Error(), "?"))
 		}
 		declare.By, declare.Owners = by, owners
-		if logAwaitsUnorderedEffects(level) {
-			merged.MarkNewlyOrdered(declare, tools)
-		}
+		merged.MarkNewlyOrdered(declare, tools)
 		reply, err := g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Declare{Declare: declare}})
 		switch {
 		case err != nil:

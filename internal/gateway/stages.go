@@ -16,13 +16,13 @@ func (g *Gateway) Signal(ctx context.Context, r *api.SignalRequest) (*api.Signal
 	if len(value) > wire.MaxHeardBytes {
 		return nil, api.Errorf(api.Error_TOO_LARGE, "the signal has %d bytes, and the limit is %d", len(value), wire.MaxHeardBytes)
 	}
-	if err := cmp.Or(valid.Name("workflow", r.Workflow), valid.JSON(g.Catalog(), "value", value), g.Runner.RequireStages()); err != nil {
+	if err := cmp.Or(valid.Name("workflow", r.Workflow), valid.JSON(g.Catalog(), "value", value)); err != nil {
 		return nil, err
 	}
 	if err := g.checkLeaderBacklog(); err != nil {
 		return nil, err
 	}
-	inexact, exact := g.Runner.DigestsToLog(r.Workflow, "", value)
+	inexact, exact := g.Runner.InputDigests(r.Workflow, "", value)
 	signal := &wire.Signal{ValueJson: value, Digest: cmp.Or(exact, inexact)}
 	reply, err := wire.UnlessRefused(g.LeaderClient.Do(ctx, &wire.Command{Attempt: &wire.Attempt{Workflow: r.Workflow, ForSignal: true}, Body: &wire.Command_Signal{Signal: signal}}))
 	if err != nil {

@@ -74,9 +74,6 @@ func (g *Gateway) sendSteps(ctx context.Context) (waits []func()) {
 	for len(s.records) > 0 {
 		records := wire.Cut(s.records, maxStepBytes)
 		command := &wire.Command{Body: &wire.Command_GatheredSteps{GatheredSteps: &wire.GatheredSteps{Records: records}}}
-		if g.logsStepsSingly() {
-			records, command.Body = records[:1], &wire.Command_RecordSteps{RecordSteps: records[0]}
-		}
 		logged := s.logged[:len(records)]
 		s.records, s.logged = s.records[len(records):], s.logged[len(records):]
 		waits = append(waits, g.LeaderClient.Start(ctx, command, func(_ *wire.Reply, err error) {

@@ -116,7 +116,7 @@ func (g *Gateway) Steer(ctx context.Context, r *api.SteerRequest) (*api.Submissi
 		}
 	case api.SteerRequest_DONE:
 		r.ResultJson = cmp.Or(r.ResultJson, "null")
-		if err := cmp.Or(g.refuseDone(), valid.JSON(g.Catalog(), "result", r.ResultJson)); err != nil {
+		if err := valid.JSON(g.Catalog(), "result", r.ResultJson); err != nil {
 			return nil, err
 		}
 		if err := g.dropIfEnded(ctx, r.Workflow); err != nil {
@@ -176,9 +176,6 @@ func (g *Gateway) checkBeforeRelease(ctx context.Context, r *api.Release) error 
 }
 
 func (g *Gateway) dropUnlessDerived(ctx context.Context, workflow string) error {
-	if !g.logKnowsOrigins() {
-		return g.dropUnlessItLooksDerived(ctx, workflow)
-	}
 	_, err := g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Repeated{Repeated: workflow}})
 	return err
 }
@@ -203,9 +200,7 @@ func (g *Gateway) Take(ctx context.Context, r *api.Take, owner string, most int)
 	logged := proto.CloneOf(r)
 	logged.ReadsUnset = false // which is this gateway's business
 	take := &wire.Take{Request: logged, Owner: owner, Most: uint32(most), TimeoutUs: g.Catalog().Runtime.Timeout.Microseconds()}
-	if g.logEndsTakes() {
-		take.Id = g.Runner.ID + g.takes.Add(1)
-	}
+	take.Id = g.Runner.ID + g.takes.Add(1)
 	reply, err := wire.UnlessRefused(g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Take{Take: take}}))
 	if err != nil && ctx.Err() != nil && take.Id != 0 {
 		g.LeaderClient.Send(&wire.Command{Body: &wire.Command_UnansweredTake{UnansweredTake: &wire.Take{Id: take.Id, Request: &api.Take{Lease: r.Lease}}}})
@@ -255,4 +250,10 @@ func checkStepKey(key []byte) *api.Error {
 		return api.Errorf(api.Error_INVALID, "the key of a step or a question must be %d bytes", submissions.KeyBytes)
 	}
 	return nil
+}
+
+// isCallersOwn reports whether what looks like an input's list of unset fields was submitted under 0.1.0, which had no
+// such lists. The digest shows that, since it covers just what the caller gave as the input.
+func (g *Gateway) isCallersOwn(a *api.Assignment) bool {
+	return a.InputDigest == g.Runner.InputDigest(a.Workflow, a.Name, a.InputJson)
 }

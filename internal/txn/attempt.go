@@ -48,9 +48,6 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 	}
 	m.adopt(t, command.Attempt)
 	t.Id.Detailed = t.Id.Detailed || command.Attempt.Detailed
-	if m.keepOverOutage(t, command.GetAbort().GetOutage(), command.GetAbort().GetReads()...) {
-		return suspended(t.Id)
-	}
 	if abort := command.GetAbort(); abort != nil || reason != nil {
 		stopped := m.operatorStops(t, command)
 		ended := m.abortRun(t, cmp.Or(abort.GetReason(), reason), toolsOf(t, command))
@@ -130,7 +127,7 @@ func (m *Machine) find(id *wire.Attempt) (*attempts.Attempt, *wire.Reply) {
 		}
 	}
 	if m.submittedWithOtherInput(id) {
-		return nil, m.otherInput(id)
+		return nil, outcome.Reused(id)
 	}
 	if row := m.unconfirmed.Get(id.Workflow); row != nil {
 		return nil, answerForUnconfirmed(row, id)
@@ -339,14 +336,8 @@ func (m *Machine) fireTimers() {
 // expire ends an attempt whose time is up. If that is because nobody answered, the next attempt of its
 // id goes to the back of the queue, but need not lose a deadlock to learn that there is one.
 func (m *Machine) expire(t *attempts.Attempt) {
-	if m.failsAtExpiry(t) {
-		return
-	}
-	if row := m.awaitsApproval(t); row != nil && m.parksWhatItGivesUp() {
+	if row := m.awaitsApproval(t); row != nil {
 		m.submissions.GiveUp(row, m.tooLate(t).Message) // silence is not a no
-	}
-	if row := m.submissions.Holds(t.Id.Workflow, t.Id.Grant); row.GetStalled() && m.keepOverOutage(t, m.tooLate(t)) {
-		return
 	}
 	var retryState *wire.RetryState
 	if request := m.approvals.Request(t); request != nil {

@@ -33,9 +33,6 @@ func (m *Machine) decide(t *attempts.Attempt, gateway uint64, seal *wire.Seal, m
 		m.abort(t, reason)
 		return nil, nil
 	}
-	if seal.WantsClaims {
-		return m.claimForRecheck(t, seal), nil
-	}
 	if seal.Decline != nil && seal.Decider == nil {
 		return m.decline(t, seal)
 	}
@@ -63,7 +60,7 @@ func (m *Machine) decide(t *attempts.Attempt, gateway uint64, seal *wire.Seal, m
 		return nil, o
 	}
 	repair, valid := m.validate(t, seal)
-	if !valid && !m.repairsReadersAtOnce() {
+	if !valid {
 		if o := m.claims.AwaitOverwrites(t, seal); o != nil {
 			return nil, o
 		}

@@ -43,7 +43,7 @@ func (m *Machine) configure(command uint64, c *wire.Configure) *wire.Reply {
 	switch {
 	case row == nil || r == nil || c.Settings == nil:
 		return cluster.Failure(api.Error_INVALID, "there is no configuration to replace, or none to replace it with")
-	case row.Text == r.Text && row.KeepsStrings == m.keepsStrings():
+	case row.Text == r.Text && row.KeepsStrings:
 		return &wire.Reply{Configuration: row}
 	case row.Version != r.Replaces:
 		return cluster.Failure(api.Error_INVALID, "the configuration is at version %d, not %d: somebody has changed it, so look at it anew",
@@ -62,7 +62,7 @@ func (m *Machine) configure(command uint64, c *wire.Configure) *wire.Reply {
 	noteLoweredLifetimes(row, c.LoweredLifetimes)
 	m.noteDroppedTools(row, c.DroppedTools)
 	m.noteRaisedOutcomeMemory(row, c.Settings)
-	row.KeepsStrings = m.keepsStrings()
+	row.KeepsStrings = true
 	m.replace(row, changed, r.Text, c.Settings, r.By)
 	return &wire.Reply{Configuration: row}
 }
@@ -163,7 +163,7 @@ func (m *Machine) extendOutcomes(next *wire.Settings) {
 	if slices.ContainsFunc(old.GetOutcomeExtensions(), func(x *wire.OutcomeExtension) bool { return x.AtUs+x.NewUs > m.log.ClockUs }) {
 		next.OutcomeExtensions = slices.Clone(old.OutcomeExtensions)
 	}
-	if oldUs := old.GetOutcomeMemoryUs(); oldUs != 0 && next.OutcomeMemoryUs > oldUs && !m.fixesExpiryAtDecision() {
+	if oldUs := old.GetOutcomeMemoryUs(); oldUs != 0 && next.OutcomeMemoryUs > oldUs {
 		raise := &wire.OutcomeExtension{Position: m.log.Position, AtUs: m.log.ClockUs, OldUs: oldUs, NewUs: next.OutcomeMemoryUs}
 		next.OutcomeExtensions = append(next.OutcomeExtensions, raise)
 		m.dispatch.ExtendMaps(raise)
@@ -353,7 +353,7 @@ func (m *Machine) owedThrough(changed map[string]*wire.Route, toAnyService bool)
 	for _, service := range m.outbox.Services() {
 		owedByAll += m.outbox.Owed(service)
 	}
-	mustScan := owedByThem > 0 || toAnyService && (owedByAll <= maxScanned || !m.overlooksMovedTools())
+	mustScan := owedByThem > 0 || toAnyService
 	if mustScan && owedByAll > maxScanned {
 		return nil, api.Errorf(api.Error_OVERLOADED, "%d effects are owed, which is too many to check for %s: wait until the backlog has drained",
 			owedByAll, strings.Join(slices.Sorted(maps.Keys(changed)), ", "))
@@ -373,7 +373,6 @@ func (m *Machine) owedThrough(changed map[string]*wire.Route, toAnyService bool)
 			}
 		})
 	}
-	m.outbox.EachLingeringHold(func(hold *wire.PendingCall) { need(wire.PayloadRoute(hold.Payload), hold.ConfigurationVersion) })
 	m.dispatch.EachRouteInHomes(need)
 	for t := range m.attempts.All() {
 		for _, p := range t.PendingCalls {

@@ -41,9 +41,6 @@ func (m *Machine) decline(t *attempts.Attempt, seal *wire.Seal) (*wire.Reply, *c
 			return reply, nil
 		}
 	}
-	if seal.OnlyChecks {
-		return m.passCheck(t, seal), nil
-	}
 	m.acceptDecline(t, seal)
 	return nil, nil
 }

@@ -178,9 +178,7 @@ func (m *Machine) resolve(r *api.ResolveRequest, timeoutsMs, lifetimesMs map[str
 	switch retry := r.Action == api.ResolveRequest_RETRY; {
 	case !retry && r.Action != api.ResolveRequest_DONE && !givesUp(r.Action):
 		return cluster.Failure(api.Error_INVALID, "action must be RETRY, DONE or GIVE_UP")
-	case m.refuseWordOnFollowers(r.Action) != nil:
-		return m.refuseWordOnFollowers(r.Action)
-	case r.Action == api.ResolveRequest_GIVE_UP && e.HasFollowersInRun() && !m.forgetsGiveUps():
+	case r.Action == api.ResolveRequest_GIVE_UP && e.HasFollowersInRun():
 		return cluster.Failure(api.Error_INVALID, "later effects of workflow %q wait for effect %d, and may say that it was made. Give it up with "+
 			"--send-followers or --drop-followers, which in the API are GIVE_UP_AND_SEND_FOLLOWERS and GIVE_UP_AND_DROP_FOLLOWERS", e.Workflow, r.Effect)
 	case r.Action == api.ResolveRequest_GIVE_UP_AND_DROP_FOLLOWERS && e.Links.Attempt != 0:

@@ -23,9 +23,7 @@ const (
 
 func (m *Machine) noteRefusal(bound, workflow string) {
 	m.submissions.NoteRefusal(bound, workflow)
-	if !m.keepsCallsOverOutages() {
-		m.submissions.NoteObstacle(workflow, m.submissions.Get(workflow).GetGrant(), &wire.Obstacle{Bound: bound})
-	}
+	m.submissions.NoteObstacle(workflow, m.submissions.Get(workflow).GetGrant(), &wire.Obstacle{Bound: bound})
 }
 
 // hasEased reports whether a workflow that a bound has refused has reason to come back.
@@ -45,9 +43,6 @@ func (m *Machine) hasEased(bound string) bool {
 	}
 	if service, ok := strings.CutPrefix(bound, callsBound); ok {
 		return m.outbox.MayCall(service)
-	}
-	if service, ok := strings.CutPrefix(bound, laneBound); ok && m.refusesWithoutCalling() {
-		return m.intents.Shed(service) == nil
 	}
 	return bound != wire.ApprovalBound || uint64(m.approvals.Len()) < uint64(m.log.Settings.MaxApprovals)
 }

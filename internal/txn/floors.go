@@ -6,7 +6,6 @@ import (
 
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
-	"sluice/internal/txn/losses"
 )
 
 // This file tells package losses what the databases have committed, and tells gateways what each database must therefore show.
@@ -39,14 +38,12 @@ func (m *Machine) rememberVerdict(t *attempts.Attempt, v *wire.Verdict) {
 
 // confirmIntent adds to the tail an intent that its lane has accepted. A participant that was only read has no record of it.
 func (m *Machine) confirmIntent(t *attempts.Attempt, v *wire.Verdict) {
-	if !m.keepsTail() || t.Seal().Decline != nil {
+	if t.Seal().Decline != nil {
 		return
 	}
 	c, contested := &m.scratch.confirmed, m.intents.IsContested(t)
 	m.intents.Describe(t, c)
-	if c.Overwritten = nil; losses.ProvesHistories(m.log) {
-		c.Overwritten = v.Overwritten
-	}
+	c.Overwritten = v.Overwritten
 	m.tail.Append(c)
 	var written uint64
 	for _, database := range c.Databases {
@@ -120,7 +117,7 @@ func (m *Machine) floors() (floors []*wire.Floor) {
 
 func (m *Machine) audit(a *wire.Audit) *wire.AuditReply {
 	reply := m.tail.Audit(a)
-	if a.Before != 0 || !losses.ProvesHistories(m.log) {
+	if a.Before != 0 {
 		return reply
 	}
 	reply.Floor, reply.Promotions = m.floorOf(a.Database), m.timelines.Promotions()
@@ -134,9 +131,6 @@ func (m *Machine) audit(a *wire.Audit) *wire.AuditReply {
 //
 //	one disaster takes two replicas, and a primary whose standby lacks A     the recovered log calls A committed, and A's pallet is sold again
 func (m *Machine) keepLosses(from, to uint64) {
-	if !losses.ProvesHistories(m.log) {
-		m.tail.Clear()
-	}
 	barred, from := m.losses.Restored(from)
 	m.tail.NoteGap(from, to)
 	for _, database := range barred {

@@ -438,7 +438,7 @@ func (f *flow) hold(a arguments) {
 	if hold := a.named["with"]; hold != "" {
 		held, e := f.run.Held[len(f.run.Held)-1], f.named(hold)
 		held.Hold = e.id
-		if freshMs := e.logCall.GetLogCall().GetPendingCall().GetFreshForMs(); freshMs != 0 && !held.Decided && !f.machine.renewsHolds() {
+		if freshMs := e.logCall.GetLogCall().GetPendingCall().GetFreshForMs(); freshMs != 0 && !held.Decided {
 			held.RequestMs, held.ClockErrorMs = min(f.duration(cmp.Or(a.named["request"], "1s")).Milliseconds(), freshMs/3), 2000
 			held.LeadMs = f.duration(a.named["lead"]).Milliseconds()
 			held.RateKey, _ = strconv.ParseUint(a.named["rate-key"], 10, 64)

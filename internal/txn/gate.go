@@ -28,9 +28,6 @@ func (m *Machine) submitSeal(t *attempts.Attempt, w *wire.Wait, seal *wire.Seal)
 		return reply
 	}
 	if reason := m.inadmissible(t, seal); reason != nil {
-		if reason.Code == api.Error_OVERLOADED && m.keepOverOutage(t, reason) { // as when an outage has filled a backlog
-			return suspended(t.Id)
-		}
 		return &wire.Reply{Outcome: m.abort(t, reason)}
 	}
 	if len(t.Waits) > 0 {
@@ -44,13 +41,7 @@ func (m *Machine) submitSeal(t *attempts.Attempt, w *wire.Wait, seal *wire.Seal)
 	m.claims.TakeTimestamp(t)
 	m.claims.NarrowScope(t, seal)
 	m.run(t, false)
-	switch {
-	case t.Decided || len(t.Waits) != 1:
-	case m.refusesWithoutCalling():
-		if m.sealQueueFull(t, t.Waits[0]) {
-			m.abort(t, tooManyOverwrites(t.Waits[0].Resource))
-		}
-	case m.overflows(t, t.Waits[0]):
+	if !t.Decided && len(t.Waits) == 1 && m.overflows(t, t.Waits[0]) {
 		m.turnAway(t, t.Waits[0].Resource)
 	}
 	return nil
@@ -65,9 +56,6 @@ func (m *Machine) inadmissible(t *attempts.Attempt, seal *wire.Seal) *api.Error 
 		return api.Errorf(api.Error_INVALID, "workflow %q names a deciding call that it did not make", t.Id.Workflow)
 	}
 	if err := cmp.Or(m.checkUnlistedAnswers(t, seal), m.traces.CheckAnswers(cmp.Or(seal.Caller, t.Id).Workflow, seal.Told)); err != nil {
-		return err
-	}
-	if err := m.shed(t, seal.Decider); err != nil {
 		return err
 	}
 	if err := m.unknownCall(t, seal); err != nil {

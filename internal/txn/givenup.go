@@ -19,7 +19,7 @@ import (
 // noteCallMayStand takes an effect that is about to be given up.
 func (m *Machine) noteCallMayStand(e *wire.Effect) {
 	ranOut := e.Undo && (e.Parked.HoldExpired || e.Links.HoldOverByUs != 0 && e.Links.HoldOverByUs <= m.log.ClockUs)
-	if e.Links.Attempt == 0 || ranOut || m.forgetsGiveUps() {
+	if e.Links.Attempt == 0 || ranOut {
 		return
 	}
 	row := m.givenUp.Edit(e.Workflow)
@@ -58,7 +58,7 @@ func (m *Machine) refuseAfterGiveUp(t *attempts.Attempt, service string) *wire.R
 // widenGiveUps keeps an id from every service once the next settings drop one of its own, which may come back under any name.
 func (m *Machine) widenGiveUps(next *wire.Settings) {
 	for _, service := range m.log.Settings.GetServices() {
-		if next.Service(service.Name) != nil || m.renameLiftsGiveUps() {
+		if next.Service(service.Name) != nil {
 			continue
 		}
 		for _, row := range slices.Collect(m.givenUp.All()) {

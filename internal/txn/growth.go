@@ -24,7 +24,7 @@ func (m *Machine) outgrowsMemory(t *attempts.Attempt, command *wire.Command) boo
 
 // hasRoomToClaim reports whether an attempt may claim so many resources (W9).
 func (m *Machine) hasRoomToClaim(t *attempts.Attempt, resources int) bool {
-	return resources <= fewClaims || m.claimsWithoutBound() || m.log.MayGrow(t.Id.Workflow) || !m.hasElder(t)
+	return resources <= fewClaims || m.log.MayGrow(t.Id.Workflow) || !m.hasElder(t)
 }
 
 // countClaims returns the most resources that a seal's repair claims.

@@ -13,11 +13,7 @@ import (
 // Any other may yet commit, so others wait on its holds' resources, for the reason of resourcesOwed.
 func (m *Machine) tendHolds() {
 	for _, t := range m.intents.WithAgedHolds() {
-		switch {
-		case !t.HasIntent || m.intents.Withdraw(t):
-		case m.renewsHolds():
-			m.addStandIns(t)
-		default:
+		if t.HasIntent && !m.intents.Withdraw(t) {
 			m.intents.PinHolds(t)
 		}
 	}
@@ -51,7 +47,6 @@ func (m *Machine) describeHold(e *wire.Effect, t *attempts.Attempt, held *wire.H
 		e.Links.HoldOverInUs = max(1, c.OverByUs+held.ClockErrorMs*1000-m.log.ClockUs)
 		e.Links.HoldEndsInMs = max(1, e.HoldExpiresWallMs-m.log.WallMs)
 	}
-	m.describeRenewable(e, c)
 }
 
 // resourcesOwed returns the resources on which others wait for a held call's effect. A rescue takes no lock,

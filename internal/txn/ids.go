@@ -42,7 +42,7 @@ func (m *Machine) checkID(submit *wire.Submit, lookup *wire.Lookup) (idState, *a
 		}
 		return idEnded, api.Errorf(api.Error_FORGOTTEN, "workflow %q was first tried %s and is not known now, "+
 			"so it may have run and been forgotten: find out, and use a new id if it has not", r.Workflow, when)
-	case m.checksEveryID() && m.submissions.StageHasEnded(r.Workflow):
+	case m.submissions.StageHasEnded(r.Workflow):
 		return idEnded, api.Errorf(api.Error_FORGOTTEN, "workflow %q was a stage that has ended. Its result has been forgotten, "+
 			"but which signal counted has not: use a new id", r.Workflow)
 	}
@@ -78,9 +78,6 @@ func (m *Machine) mayBeForgotten(r *api.SubmitRequest) bool {
 // submitWorkflow adds a submission, unless its id is known.
 func (m *Machine) submitWorkflow(submit *wire.Submit, lookup *wire.Lookup) *wire.Reply {
 	r := submit.Request
-	if err := m.checkDigest(submit); err != nil {
-		return &wire.Reply{Error: err}
-	}
 	if parent := m.withheldParent(r.Workflow); parent != "" {
 		return cluster.Failure(api.Error_UNAVAILABLE, inDoubt, parent)
 	}
@@ -101,9 +98,6 @@ func (m *Machine) submitWorkflow(submit *wire.Submit, lookup *wire.Lookup) *wire
 
 // unsubmittable says why a seal's submissions cannot be made.
 func (m *Machine) unsubmittable(seal *wire.Seal) *api.Error {
-	if !m.checksEveryID() {
-		return m.unsubmittableAtLevel4(seal)
-	}
 	for _, submit := range seal.Submissions {
 		state, err := m.checkID(submit, submit.Lookup)
 		if err := cmp.Or(m.submissions.CheckChild(submit), err); err != nil {
@@ -126,7 +120,7 @@ func parentHasCommitted(child string) *api.Error {
 //	A submits a stage that exists, and waits for a yes     the stage commits, and only its home remembers that
 //	a person says yes                                      the stage is submitted anew, and commits again
 func (m *Machine) needsLookups(seal *wire.Seal) bool {
-	return m.checksEveryID() && seal.Decline == nil && slices.ContainsFunc(seal.Submissions, func(submit *wire.Submit) bool {
+	return seal.Decline == nil && slices.ContainsFunc(seal.Submissions, func(submit *wire.Submit) bool {
 		state, _ := m.checkID(submit, submit.Lookup)
 		return state == idUnknown
 	})
@@ -135,9 +129,6 @@ func (m *Machine) needsLookups(seal *wire.Seal) bool {
 // renewLookups keeps the lookups of a seal that waits for a yes from growing old, since a new run might need a new yes.
 // While a lookup reaches the horizon, the orderer knows of every later end, and so can vouch for the id up to now.
 func (m *Machine) renewLookups(t *attempts.Attempt) {
-	if !m.checksEveryID() {
-		return
-	}
 	for _, submit := range t.Seal().GetSubmissions() {
 		if submit.Lookup != nil && m.dispatch.CheckLookup(submit.Lookup, m.log.OutcomeHorizon) == nil && !m.hasEnded(submit) {
 			t.Edit()
@@ -149,9 +140,6 @@ func (m *Machine) renewLookups(t *attempts.Attempt) {
 // keepEndedIDs takes an attempt that has just got its intent. That cannot be sent back for a lookup, and its verdict
 // may come at any time. So its seal keeps which of its ids have ended, and noteEndedID adds those that end later.
 func (m *Machine) keepEndedIDs(t *attempts.Attempt) {
-	if !m.checksEveryID() {
-		return
-	}
 	t.Edit()
 	for _, submit := range t.Seal().Submissions {
 		submit.Ended = m.hasEnded(submit)
@@ -168,7 +156,7 @@ func (m *Machine) noteEndedID(workflow string) {
 // checkChosenIDs says why a seal cannot have the ids that it submits. What a commit connects must be its own:
 // a stage that exists has other slots, and a child that has ended will never be heard from.
 func (m *Machine) checkChosenIDs(t *attempts.Attempt, seal *wire.Seal) *api.Error {
-	if len(seal.Submissions) == 0 || !m.hasStages() || m.hasIntent(t.Id.Workflow) { // the seal waits for that branch's verdict
+	if len(seal.Submissions) == 0 || m.hasIntent(t.Id.Workflow) { // the seal waits for that branch's verdict
 		return nil
 	}
 	connected := map[string]bool{}
@@ -190,7 +178,7 @@ func (m *Machine) checkChosenIDs(t *attempts.Attempt, seal *wire.Seal) *api.Erro
 
 // beingSubmitted keeps an id for the intent that submits it, since nothing can stop that commit.
 func (m *Machine) beingSubmitted(workflow string) *api.Error {
-	if m.intents.Submits(workflow) == nil || m.submissions.Get(workflow) != nil || !m.hasStages() {
+	if m.intents.Submits(workflow) == nil || m.submissions.Get(workflow) != nil {
 		return nil
 	}
 	return api.Errorf(api.Error_OVERLOADED, "a commit that is under way may submit workflow %q: try again", workflow)

@@ -121,7 +121,7 @@ func (m *Machine) conclude(t *attempts.Attempt, v *wire.Verdict, result []byte) 
 	switch {
 	case holds && seal.Decline == nil:
 		m.commit(t, gateway, seal, result)
-	case holds && !seal.BeforeBalances && !seal.OnlyChecks:
+	case holds && !seal.BeforeBalances:
 		m.acceptDecline(t, seal)
 	}
 	m.intents.Unpin(intent)
@@ -132,14 +132,12 @@ func (m *Machine) conclude(t *attempts.Attempt, v *wire.Verdict, result []byte) 
 		m.cancelSubmissionOf(t, intent.Revoked)
 	case intent.Revoked != nil: // whatever the verdict, or a BUSY one would let a stalled worker seal again
 		m.abort(t, intent.Revoked)
-	case holds && seal.OnlyChecks:
-		m.passDecidedCheck(t, seal)
 	case holds:
 		m.askForBalances(t, seal)
 	case v.Kind == wire.Verdict_REFUSED && v.Retryable:
 		m.abort(t, api.Errorf(api.Error_SERVICE_FAILED, "workflow %q was not applied: %s", t.Id.Workflow, v.Reason))
 	case v.Kind == wire.Verdict_REFUSED:
-		m.refuse(t, api.Errorf(api.Error_REFUSED_AT_COMMIT, "%s is refused: %s", m.nameInRefusal(t), v.Reason))
+		m.refuse(t, api.Errorf(api.Error_REFUSED_AT_COMMIT, "its commit is refused: %s", v.Reason))
 	case v.Kind == wire.Verdict_STALE && m.restingRead(t, seal) != "":
 		m.putOffRepair(t, seal)
 	default:

@@ -21,7 +21,7 @@ func (m *Machine) join(gateway uint64, join *wire.Join) *wire.Reply {
 	if m.configuration() == nil && join.Settings != nil {
 		m.log.Settings.Level = join.Level
 		row := m.configurations.Insert(0)
-		row.KeepsStrings = m.keepsStrings()
+		row.KeepsStrings = true
 		m.install(row, join.Text, join.Settings, "the first gateway")
 	}
 	m.renewRelay(gateway)

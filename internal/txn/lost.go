@@ -18,9 +18,6 @@ import (
 
 // noteTimeline answers a gateway that is about to use a server, or to believe what one has said.
 func (m *Machine) noteTimeline(reached *wire.Reached) *wire.Reply {
-	if !m.keepsTail() {
-		return cluster.Failure(api.Error_INVALID, "the cluster keeps no timelines until `sluice upgrade finish`")
-	}
 	if m.timelines.IsOutdated(reached) {
 		return cluster.Failure(api.Error_UNAVAILABLE, "its url has been changed")
 	}

@@ -150,9 +150,7 @@ func (m *Machine) ApplyInParts(e *wire.Entry, parts wire.Parts, reply func(gatew
 	m.reply = reply
 	m.scratch.yields = 0
 	m.log.ClockUs += max(0, e.ElapsedUs)
-	leadership := m.log.Leadership
 	m.noteLeadership(e.Leadership)
-	m.submissions.FollowTimeOfDay(e.ElapsedUs, leadership == m.log.Leadership)
 	m.log.LastWallMs = m.log.WallMs
 	for batches := range parts {
 		m.applyBatches(batches)
@@ -308,7 +306,7 @@ func (m *Machine) passTime() {
 			m.intents.CountSealsAtGate()
 		}
 		if m.log.SweptUs/traces.SweepEveryUs != m.log.ClockUs/traces.SweepEveryUs {
-			m.sweepTraces()
+			m.traces.Sweep(m.isBeingTried)
 			m.covers.Sweep(m.isBeingTried)
 			m.approvals.SweepExpired()
 		}

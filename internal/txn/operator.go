@@ -39,7 +39,7 @@ func (m *Machine) recordResolution(e *wire.Effect, r *api.ResolveRequest) {
 //	a payout waits behind an order at the backup, and is later retried      after a restore only the order is listed
 //	the operator cannot resolve the payout, and resends the service         the payout is made again
 func (m *Machine) resolveUnlisted(effect uint64) *wire.Reply {
-	if effect == 0 || !m.dispatch.PredatesLoss(effect) || m.resendsWhatWasNamed() {
+	if effect == 0 || !m.dispatch.PredatesLoss(effect) {
 		return cluster.Failure(api.Error_NOT_FOUND, "effect %d is not parked", effect)
 	}
 	if err := m.dispatch.AnyUnsettled(); err != nil {
@@ -144,7 +144,6 @@ func (m *Machine) Recover(certain uint64, takenMs, nowMs int64) {
 	// seems older than any key's lifetime is parked in doubt rather than sent.
 	loss := &wire.Loss{History: restored, SinceWallMs: takenMs, Certain: certain, Later: true}
 	m.outbox.Doubt(restored, loss)
-	m.outbox.ExemptUnproved()
 	m.doubtDeferred()
 	m.parkUnconfirmed()
 	m.resources.DistrustAll()

@@ -55,7 +55,7 @@ func (m *Machine) awaitRoom(t *attempts.Attempt, w *wire.Wait) *claims.Blocker {
 	case *wire.Command_Seal:
 		// As an intent it could not be aborted until the database was back. A repair or a yes has cost too much to be turned away.
 		isNew := t.Repairs == 0 && body.Seal.Ask == nil
-		if decider := body.Seal.Decider; decider != nil && decider.Kind == wire.Decider_LANE && isNew && !m.refusesWithoutCalling() {
+		if decider := body.Seal.Decider; decider != nil && decider.Kind == wire.Decider_LANE && isNew {
 			for _, service := range decider.Databases {
 				if m.intents.State(service).Halted() {
 					return m.awaitRecovery(t, w, service)
@@ -157,7 +157,7 @@ func (m *Machine) laneState(service string) intents.State {
 // closedLanes lists the databases for which a gateway must log a run's use.
 func (m *Machine) closedLanes() (services []string) {
 	for _, service := range m.intents.Lanes() {
-		if m.laneState(service) != intents.Open && !m.refusesWithoutCalling() {
+		if m.laneState(service) != intents.Open {
 			services = append(services, service)
 		}
 	}

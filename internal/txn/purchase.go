@@ -41,9 +41,6 @@ func purchasesOf(seal *wire.Seal) iter.Seq[*wire.Held] {
 func (m *Machine) tooManyPurchases(t *attempts.Attempt, seal *wire.Seal) *api.Error {
 	for held := range purchasesOf(seal) {
 		if hold, ms := t.PendingCall(held.Hold), held.LeadMs+held.RequestMs; hold != nil && ms >= hold.FreshForMs && !attempts.NeedsYoungHold(held, hold.Message()) {
-			if !m.blamesLeadingWrites() {
-				return level4TooManyPurchases(t.Id.Workflow, held, ms, hold.FreshForMs, hold.Tool)
-			}
 			excess := "too many writes before its purchase"
 			for other := range purchasesOf(seal) {
 				if other != held {

@@ -82,7 +82,7 @@ func (m *Machine) restsOnLostWrite(seal *wire.Seal) bool {
 // They are added last, so that the irreversible ones among them can wait for all the others that may be refused.
 func (m *Machine) release(run sealedRun, decided []byte) {
 	t, seal := run.attempt, run.seal
-	home, refusable := m.homeOfHeld(t, seal), m.refusableWrites(seal)
+	home, refusable := m.dispatch.HomeOfHeld(t.Id.Workflow, seal.Held), m.refusableWrites(seal)
 	var chain uint64
 	var purchases []purchase
 	for _, chained := range []bool{false, true} {

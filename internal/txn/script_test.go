@@ -176,7 +176,6 @@ func (w *world) stepRelay(verb string, a arguments) bool {
 			NoEffect: a.named["is"] == "harmless" || a.named["is"] == "unsent", NeverSent: a.named["is"] == "unsent",
 			Overdue: a.named["is"] == "overdue",
 		}
-		postponement.HoldUnused = postponement.NoEffect
 		report := &wire.Report{Effect: e.id, Grant: e.job.Grant, Generation: e.job.Effects[0].Generation, Postponement: postponement}
 		home := e.job.Home
 		e.job = nil

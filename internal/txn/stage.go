@@ -19,7 +19,7 @@ import (
 // A stage that is there has not ended, so its signal waits for no home. Its timeout would not wait either.
 func (m *Machine) signal(id *wire.Attempt, signal *wire.Signal, lookup *wire.Lookup) *wire.Reply {
 	ended := cmp.Or(m.dispatch.Ended(id), m.dispatch.CheckLookup(lookup, m.log.OutcomeHorizon))
-	spared := ended.GetLookupExpired() && m.submissions.Get(id.Workflow) != nil && m.signalsWithoutHomes()
+	spared := ended.GetLookupExpired() && m.submissions.Get(id.Workflow) != nil
 	if ended != nil && !spared {
 		return ended
 	}
@@ -31,7 +31,7 @@ func (m *Machine) signal(id *wire.Attempt, signal *wire.Signal, lookup *wire.Loo
 
 // noteIfHeard takes each effect that a commit makes of a held call, before its home does.
 func (m *Machine) noteIfHeard(seal *wire.Seal, e *wire.Effect) {
-	if hasStageAfterEffects(seal) && m.hasStages() {
+	if hasStageAfterEffects(seal) {
 		e.Links.Heard = true
 		m.scratch.heard = append(m.scratch.heard, heardCall{e.Links.Index, submissions.Call{Tool: toolOf(e.Payload), Effect: e.Id}})
 	}
@@ -39,7 +39,7 @@ func (m *Machine) noteIfHeard(seal *wire.Seal, e *wire.Effect) {
 
 // noteWriteIfHeard is noteIfHeard for the writes of a record.
 func (m *Machine) noteWriteIfHeard(seal *wire.Seal, e *wire.Effect, record string) {
-	if hasStageAfterEffects(seal) && m.tellsStagesAll() {
+	if hasStageAfterEffects(seal) {
 		e.Links.Heard = true
 		m.scratch.heard = append(m.scratch.heard, heardCall{math.MaxUint32, submissions.Call{Tool: strings.Clone(record), Effect: e.Id, Write: true}})
 	}
@@ -67,7 +67,7 @@ func (m *Machine) submitChildren(seal *wire.Seal, children []*wire.Submit, decid
 		if submit.Request.After == api.After_EFFECTS {
 			calls = m.takeHeardCalls(seal, decided)
 		}
-		if !m.hasEnded(submit) || m.submitsThoughEnded(submit.Request.Workflow) {
+		if !m.hasEnded(submit) {
 			m.submissions.Add(submit, calls...)
 		}
 	}
@@ -84,7 +84,7 @@ func (m *Machine) takeHeardCalls(seal *wire.Seal, decided []byte) (calls []submi
 		if held == intents.DecidingCall(seal) {
 			call.Result = decided
 		} else {
-			call.ResultUnknown = m.tellsStagesAll()
+			call.ResultUnknown = true
 		}
 		heard = append(heard, heardCall{held.Index, call})
 	}
@@ -119,12 +119,10 @@ func (m *Machine) tellRefusal(e *wire.Effect) {
 	if !certain || !e.Links.Irreversible || !m.submissions.ListensTo(e.Id) {
 		return
 	}
-	if m.tellsStagesAll() {
-		if !e.Parked.ByService {
-			return
-		}
-		m.submissions.RequireReading(e.Id, e.Parked.Reason)
+	if !e.Parked.ByService {
+		return
 	}
+	m.submissions.RequireReading(e.Id, e.Parked.Reason)
 	m.tellGiveUp(e)
 	r := &api.ResolveRequest{Effect: e.Id, Round: e.Round(), Action: api.ResolveRequest_GIVE_UP_AND_DROP_FOLLOWERS}
 	if e.Links.Proxy {

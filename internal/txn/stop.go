@@ -21,7 +21,7 @@ func (m *Machine) operatorStops(t *attempts.Attempt, command *wire.Command) bool
 
 // cancelSubmissionOf puts the cancellation off while another branch has an intent: see finishCancelling.
 func (m *Machine) cancelSubmissionOf(t *attempts.Attempt, reason *api.Error) {
-	if row := m.submissions.Get(t.Id.Workflow); row != nil && m.cancel(row, reason.GetMessage()).GetCode() == api.Error_SEALED && m.remembersOperatorsAborts() {
+	if row := m.submissions.Get(t.Id.Workflow); row != nil && m.cancel(row, reason.GetMessage()).GetCode() == api.Error_SEALED {
 		m.submissions.CancelLater(row, cmp.Or(reason.GetMessage(), "aborted on request"))
 	}
 }
@@ -36,9 +36,6 @@ func (m *Machine) finishCancelling(workflow string) {
 // noteUnheardAbort takes an abort with no grant, of an attempt with none. That is somebody's direct run of the id,
 // or else the submission's own attempt, of which the log has not heard. Only its worker's release will tell.
 func (m *Machine) noteUnheardAbort(id *wire.Attempt) {
-	if !m.remembersOperatorsAborts() {
-		return
-	}
 	if row := m.submissions.Get(id.Workflow); row.GetGrant() != 0 {
 		m.submissions.NoteUnheardAbort(row, id.Attempt)
 	}

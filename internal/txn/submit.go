@@ -74,7 +74,7 @@ func (m *Machine) take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {
 	if lease := take.Request.Lease; lease == 0 || !m.leases.Admits(&wire.Attempt{Lease: lease, Workflow: take.Owner}) {
 		return &wire.Reply{Error: leases.Lost(lease)}
 	}
-	if take.Request.LacksOffers() && m.parksWhatItGivesUp() {
+	if take.Request.LacksOffers() {
 		return cluster.Failure(api.Error_INVALID, "this worker gives no schemas for its workflows' inputs, and might drop a field of one: upgrade its SDK")
 	}
 	return m.submissions.Take(take, waiter)
@@ -102,7 +102,7 @@ func (m *Machine) releaseGrant(r *api.Release, buried []*wire.BuriedRead) {
 		m.abort(t, api.Errorf(api.Error_REQUESTED, "its worker has released it"))
 	}
 	switch {
-	case r.Kind == api.Release_PARK && m.parksWhatItGivesUp():
+	case r.Kind == api.Release_PARK:
 		m.submissions.GiveUp(row, r.Reason)
 	case row.LostBranch != "":
 		m.submissions.LoseRace(row)
@@ -111,9 +111,9 @@ func (m *Machine) releaseGrant(r *api.Release, buried []*wire.BuriedRead) {
 	case r.Kind == api.Release_FAIL && submissions.EndsUnread(row):
 		m.submissions.GiveUp(row, r.Reason)
 	case r.Kind == api.Release_FAIL && m.fail(row, api.Errorf(api.Error_FAILED, "%s", r.Reason)):
-	case r.Kind == api.Release_RAISED && m.parksWhatItGivesUp():
+	case r.Kind == api.Release_RAISED:
 		m.submissions.Raise(row, r.Reason)
-	case r.Kind == api.Release_UNFIT && m.parksWhatItGivesUp():
+	case r.Kind == api.Release_UNFIT:
 		m.submissions.HandBack(row, r.Reason)
 	default:
 		m.submissions.Retry(row, r.Reason, int64(r.RetryAfterMs))
@@ -200,9 +200,7 @@ func (m *Machine) fail(row *submissions.Row, reason *api.Error) bool {
 		Outcome: failure, Digest: row.Digest, ExactDigest: row.ExactDigest, ExpiresUs: m.log.ClockUs + m.log.Settings.OutcomeMemoryUs, Name: row.Name,
 	})
 	m.noteEndedID(row.Workflow)
-	if m.failureDropsYeses() {
-		m.approvals.ForgetExpired(row.Workflow)
-	}
+	m.approvals.ForgetExpired(row.Workflow)
 	m.submissions.End(row.Workflow, failure)
 	return true
 }
@@ -216,7 +214,7 @@ func (m *Machine) steer(r *api.SteerRequest) *wire.Reply {
 	if withheld := m.withheldSubmission(r.Workflow); withheld != nil {
 		return cluster.Failure(api.Error_INVALID, "%s", withheld.Reason)
 	}
-	allowed := r.Action == api.SteerRequest_RETRY && (!r.InBulk || m.trustsBulkRetries()) && m.allowCalls(r.Workflow)
+	allowed := r.Action == api.SteerRequest_RETRY && !r.InBulk && m.allowCalls(r.Workflow)
 	row := m.submissions.Get(r.Workflow)
 	if row == nil {
 		return &wire.Reply{MayCallAgain: allowed}

@@ -29,7 +29,7 @@ func (m *Machine) makeWayForSuccessor(t *attempts.Attempt) {
 // letsOthersFollow reports whether a seal that must wait for a lane to change what it has read should first let all others move.
 // Its claim would stop the adds behind it. Otherwise a backlog of adds and overwrites would drain in the order of its timestamps, with a few adds in each turn.
 func (m *Machine) letsOthersFollow(seal *wire.Seal) bool {
-	return !m.repairsReadersAtOnce() && m.claims.OthersMayMove() && m.intents.WillChangeReadsOf(seal)
+	return m.claims.OthersMayMove() && m.intents.WillChangeReadsOf(seal)
 }
 
 // hasSuccessor reports whether an attempt is a repair whose verdict should come soon.

@@ -7,7 +7,7 @@ import (
 
 // addTombstone takes the row of a commit that is about to be remembered. A derived id needs no tombstone, since its parent has one.
 func (m *Machine) addTombstone(workflow string, row *wire.OutcomeRow) {
-	if !m.freesIDsWithOutcomes() && !m.submissions.Get(workflow).GetDerived() {
+	if !m.submissions.Get(workflow).GetDerived() {
 		outcome.AddTombstone(row, m.log.ClockUs, m.log.Settings.IdMemoryUs)
 	}
 }

@@ -27,8 +27,6 @@ func (m *Machine) noteTrace(t *attempts.Attempt, c *attempts.Call) {
 	case m.mayLeaveUndescribedTrace(c):
 		m.traces.LeaveUndescribed(t.Id.Workflow, &c.PendingCall)
 	case !c.LeavesTrace:
-	case m.tracesTouchAll():
-		m.traces.LeaveOnAll(t.Id.Workflow, c.Tool)
 	default:
 		m.traces.Leave(t.Id.Workflow, &c.PendingCall)
 	}
@@ -43,12 +41,4 @@ func (m *Machine) endTraces(t *attempts.Attempt, decision *api.Outcome) {
 
 func (m *Machine) isBeingTried(workflow string) bool {
 	return len(m.attempts.Branches(workflow)) > 0 || m.submissions.Get(workflow) != nil
-}
-
-func (m *Machine) sweepTraces() {
-	if m.tracesTouchAll() {
-		m.traces.Forget(m.isBeingTried)
-	} else {
-		m.traces.Sweep(m.isBeingTried)
-	}
 }

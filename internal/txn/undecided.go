@@ -21,7 +21,7 @@ import (
 // otherIntent returns another attempt of the same id that has an intent, or nil.
 func (m *Machine) otherIntent(id *wire.Attempt) *attempts.Attempt {
 	for _, t := range m.attempts.Branches(id.Workflow) {
-		if t.HasIntent && t.Id.Attempt != id.Attempt && m.attemptsAwaitVerdicts() {
+		if t.HasIntent && t.Id.Attempt != id.Attempt {
 			return t
 		}
 	}
@@ -30,7 +30,7 @@ func (m *Machine) otherIntent(id *wire.Attempt) *attempts.Attempt {
 
 // anotherMayCommit reports whether another attempt of the same id needs no more from its worker to get an intent, or has one.
 func (m *Machine) anotherMayCommit(id *wire.Attempt) bool {
-	return m.attemptsAwaitVerdicts() && slices.ContainsFunc(m.attempts.Branches(id.Workflow), func(t *attempts.Attempt) bool {
+	return slices.ContainsFunc(m.attempts.Branches(id.Workflow), func(t *attempts.Attempt) bool {
 		return t.Id.Attempt != id.Attempt && (t.HasIntent || t.Seal() != nil && t.Seal().Decline == nil)
 	})
 }

@@ -39,7 +39,7 @@ func (m *Machine) undermines(t *attempts.Attempt, goes, stays func(*attempts.Cal
 		}
 		for _, upper := range t.PendingCalls[i+1:] {
 			if stays(upper) && !slices.Contains(upper.Commutes, lower.Tool) && overlap.Any(upper.Resources, lower.Resources) {
-				return m.guardsUndoOrder()
+				return true
 			}
 		}
 	}
@@ -99,9 +99,6 @@ func (m *Machine) compensate(t *attempts.Attempt, c *attempts.Call, after uint64
 	m.outbox.Prefer(e, after)
 	if c.Result == nil {
 		m.dispatch.Add(e, c.Effect) // outbox.Add keeps the undo from every relay until the call has finished
-	} else if c.StandIn != 0 {
-		m.dispatch.Add(e, c.StandIn) // whose result is the hold that has taken the place of the call's own
-		m.dismissStandIn(c)
 	} else {
 		result := wire.Copy(c.Result)
 		e.References, e.Links.BalanceAfterEntry = []*wire.Reference{{Result: result.Value}}, result.Balance

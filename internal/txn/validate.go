@@ -123,7 +123,7 @@ func (m *Machine) claimReads(t *attempts.Attempt, seal *wire.Seal) {
 type ranges map[string]bool
 
 func (m *Machine) rangesToClaim(t *attempts.Attempt, seal *wire.Seal) ranges {
-	if len(seal.Searches) == 0 || m.claimsEachFoundRecord() {
+	if len(seal.Searches) == 0 {
 		return nil
 	}
 	claimed := ranges{}

@@ -136,7 +136,7 @@ func (v *venue) pass(d time.Duration, fateOf func(*wire.Effect) fate) {
 					kind = wire.Result_IN_DOUBT
 				}
 				if head.Undo && v.lateUndo == catalog.LateUndoSkip {
-					if head.HoldOverByWallMs+1000 <= v.now() || head.Id&wire.RenewalBit != 0 {
+					if head.HoldOverByWallMs+1000 <= v.now() {
 						w.report(e, &wire.Result{Kind: wire.Result_REFUSED, HoldLeft: true})
 					}
 					continue

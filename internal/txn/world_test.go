@@ -439,11 +439,7 @@ func (w *world) finish() {
 // giveUpAll delivers all that it can, and gives up the rest.
 func (w *world) giveUpAll() {
 	for w.drain(); w.machine.outbox.CountParked() > 0; w.drain() {
-		action := api.ResolveRequest_GIVE_UP_AND_SEND_FOLLOWERS
-		if w.machine.forgetsGiveUps() {
-			action = api.ResolveRequest_GIVE_UP
-		}
-		w.resolve(w.machine.outbox.ListParked(0, 1)[0].Id, action)
+		w.resolve(w.machine.outbox.ListParked(0, 1)[0].Id, api.ResolveRequest_GIVE_UP_AND_SEND_FOLLOWERS)
 	}
 }
 

@@ -118,9 +118,6 @@ func (a admin) Resolve(ctx context.Context, r *api.ResolveRequest) (*api.Resolve
 	if r.Action == api.ResolveRequest_REPLAY {
 		return a.replay(ctx, r)
 	}
-	if err := a.gateway.RefuseResend(r); err != nil {
-		return nil, err
-	}
 	if resolved, err := a.gateway.PrepareResolution(ctx, r); resolved || err != nil {
 		return typed(&api.ResolveResponse{}, err)
 	}

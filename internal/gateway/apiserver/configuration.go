@@ -41,7 +41,7 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 		err = tools.CheckStatedAt("the configuration", level)
 	}
 	if err == nil {
-		err = checkStringsAreMeant(ctx, r, level, present, tools)
+		err = checkStringsAreMeant(ctx, r, present, tools)
 	}
 	if err != nil {
 		return nil, api.Errorf(api.Error_INVALID, "%s", validText(err.Error()))

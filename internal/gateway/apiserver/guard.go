@@ -55,7 +55,7 @@ func (s *server) callerWith(token *auth.Caller) *caller {
 		return known.(*caller)
 	}
 	context.AfterFunc(token.Valid(), func() {
-		c.unary.endWithToken(end)
+		end()
 		s.callers.Delete(token)
 	})
 	return c

@@ -49,8 +49,6 @@ type Promotable interface {
 type Replicator interface {
 	// AwaitStandbysIf has the driver confirm no commit that one of those lacks, whenever required says so.
 	AwaitStandbysIf(required func() bool)
-	// ProveHistoriesIf tells the driver when no gateway of an earlier level reads its rows.
-	ProveHistoriesIf(inForce func() bool)
 	// SeesStandbys reports whether the url lists several hosts, and the present server tells positions in its log.
 	SeesStandbys() bool
 	// AwaitStandbys answers Done, with the present server, once each listed standby has all that this has committed.

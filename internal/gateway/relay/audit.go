@@ -26,7 +26,7 @@ const (
 
 // confirm tells the log of a statement that a database has committed outside its lane. That precedes the job's report.
 func (d *delivery) confirm(answer driver.Answer) {
-	if answer.Kind != driver.Done || answer.Server == "" || !d.logKeepsTail() {
+	if answer.Kind != driver.Done || answer.Server == "" {
 		return
 	}
 	effect := d.job.Effects[0]
@@ -73,10 +73,10 @@ func (c *Relay) AuditDatabases(ctx context.Context, found func(database string, 
 	for round := 1; c.Sleep(ctx, auditPoll) == nil; round++ {
 		for _, name := range c.databases() {
 			now := c.occasionOf(name)
-			if now.server == "" || !c.logKeepsTail() {
+			if now.server == "" {
 				continue
 			}
-			if round%int(proveEvery/auditPoll) == 0 && c.provesHistories() {
+			if round%int(proveEvery/auditPoll) == 0 {
 				c.tendDatabase(ctx, name)
 			}
 			if last, _ := c.audited.Swap(name, now); last == now {

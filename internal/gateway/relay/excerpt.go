@@ -12,7 +12,7 @@ import (
 //	a mail quotes the number, or an undo needs it               that is parked, and the order stands
 func (d *delivery) keepExcerpt(result *wire.Result) {
 	var payload wire.Payload
-	if d.call.Undo || !d.KeepsExcerpts() || payload.UnmarshalVT(d.job.Effects[0].Payload) != nil {
+	if d.call.Undo || payload.UnmarshalVT(d.job.Effects[0].Payload) != nil {
 		return
 	}
 	excerpt := jsonvalue.Excerpt(d.longAnswer, append(d.Catalog().NeededOf(d.call.Tool), payload.ReferencedPaths...))

@@ -207,7 +207,7 @@ func (e *retryLoop) afterFailure(pause time.Duration) error {
 		return keepsFailing{}
 	case e.waiter == caller && e.raises >= loops.MaxRaises:
 		return KeepsRaising{e.reason}
-	case e.waiter == pooled && (e.failing.Count >= failuresInOneSlot || pause > maxBackoff || e.leaving.Load()), e.isWantedBack() && !e.retriesWithItsHold(pause):
+	case e.waiter == pooled && (e.failing.Count >= failuresInOneSlot || pause > maxBackoff || e.leaving.Load()), e.isWantedBack():
 		return postponed(pause)
 	}
 	return nil
@@ -256,11 +256,9 @@ func (e *retryLoop) withoutAVerdict(result *wire.Result) *wire.Result {
 func (e *retryLoop) handBack(pause time.Duration) {
 	first, f := e.job.Effects[0], &e.failing
 	e.noteRunning(f)
-	e.fitToLevel(f)
 	postponement := &wire.Postponement{
 		PauseUs: pause.Microseconds(), NoEffect: !e.uncertain, NeverSent: !f.Sent, Failing: f,
 		Stalled: f.Doubt != nil || f.LastWallMs-f.FirstWallMs > e.service.RetryTimeout.Milliseconds(), Overdue: e.overdue,
-		HoldUnused: first.RenewedHold != nil && !e.holdUsed,
 	}
 	if e.service != nil {
 		postponement.Definition = e.service.Definition

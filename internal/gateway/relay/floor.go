@@ -47,7 +47,7 @@ func (e *retryLoop) bindFloor(floor *wire.Floor) (bound driver.Floor) {
 
 // aboveFloor makes a request outside a lane, unless its database is barred. For any other service it just makes the request.
 func (e *retryLoop) aboveFloor(ctx context.Context, request func(driver.Floor) driver.Answer) driver.Answer {
-	if _, isDatabase := e.driver.(driver.Replicated); !isDatabase || !e.provesHistories() {
+	if _, isDatabase := e.driver.(driver.Replicated); !isDatabase {
 		return request(driver.Floor{})
 	}
 	name := e.service.Name

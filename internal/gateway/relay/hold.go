@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"sluice/internal/catalog"
+	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 )
 
@@ -12,7 +13,7 @@ import (
 // So no request for the purchase leaves from then on. The relay only reports that, and package txn/outbox/hold decides what follows.
 
 // isRescue reports whether an effect is one that the outbox has made for the sake of a purchase's hold.
-func isRescue(effect *wire.Effect) bool { return effect.Id >= wire.RescueBit }
+func isRescue(effect *wire.Effect) bool { return effect.Id&wire.RescueBit != 0 }
 
 // holdExpired ends a delivery whose hold may have expired, and no request of which has taken effect.
 type holdExpired struct{}
@@ -88,7 +89,7 @@ func (d *delivery) withholdLateUndo(undo *wire.Effect, result *wire.Result) (*wi
 		return result, nil
 	}
 	overBy := time.UnixMilli(undo.HoldOverByWallMs).Add(d.service.ClockError)
-	if left := overBy.Sub(d.TimeOfDay(d.now())); left > 0 && !isRenewal(undo) {
+	if left := overBy.Sub(d.TimeOfDay(d.now())); left > 0 {
 		return nil, postponed(left + time.Millisecond)
 	}
 	return leaveHold("it is too late for its undo"), nil
@@ -120,4 +121,12 @@ func (c *Relay) checkRescue(rescue *wire.Effect, hold *catalog.Tool, result *wir
 func (c *Relay) lifetimesMs(effect *wire.Effect, hold *catalog.Tool) (present, lowered int64) {
 	tools := c.Catalog()
 	return cmp.Or(tools.Tools[hold.Name], hold).Lifetime.Milliseconds(), tools.LoweredLifetimeMs(hold.Name, effect.ConfigurationVersion)
+}
+
+// withholdSpareUndo returns the result of an undo that must not be sent, or nil. 0.2.0 made a hold again before it undid the old one, and may have left that undo.
+func withholdSpareUndo(effect *wire.Effect, call *driver.Call) *wire.Result {
+	if effect.Undo && effect.RenewedHold != nil && !call.Tool.UndoTellsApart(call.Result, effect.RenewedHold) {
+		return leaveHold("its undo might release the new one too")
+	}
+	return nil
 }

@@ -68,7 +68,7 @@ request = { path = '/buy' }
 		`{"id":"second"}`: wire.Result_DONE, `{}`: wire.Result_IN_DOUBT, `{"id":"with/slash"}`: wire.Result_IN_DOUBT,
 	} {
 		w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", tools, 1)))
-		w.job.Effects[0].Id |= wire.RenewalBit
+		w.job.Effects[0].Id |= wire.RescueBit
 		w.job.Effects[0].Purchase, _ = (&wire.Payload{Tool: "buy", Arguments: []byte(`{}`)}).MarshalVT()
 		w.answers[Key("c", w.job.Effects[0])] = driver.Answer{Kind: driver.Done, Value: []byte(value)}
 		if result, err := w.deliver(); err != nil || result.Kind != want || want == wire.Result_DONE && result.HoldLifetimeMs != 60_000 {
@@ -96,7 +96,7 @@ func TestTheAnswerToAHoldTellsALifetimeThatWasLoweredSinceItsVersion(t *testing.
 	for _, test := range []struct {
 		bit, version      uint64
 		lifetime, lowered int64
-	}{{0, 0, 600_000, 0}, {0, 2, 60_000, 0}, {wire.RenewalBit, 0, 60_000, 600_000}, {wire.RenewalBit, 2, 60_000, 0}} {
+	}{{0, 0, 600_000, 0}, {0, 2, 60_000, 0}, {wire.RescueBit, 0, 60_000, 600_000}, {wire.RescueBit, 2, 60_000, 0}} {
 		w := worldOf(tools)
 		w.job.Effects[0].Id |= test.bit
 		w.job.Effects[0].ConfigurationVersion = test.version

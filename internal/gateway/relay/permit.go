@@ -22,7 +22,7 @@ func (p *Pool) permit(ctx context.Context, l *lane, database, server string) dri
 	p.mu.Lock()
 	permitted := l.servers[database]
 	p.mu.Unlock()
-	if permitted == server || !p.relay.logKeepsTail() {
+	if permitted == server {
 		return driver.Answer{Kind: driver.Done}
 	}
 	p.awaitReported(l)                                         // or the audit would not know of those commits

@@ -37,7 +37,7 @@ func (c *Relay) HearStatus(status *api.Status) {
 func (e *retryLoop) awaitPermit(ctx context.Context) error {
 	e.permit, e.callerHasHold = nil, ctx.Value(holderKey{}) != nil
 	returning := e.job != nil && e.job.Effects[0].Failing != nil || e.failing.Count > 0
-	for ; e.hasPermits() && (e.service.Rate.PerSecond != 0 || !e.health.throttle.admitsFreely(e.now())); returning = true {
+	for ; e.service.Rate.PerSecond != 0 || !e.health.throttle.admitsFreely(e.now()); returning = true {
 		if err := e.spareKey(ctx); err != nil { // a shutout may have begun while it waited
 			return err
 		}
@@ -214,9 +214,6 @@ func (e *retryLoop) waitForRate(ctx context.Context, wait time.Duration, granted
 
 // noteRate takes the answer to each request.
 func (e *retryLoop) noteRate(answer driver.Answer) {
-	if !e.hasPermits() {
-		return
-	}
 	if answer.Throttled {
 		e.failing.Throttled++
 	}
@@ -227,10 +224,7 @@ func (e *retryLoop) noteRate(answer driver.Answer) {
 	}
 	news := &wire.AskPermit{}
 	if answer.Throttled {
-		news.Throttled = &wire.Throttled{SlowedUs: e.permit.GetSlowedUs(), RetryAfterUs: answer.RetryAfter.Microseconds()}
-		if e.countsTurnedAway() {
-			news.Throttled.TurnedAway = strikesToSlow
-		}
+		news.Throttled = &wire.Throttled{SlowedUs: e.permit.GetSlowedUs(), RetryAfterUs: answer.RetryAfter.Microseconds(), TurnedAway: strikesToSlow}
 	}
 	e.config.Log.Send(e.withNews(news))
 }

@@ -21,9 +21,6 @@ import (
 // They go through a lane of their own, which the log numbers. So a replay may be interrupted, repeated or made twice at once.
 // If the request has an effect, no more than that is replayed.
 func (c *Relay) Replay(ctx context.Context, name string, request *api.ResolveRequest) (*api.ResolveResponse, error) {
-	if !c.logKeepsTail() {
-		return nil, api.Errorf(api.Error_INVALID, "nothing is remembered for a replay until `sluice upgrade finish`")
-	}
 	word, err := c.wordOn(ctx, name, request.FirstMissing)
 	if err != nil {
 		return nil, err

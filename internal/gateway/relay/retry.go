@@ -55,7 +55,6 @@ type retryLoop struct {
 	failing    wire.Failing  // carried on from the job's earlier relays
 	justFailed bool          // the next request is a retry, and must pause first
 	uncertain  bool          // some request of the job may have taken effect
-	holdUsed   bool          // a request from this relay may have, and so may have used the hold that it named
 	reversible bool          // it is a reversible call, and not the undo of one
 	wasUp      bool          // its service had lately answered another request, when this call was last resent
 	overdue    bool          // as of its last failure: see isOverdue

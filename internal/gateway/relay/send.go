@@ -42,7 +42,7 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	if err != nil {
 		return unsendable(job, err), nil
 	}
-	if result := withholdRenewal(effect, call); result != nil {
+	if result := withholdSpareUndo(effect, call); result != nil {
 		return result, nil
 	}
 	call.Job = job
@@ -62,17 +62,12 @@ func (e *retryLoop) send(ctx context.Context, job *wire.Job) (*wire.Result, erro
 	if result.GetHoldExpired() && effect.Undo {
 		return d.withholdLateUndo(effect, result)
 	}
-	if result.GetHoldExpired() {
-		result.HoldUnused = effect.RenewedHold != nil && !e.holdUsed
-	}
 	if isRescue(effect) && !effect.Undo && err == nil && result.Kind == wire.Result_DONE {
 		result = e.checkRescue(effect, call.Tool, result)
 	} else if !effect.Undo && err == nil && result.GetKind() == wire.Result_DONE && call.Tool.Lifetime > 0 {
 		present, lowered := e.lifetimesMs(effect, call.Tool)
 		result.HoldLifetimeMs = max(present, lowered)
-		if e.datesHoldsBySend() {
-			result.UnsentMs = e.unsentFor.Milliseconds()
-		}
+		result.UnsentMs = e.unsentFor.Milliseconds()
 	}
 	if effect.FirstWallMs == wire.BeforeAnyKey && result.GetKind() == wire.Result_IN_DOUBT {
 		result.Reason = "the cluster was restored, and its workflow may have committed, or this been sent, in the history that was lost"
@@ -466,7 +461,6 @@ func (d *delivery) sendOnce(ctx context.Context, deadline time.Time) driver.Answ
 			return d.driver.Send(ctx, deadline, d.call)
 		})
 	})
-	d.noteUseOfHold(answer)
 	d.longAnswer = answer.Long
 	return answer
 }

@@ -9,7 +9,7 @@ import (
 // DescribeWait tells the log what a reversible call may have to wait for once it has a slot: see txn/slots.go.
 func (c *Relay) DescribeWait(call *catalog.Call, logCall *wire.LogCall) {
 	service := call.Tool.Service
-	if !c.sharesSlots() || service.Driver == catalog.DriverWorker {
+	if service.Driver == catalog.DriverWorker {
 		return
 	}
 	if service.Rate.HasKeys() {

@@ -12,16 +12,13 @@ import (
 
 // awaitsStandbys reports whether a database's commits are confirmed only once its standbys have them.
 func (c *Relay) awaitsStandbys(service *catalog.Service) bool {
-	return c.provesHistories() && (!service.Postgres.AcceptsLostCommits || c.heardFloor(service.Name).GetLag() == wire.Floor_TOO_FAR_BEHIND)
+	return !service.Postgres.AcceptsLostCommits || c.heardFloor(service.Name).GetLag() == wire.Floor_TOO_FAR_BEHIND
 }
 
 // FollowStandbys returns when ctx ends.
 func (c *Relay) FollowStandbys(ctx context.Context) {
 	for c.Sleep(ctx, proveEvery) == nil {
 		for _, name := range c.databases() {
-			if !c.provesHistories() {
-				continue
-			}
 			if news := c.lookAtStandbys(ctx, name); news != nil {
 				_, _ = c.do(ctx, &wire.Command{Body: &wire.Command_Replicated{Replicated: news}}) // the next round says it again
 			}

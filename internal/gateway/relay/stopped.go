@@ -160,9 +160,6 @@ const emptyResult = `{"rows":[],"count":0}`
 // LeaveReceipts precedes an operator's word that a lost entry or a stopped intent is done. A receipt is a key in each of its databases,
 // by which an audit misses the operator's writes if those are lost in turn. A statement keeps its own key, so that no resend repeats it.
 func (c *Relay) LeaveReceipts(ctx context.Context, effect uint64, databases []string, made *wire.Confirmed, result string) error {
-	if !c.provesHistories() {
-		return nil
-	}
 	return c.storeAndLog(ctx, &wire.Replay{Step: wire.Replay_RECEIPTS, Only: effect}, databases, c.receiptFor(made), result)
 }
 

@@ -19,15 +19,11 @@ func (c *Relay) oversee(service *catalog.Service, d driver.Driver) {
 	}
 	if replicator, ok := d.(driver.Replicator); ok {
 		replicator.AwaitStandbysIf(func() bool { return c.awaitsStandbys(service) })
-		replicator.ProveHistoriesIf(c.provesHistories)
 	}
 }
 
 func (c *Relay) witnessOf(service *catalog.Service) driver.Witness {
 	return func(ctx context.Context, timeline *wire.Timeline, onlyHost bool) (*wire.Timeline, error) {
-		if !c.logKeepsTail() {
-			return timeline, nil
-		}
 		reply, err := c.do(ctx, &wire.Command{Body: &wire.Command_Reached{Reached: &wire.Reached{
 			Database: service.Name, Timeline: timeline, Cluster: c.config.ClusterName,
 			Url: service.Postgres.URLDigest, OnlyHost: onlyHost, ConfigurationVersion: c.config.Catalog.Version,

@@ -158,6 +158,9 @@ func (w *world) Sleep(ctx context.Context, duration time.Duration) error {
 }
 
 func (w *world) Do(_ context.Context, command *wire.Command) (*wire.Reply, error) {
+	if command.GetAskPermit() != nil {
+		return &wire.Reply{Permit: &wire.Permit{Granted: true}}, nil
+	}
 	w.step()
 	defer w.step()
 	w.pass(w.logTime)

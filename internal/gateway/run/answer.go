@@ -58,8 +58,6 @@ type opaqueRead struct {
 	*wire.OpaqueRead
 	result            *wire.Result
 	confirmed, signed bool
-	provisional       bool   // see level3_outage.go
-	askedAt           int    // as in Attempt.askedAt
 	run               uint32 // the last that has used it, or 0 if none has yet
 }
 
@@ -191,7 +189,7 @@ func (t *Attempt) evaluateOpaqueRead(c *Call) (*api.Answer, need) {
 }
 
 func (t *Attempt) evaluatePendingCall(c *Call) (*api.Answer, need) {
-	if failure := cmp.Or(t.overtakes(c, c.reversible), t.blocksRenewal(c)); failure != nil {
+	if failure := t.overtakes(c, c.reversible); failure != nil {
 		return failure, needNothing
 	}
 	result := t.result(c)

@@ -50,13 +50,11 @@ func (t *Attempt) approval() *wire.Ask {
 	}
 	shown := encode(&api.Approval{Workflow: t.id.Workflow, Attempt: t.id.Attempt, Preview: normal})
 	ask := &wire.Ask{Preview: preview, Digest: fmt.Sprintf("%x", sha256.Sum256(shown)), WaitUs: wait.Microseconds(), StopsClock: t.patient}
-	if !t.runner.refusesLateYeses() {
-		for _, effect := range normal.Effects { // placeholders differ from one attempt to the next
-			effect.ArgumentsJson = strings.ReplaceAll(effect.ArgumentsJson, t.placeholderPrefix(), "\x00")
-			effect.ReferencedAs = strings.ReplaceAll(effect.ReferencedAs, t.placeholderPrefix(), "\x00")
-		}
-		ask.Effects = fmt.Sprintf("%x", sha256.Sum256(encode(normal)))
+	for _, effect := range normal.Effects { // placeholders differ from one attempt to the next
+		effect.ArgumentsJson = strings.ReplaceAll(effect.ArgumentsJson, t.placeholderPrefix(), "\x00")
+		effect.ReferencedAs = strings.ReplaceAll(effect.ReferencedAs, t.placeholderPrefix(), "\x00")
 	}
+	ask.Effects = fmt.Sprintf("%x", sha256.Sum256(encode(normal)))
 	if t.runner.HasTokens {
 		ask.Owner = wire.OwnerOf(t.id.Workflow)
 	}

@@ -59,7 +59,7 @@ type Attempt struct {
 	seals           uint32
 	verdicts        verdicts
 	hindrances      map[string]driver.Hindrance // by tool
-	rechecks        rechecks
+	isDisturbed     bool                        // see checkUndisturbed
 	balances        balances
 	ending          ending
 	lostRace        lostRace
@@ -108,7 +108,7 @@ func (rn *Runner) Begin(ctx context.Context, r *api.BeginRequest, permits func(t
 		return nil, nil, err
 	}
 	t.permits, t.adopted = permits, r.Adopts
-	t.id.Token = rn.tokenToLog(ctx)
+	t.id.Token = tokenToLog(ctx)
 	if n := rn.LeaderClient.Backlog(); n > MaxLeaderClientBacklog && r.Incarnation == 0 {
 		return nil, nil, api.Errorf(api.Error_OVERLOADED, "%d commands are waiting for the leader", n)
 	}
@@ -186,7 +186,7 @@ func (rn *Runner) newAttempt(r *api.BeginRequest) (t *Attempt, scope []string, e
 	t = &Attempt{runner: rn, timeout: timeout, patient: r.TimeoutMs == 0, bases: map[string]*base{}, id: &wire.Attempt{
 		Workflow: r.Workflow, Attempt: r.Attempt, Incarnation: r.Incarnation, Lease: r.Lease, Grant: r.Grant,
 	}}
-	t.id.Digest, t.id.ExactDigest = rn.DigestsToLog(r.Workflow, r.Name, r.InputJson)
+	t.id.Digest, t.id.ExactDigest = rn.InputDigests(r.Workflow, r.Name, r.InputJson)
 	t.origin = rn.ID + rn.begun.Add(1)
 	t.basesSince, t.id.Detailed = rn.View.Catalog().Version, rn.View.Catalog().History.HasDetails(r.Workflow, rn.DetailsByDefault)
 	t.startCounting()
@@ -249,9 +249,6 @@ var inputDecoders = sync.Pool{New: func() any {
 
 // Abort ends the attempt. See Runner.Abort.
 func (t *Attempt) Abort(ctx context.Context, r *api.AbortRequest) (*api.Outcome, error) {
-	if abort := t.abortInOutage(r); abort != nil {
-		return t.runner.abort(ctx, t.id, abort)
-	}
 	return t.AbortFor(ctx, requested(r))
 }
 
@@ -313,7 +310,7 @@ func (t *Attempt) expire(ctx context.Context) {
 // log sends a command on the attempt's behalf, and waits for its reply.
 func (t *Attempt) log(ctx context.Context, command *wire.Command) (*wire.Reply, error) {
 	command.Attempt, command.Lookup = t.id, t.lookup
-	command.StopsClock = t.patient && command.MayClaimWidely() && t.runner.logKnowsRests()
+	command.StopsClock = t.patient && command.MayClaimWidely()
 	t.logged = true
 	t.heard()
 	t.inLog++

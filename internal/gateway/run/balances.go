@@ -84,9 +84,6 @@ func (t *Attempt) beforeBalance(c *Call, anew bool) (before map[learnt]bool, wat
 		}
 		watch.Answers = append(watch.Answers, t.watchedFor(other)...)
 	}
-	if t.runner.watchesNoAnswers() {
-		return before, nil
-	}
 	return before, watch
 }
 
@@ -126,12 +123,11 @@ func (t *Attempt) askForBalance(ctx context.Context, c *Call, position uint64, b
 			maps.DeleteFunc(had, func(l learnt, _ bool) bool { return !before[l] })
 		}
 	}
-	noteTime, endWatch := t.rechecks.startLoad(c.Resources[0]), t.watchRows(ctx, c)
+	endWatch := t.watchRows(ctx, c)
 	loaded, apart, err := t.loadBeside(ctx, c, position)
 	if unsteady := endWatch(); err == nil {
 		note(&t.balances.unsteady, c.Resources[0], append(unsteady, apart...))
 		note(&t.balances.learnt, c.Resources[0], before)
-		noteTime()
 	}
 	return loaded, err
 }

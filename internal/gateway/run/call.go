@@ -39,7 +39,6 @@ type Call struct {
 	failure     *api.Error // if its answer could not be had
 	// metOutage says that its latest read failed for a reason that may pass, which includes a submitted workflow's read that raised.
 	metOutage  bool
-	answeredAt int   // rechecks.answers when it got the answer that it has, or 0 if the client answered
 	answeredUs int64 // by the log's clock
 	// refusedByService says that an entry's answer is the service's own refusal, and does not follow from the balance.
 	refusedByService bool
@@ -280,7 +279,7 @@ func (t *Attempt) Answer(ctx context.Context, c *Call) (*api.CallResponse, error
 	if err == nil {
 		answer, err = t.make(ctx, c)
 	}
-	c.answeredAt, c.answeredUs = t.rechecks.tick(), t.runner.View.ClockUs()
+	c.answeredUs = t.runner.View.ClockUs()
 	var failure *api.Error
 	switch {
 	case errors.As(err, &failure):

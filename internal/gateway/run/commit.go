@@ -29,7 +29,7 @@ func (t *Attempt) Commit(ctx context.Context, r *api.CommitRequest) (*api.Commit
 	before := t.mark()
 	if err := t.endRun(r); err != nil {
 		t.restore(before)
-		return nil, t.unlessProvisional(err)
+		return nil, err
 	}
 	t.sealed = true
 	sealedUs := t.runner.View.ClockUs()
@@ -197,7 +197,6 @@ func (t *Attempt) answerAgain(ctx context.Context, told []tag) (*api.Repair, err
 		if answer == nil || tag(answer.Tag) != told[i] {
 			repair.Changes = append(repair.Changes, c.change(answer))
 			t.noteChange(c, answer)
-			c.answeredAt = t.rechecks.tick()
 		}
 		if answer == nil {
 			unknown, repair.Answers[i] = append(unknown, c), &api.Answer{}
@@ -263,9 +262,7 @@ func (t *Attempt) footprint() (seal *wire.Seal, opaqueReads []callName) {
 	t.putPurchasesFirst(seal.Held)
 	t.timePurchases(seal)
 	t.addSearches(seal)
-	if !t.runner.tracesTouchAll() {
-		seal.Told = t.toldAtTheEnd(t.calls)
-	}
+	seal.Told = t.toldAtTheEnd(t.calls)
 	return seal, opaqueReads
 }
 
@@ -295,7 +292,7 @@ func (t *Attempt) payload(c *Call, referenced ...string) []byte {
 	if c.reversible != nil {
 		payload.Hold = t.pendingCall(c).GetResult().GetValue()
 	}
-	if len(referenced) > 0 && t.runner.Relay.KeepsExcerpts() {
+	if len(referenced) > 0 {
 		payload.ReferencedPaths = referenced
 	}
 	return encode(payload)
@@ -305,7 +302,7 @@ func (t *Attempt) held(c *Call) *wire.Held {
 	held := &wire.Held{
 		Service: c.Tool.Service.Name, Resources: t.heldResources(c), Index: uint32(c.index),
 		OrderingKey: c.OrderingKey, Ordered: c.Tool.Ordered, Irreversible: c.Tool.Tier == catalog.Irreversible,
-		Decided: c.Tool.Decider() != "", Refusable: c.Tool.Refusable(), TouchesRecords: c.Tool.TouchesPromises() && t.runner.makesPromises(),
+		Decided: c.Tool.Decider() != "", Refusable: c.Tool.Refusable(), TouchesRecords: c.Tool.TouchesPromises(),
 	}
 	if c.reversible != nil {
 		held.Hold = t.pendingCall(c).Effect
@@ -344,7 +341,7 @@ func (t *Attempt) putWritesFirst(all []*wire.Held) {
 
 // mustFollow reports whether a held call must reach its service after an earlier one has reached its own.
 func (t *Attempt) mustFollow(c, earlier *Call) bool {
-	return c.ordersWith(earlier) || c.meetsHoldOf(earlier) || earlier.meetsHoldOf(c) && t.renewsHolds() ||
+	return c.ordersWith(earlier) || c.meetsHoldOf(earlier) ||
 		slices.ContainsFunc(c.References, func(p placeholder.Placeholder) bool { return int(p.Call) == earlier.index })
 }
 

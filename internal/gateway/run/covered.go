@@ -56,9 +56,6 @@ func (t *Attempt) coveredBySnapshot() []string {
 
 // addCovers has the log tell a snapshot's caller what that has covered, and check the caller's writes that only the log can judge.
 func (t *Attempt) addCovers(seal *wire.Seal) {
-	if !t.runner.logKeepsCovers() {
-		return
-	}
 	if caller := t.snapshotsCaller(); caller != nil {
 		latestUs := t.runner.View.ClockUs() + t.runner.View.Catalog().Runtime.MaxTimeout.Microseconds()
 		seal.Caller, seal.Covered = &wire.Attempt{Workflow: caller.Workflow, Attempt: caller.Attempt, DeadlineUs: latestUs}, t.coveredBySnapshot()

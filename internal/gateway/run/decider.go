@@ -71,9 +71,6 @@ func (t *Attempt) checkDecider(c *Call) *api.Error {
 		return api.Errorf(api.Error_INVALID, "%s is applied at the commit, so it would overtake call %d, %s, which has the same order "+
 			"and is sent afterwards: call it first, or give the two tools the same tier", c.Tool.Name, earlier.index, earlier.Tool.Name)
 	}
-	if err := t.overtakesRenewal(c); err != nil {
-		return err
-	}
 	if earlier := t.sameNotification(c); earlier != nil {
 		return api.Errorf(api.Error_INVALID, "%s would repeat the notification of call %d, and PostgreSQL sends only one of those: "+
 			"give each its own payload, or make the tool irreversible", c.Tool.Name, earlier.index)
@@ -85,9 +82,6 @@ func (t *Attempt) checkDecider(c *Call) *api.Error {
 		}
 		switch {
 		case c.Tool.Joins(earlier.Tool):
-			if c.Tool.Service.Name != earlier.Tool.Service.Name && t.checkJoins(c) != nil {
-				return t.checkJoins(c)
-			}
 		case c.Tool.Decides && earlier.Tool.DecidedInLane(), earlier.Tool.Decides && c.Tool.DecidedInLane():
 			promised = true
 		case earlier.Tool.Decider() == decider && !c.Tool.Decides:

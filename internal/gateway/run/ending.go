@@ -156,10 +156,9 @@ func (t *Attempt) startEnding(ctx context.Context, r *api.CommitRequest) error {
 	}
 	if r.Decline == "" {
 		if err := t.lookUpSubmissions(ctx); err != nil {
-			return t.unlessProvisional(err)
+			return err
 		}
 	}
-	t.forgetProvisionalReads()
 	return nil
 }
 
@@ -173,7 +172,7 @@ func (t *Attempt) reviewRun(ctx context.Context, e *ending) (_ event, err error)
 	if t.repair != nil {
 		return answerChanged, t.countRepair()
 	}
-	if err := t.checkUndisturbed(e.decline != nil); err != nil {
+	if err := t.checkUndisturbed(); err != nil {
 		return passed, err
 	}
 	return passed, nil
@@ -193,9 +192,6 @@ func (t *Attempt) clearTheWay(e *ending) (event, error) {
 
 func (t *Attempt) prepare(ctx context.Context, e *ending) (event, error) {
 	if e.decline != nil {
-		if t.runner.rechecksDeclines() {
-			return t.recheck(ctx, e)
-		}
 		e.seal.Unchecked = t.unchecked()
 	}
 	if err := t.completeSeal(ctx, e); err != nil {
@@ -290,9 +286,6 @@ func (t *Attempt) ReviewPause(ctx context.Context, r *api.Release) error {
 	if reason := t.afterFailedRead(t.calls); reason != nil {
 		r.Kind, r.Reason, r.Question = api.Release_RETRY, valid.Reason(reason.Message), nil
 		return t.giveUp(ctx, recurring{reason})
-	}
-	if t.refusesPauseAsAtLevel3(r) {
-		return nil
 	}
 	objection, err := t.pausesOnTrace(ctx)
 	if objection != nil {

@@ -15,7 +15,6 @@ const (
 	MaxCommitMoves   = loops.MaxCommitMoves
 	MaxDeclineMoves  = loops.MaxDeclineMoves
 	MaxFutileRepairs = loops.MaxFutileRepairs
-	MaxRechecks      = maxRechecks
 	FailedTag        = failedTag
 	QueueFor         = queueFor
 )

@@ -189,7 +189,6 @@ func (t *Attempt) opaqueRead(ctx context.Context, c *Call) (err error) {
 			return err
 		}
 	}
-	l.askedAt = t.rechecks.answers
 	if err := t.readService(ctx, c, func(ctx context.Context) (waits []*api.ServiceWait, err *api.Error) {
 		l.result, waits, err = t.readerOf(c).Read(t.asCaller(ctx, c.Call), c.Call)
 		return waits, err
@@ -245,9 +244,6 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 	if completion := t.completionOf(c); completion != nil {
 		return t.fillDefaults(ctx, c, completion)
 	}
-	if t.runner.awaitsStatement(c.reversible.Tool) {
-		return t.awaitConfiguration(ctx, t.runner.View.LatestVersion())
-	}
 	if reason := t.afterFailedRead(t.calls[:c.index]); reason != nil && t.id.Grant != 0 {
 		return cmp.Or(t.giveUp(ctx, recurring{reason}), errDecided)
 	} else if reason != nil {
@@ -255,9 +251,6 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 	}
 	if err := t.retryFailedRead(ctx); err != nil {
 		return err
-	}
-	if t.hasProvisionalRead() {
-		return cmp.Or(t.giveUp(ctx, api.Errorf(api.Error_SERVICE_FAILED, startsAfresh)), errDecided)
 	}
 	if err := t.undoConflicting(c); err != nil {
 		return err
@@ -300,13 +293,8 @@ func (t *Attempt) logCall(ctx context.Context, c *Call) error {
 			}
 			defer t.runner.endNonIdempotent(ctx)
 		}
-		// A call that has been sent before may be answered from that time.
-		askedAt, first := t.rechecks.answers, t.pendingCall(c) == nil && cmp.Or(reply.PendingCalls[0].Origin, t.origin) == t.origin
 		if made.Result, err = t.deliver(c, reply.Jobs[0]); err != nil {
 			return cmp.Or(t.giveUp(ctx, err), errDecided)
-		}
-		if first && (made.Result == nil || made.Result.Kind != wire.Result_DONE) {
-			note(&t.rechecks.asked, made.Effect, askedAt)
 		}
 	}
 	if t.mayHaveSeen(made, reply.PendingCalls[0].Origin) {

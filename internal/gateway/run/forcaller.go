@@ -20,7 +20,7 @@ func (t *Attempt) ActFor(caller *Attempt) {
 	}
 	t.submittedCaller = caller
 	t.id = wire.Copy(t.id)
-	t.id.ForSubmission = t.runner.logHearsOfAllOutages()
+	t.id.ForSubmission = true
 }
 
 // submitted returns the attempt of a submitted workflow that this one is, or acts for. It returns nil if there is none.

@@ -42,12 +42,9 @@ func (t *Attempt) timePurchases(seal *wire.Seal) {
 		held.LeadMs = t.leadMs(writes, longestAllowance(c)) + max(purchasesMs, permitMs)
 		purchasesMs += held.RequestMs
 		timeoutsMs += c.Tool.Service.Timeout.Milliseconds()
-		if len(writes) > 1 && t.runner.marksLeadingWrites() {
+		if len(writes) > 1 {
 			held.SlowestMs = t.leadMs(writes, math.MaxInt64) + timeoutsMs + permitMs
 		}
-	}
-	if !t.runner.marksLeadingWrites() {
-		return
 	}
 	for _, w := range writes {
 		requestMs := max(1, allowanceMs(t.calls[seal.Held[first].Index], w.service.Timeout))

@@ -150,14 +150,6 @@ func (rn *Runner) InputDigests(workflow, name, input string) (inexact, exact uin
 	return inexact, exact&^1 | 2
 }
 
-// DigestsToLog is InputDigests, with no exact one until the log takes those.
-func (rn *Runner) DigestsToLog(workflow, name, input string) (inexact, exact uint64) {
-	if !rn.logsExactDigests() {
-		return rn.InputDigest(workflow, name, input), 0
-	}
-	return rn.InputDigests(workflow, name, input)
-}
-
 func (rn *Runner) digestInput(workflow, name string, text []byte) uint64 {
 	if name != "" {
 		text = append(append(text, 0), name...) // no JSON has that byte

@@ -19,7 +19,7 @@ const maxFailedReadBytes = 16 << 10
 
 // readInOutage returns the read of a submitted workflow's run that has met an outage, or is stalled, or else nil.
 func (t *Attempt) readInOutage() *wire.Payload {
-	if t.submitted() == nil || t.runner.keepsCallsOverOutages() {
+	if t.submitted() == nil {
 		return nil
 	}
 	for _, c := range slices.Backward(t.calls) { // the run may have caught an earlier one

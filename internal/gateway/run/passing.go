@@ -24,7 +24,7 @@ const (
 
 // passesIntents reports whether the attempt is such a snapshot, as far as its run has got.
 func (t *Attempt) passesIntents() bool {
-	if t.snapshot == nil || t.verdicts.stale >= maxPassingVerdicts || !t.runner.snapshotsPassIntents() {
+	if t.snapshot == nil || t.verdicts.stale >= maxPassingVerdicts {
 		return false
 	}
 	tools := t.runner.View.Catalog()

@@ -23,9 +23,6 @@ func (t *Attempt) checkPromise(c *Call) *api.Error {
 		if !counts(step) || !step.Tool.DecidedInLane() || step != c && !c.Tool.Decides {
 			continue
 		}
-		if !t.runner.makesPromises() {
-			return errNoPromisesYet(c)
-		}
 		if err := promisable(step, run[:i]); err != nil {
 			return api.Errorf(api.Error_INVALID, "%s decides the commit, so service %s must promise %s before that call is sent, and cannot: %v. "+
 				`See "A database and a call that may refuse" in docs/services.md`, run[deciding].Tool.Name, step.Tool.Service.Name, step.Tool.Name, err)
@@ -69,9 +66,6 @@ func (t *Attempt) reserveRows(seal *wire.Seal, steps *wire.Steps) {
 //	a promise reads in one database that an account is open, and calls     another program closes it, and deletes its orders in the other
 //	the apply inserts an order
 func (t *Attempt) keepReads(calls []*Call, steps *wire.Steps) {
-	if !t.runner.keepsReadsEverywhere() {
-		return
-	}
 	takesPart := map[string]bool{}
 	for i, c := range calls {
 		if steps.Steps[i].Reservation != wire.Reservation_UNRESERVED {

@@ -31,7 +31,7 @@ func (c *Call) meetsHoldOf(purchase *Call) bool {
 
 // checkGoesFirst fails a purchase that would have to follow anything else.
 func (t *Attempt) checkGoesFirst(c *Call) *api.Error {
-	if !c.isPurchase() || t.renewsHolds() {
+	if !c.isPurchase() {
 		return nil
 	}
 	for _, earlier := range t.heldAhead(c) {
@@ -88,7 +88,7 @@ func (t *Attempt) putPurchasesFirst(all []*wire.Held) {
 
 // describePurchase marks a held call if it is one.
 func (t *Attempt) describePurchase(held *wire.Held, c *Call) {
-	if c.isPurchase() && !t.renewsHolds() {
+	if c.isPurchase() {
 		held.Chained, held.RequestMs = true, allowanceMs(c, c.Tool.Service.Timeout)
 		held.ClockErrorMs = c.Tool.Hold.Service.ClockError.Milliseconds()
 		held.RateKey = c.Tool.Service.Rate.KeyOf(c.Arguments)

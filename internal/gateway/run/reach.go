@@ -25,7 +25,7 @@ const (
 // nameTables follows addDecider, and takes its calls.
 func (t *Attempt) nameTables(ctx context.Context, seal *wire.Seal, calls []*Call) {
 	decider := seal.Decider
-	if len(calls) == 0 || decider.GetKind() != wire.Decider_LANE || seal.Decline != nil || !t.runner.namesTables() {
+	if len(calls) == 0 || decider.GetKind() != wire.Decider_LANE || seal.Decline != nil {
 		return
 	}
 	if !t.runner.View.Catalog().HasDecidingTool() {

@@ -24,7 +24,7 @@ func (t *Attempt) receipt(c *Call) []byte {
 	case c.Tool.Tier == catalog.Read:
 		name := t.name(c)
 		l := t.opaqueReads[name]
-		if l == nil || l.signed || l.provisional {
+		if l == nil || l.signed {
 			return nil
 		}
 		l.signed, r.Name, r.OpaqueRead, r.Result = true, name[:], l.OpaqueRead, l.result

@@ -113,7 +113,7 @@ func (t *Attempt) keepAlive() {
 
 func (t *Attempt) keepAliveBody() *wire.Command_KeepAlive {
 	body := &wire.KeepAlive{Absent: t.absent && !t.sealed, Stalled: t.stalled()}
-	if body.Stalled && t.runner.logHearsOfAllOutages() {
+	if body.Stalled {
 		body.FailedRead = t.readInOutage()
 	}
 	return &wire.Command_KeepAlive{KeepAlive: body}

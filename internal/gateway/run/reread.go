@@ -79,7 +79,7 @@ func (t *Attempt) bury(ctx context.Context, room int) (reads []*wire.BuriedRead,
 		}
 		name := t.name(c)
 		first := t.opaqueReads[name]
-		if first == nil || first.provisional {
+		if first == nil {
 			continue
 		}
 		second, digest, err := t.readInPlace(ctx, c)
@@ -130,8 +130,11 @@ func (t *Attempt) readInPlace(ctx context.Context, c *Call) (result *wire.Result
 // takeWhatWasKept takes the reply to the Begin of an attempt that may have been adopted.
 func (t *Attempt) takeWhatWasKept(reply *wire.Reply) {
 	t.takeRefusals(reply)
-	t.rechecks.standing = reply.Standing
+	t.isDisturbed = reply.Standing != nil
 	for _, read := range reply.BuriedReads {
+		if read.Provisional { // 0.2.0 kept it over an outage, so it must be made anew
+			continue
+		}
 		if t.buriedReads == nil {
 			t.buriedReads = map[callName]*wire.BuriedRead{}
 		}
@@ -153,11 +156,6 @@ func (t *Attempt) buriedReadStands(ctx context.Context, c *Call) (bool, error) {
 	if read == nil || !t.buried(c) {
 		delete(t.buriedReads, name)
 		return false, nil
-	}
-	if read.Provisional {
-		delete(t.buriedReads, name)
-		t.keepOpaqueRead(name, &opaqueRead{OpaqueRead: read.OpaqueRead, result: read.Result, provisional: true})
-		return true, nil
 	}
 	result, digest, err := t.readInPlace(ctx, c)
 	if err != nil {
@@ -256,4 +254,14 @@ func (t *Attempt) readDigest(ctx context.Context, c *Call) ([]byte, error) {
 	}
 	digest := sha256.Sum256(told)
 	return digest[:], nil
+}
+
+// checkUndisturbed fails an attempt that has been paused ever since 0.2.0 undid one of its calls to validate a decline.
+func (t *Attempt) checkUndisturbed() *api.Error {
+	if !t.isDisturbed {
+		return nil
+	}
+	err := api.Errorf(api.Error_SERVICE_FAILED, "release 0.2.0 undid a call of workflow %q, which may since have seen the trace of that: run it again", t.id.Workflow)
+	err.Retryable = false
+	return err
 }

@@ -207,7 +207,7 @@ func (t *Attempt) list(ctx context.Context, c *Call) error {
 		return t.listEmbedded(ctx, v.query, v.replaced())
 	}
 	err := t.listInDatabase(ctx, c, v.query, nil)
-	if _, failed := errors.AsType[readFailure](err); failed && v.replaced() != nil && t.runner.lanesScanInPart() { // it may fit without those
+	if _, failed := errors.AsType[readFailure](err); failed && v.replaced() != nil { // it may fit without those
 		return t.listInDatabase(ctx, c, v.query, v.replaced())
 	}
 	return err
@@ -357,7 +357,7 @@ func (t *Attempt) searchStep(c *Call) *wire.Step {
 //	the run sets an order     a trigger will add a gift for it     the run's search finds no gift, and the run adds a second
 func (t *Attempt) searchInPlace(c *Call) *wire.Step {
 	scan, _ := c.BindScan(c.Search.Limit) // its listing was bound in the same way
-	told := t.runner.emptySearchDigest()
+	var told search.Digest
 	t.eachFound(c, t.view(c), told.Add)
 	return &wire.Step{
 		Payload:  encode(&wire.Payload{Tool: scan.Tool.Name, Arguments: scan.Arguments}),

@@ -38,7 +38,7 @@ func (rn *Runner) newSnapshot(r *api.BeginRequest) (*snapshot, error) {
 		}
 		s.caller = &wire.Attempt{Workflow: r.Caller, Attempt: r.CallerAttempt}
 	}
-	return s, rn.checkKnowsSnapshots()
+	return s, nil
 }
 
 func (t *Attempt) snapshotsCaller() *wire.Attempt {

@@ -76,7 +76,7 @@ func (t *Attempt) readUndisturbed(ctx context.Context, read *Call, kept *wire.Op
 			return nil, err
 		}
 		query := t.quietQuery(&wire.OpaqueRead{Resources: read.Resources, Since: quiet.Position})
-		query.GetQuiet().EndsClaims, query.GetQuiet().Covers = true, t.runner.logKeepsCovers()
+		query.GetQuiet().EndsClaims, query.GetQuiet().Covers = true, true
 		confirmed, err := t.log(ctx, &wire.Command{Body: &wire.Command_Query{Query: query}})
 		if err != nil || confirmed.Position != 0 {
 			kept.Since = confirmed.GetPosition()

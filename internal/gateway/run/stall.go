@@ -54,9 +54,7 @@ func (t *Attempt) reportStall(begun bool) {
 	case !t.outOfTime():
 		t.logged = true
 		body := t.keepAliveBody()
-		if t.runner.logHearsOfAllOutages() {
-			body.KeepAlive.FailedRead = t.readInOutage() // a stall may end with its read's failure
-		}
+		body.KeepAlive.FailedRead = t.readInOutage() // a stall may end with its read's failure
 		t.runner.LeaderClient.Send(&wire.Command{Attempt: t.id, Lookup: t.lookup, Body: body})
 	case begun:
 		t.excuse()
@@ -92,9 +90,6 @@ func (c *Call) failedByService() bool {
 func (t *Attempt) outOfTime() bool { return t.outcome != nil || t.Overdue() }
 
 func (t *Attempt) excuse() {
-	excuse := &wire.Excuse{Workflow: t.id.Workflow, Grant: t.id.Grant}
-	if t.runner.logHearsOfAllOutages() {
-		excuse.FailedRead = t.readInOutage()
-	}
+	excuse := &wire.Excuse{Workflow: t.id.Workflow, Grant: t.id.Grant, FailedRead: t.readInOutage()}
 	t.runner.LeaderClient.Send(&wire.Command{Body: &wire.Command_Excuse{Excuse: excuse}})
 }

@@ -24,9 +24,6 @@ const rowMovesBeforeLocks = 2
 
 // rowsGot returns a read of each row that the run has got from a database with versions.
 func (t *Attempt) rowsGot() (reads []*Call) {
-	if t.runner.watchesNoAnswers() {
-		return nil
-	}
 	seen := map[string]bool{}
 	for _, c := range t.calls {
 		if t.isGot(c) && !seen[c.Resources[0]] && t.hasVersion(c) {

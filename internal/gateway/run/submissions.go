@@ -22,16 +22,11 @@ func (rn *Runner) PrepareSubmission(r *api.SubmitRequest) (*wire.Submit, *api.Er
 	if err := valid.Submission(rn.View.Catalog(), r); err != nil {
 		return nil, err
 	}
-	if r.After != api.After_NOTHING {
-		if err := rn.RequireStages(); err != nil {
-			return nil, err
-		}
-	}
 	stored := proto.CloneOf(r)
 	stored.InputJson, stored.UnsetJson = unset.Join(r.InputJson, r.UnsetJson), ""
 	submit := &wire.Submit{Request: stored}
-	submit.Digest, submit.ExactDigest = rn.DigestsToLog(r.Workflow, r.Name, r.InputJson)
-	return forLevel3(submit), nil
+	submit.Digest, submit.ExactDigest = rn.InputDigests(r.Workflow, r.Name, r.InputJson)
+	return submit, nil
 }
 
 // takeSubmissions notes what a run submits if it commits.
@@ -104,7 +99,7 @@ func (t *Attempt) lookUpSubmissions(ctx context.Context) error {
 			return reply.Error
 		}
 		lookedUp[i] = wire.Copy(submit)
-		lookedUp[i].Ended = submit.Ended || outcome.Final(reply.Outcome) && t.runner.RequireStages() == nil
+		lookedUp[i].Ended = submit.Ended || outcome.Final(reply.Outcome)
 		lookedUp[i].Lookup = lookup
 	}
 	t.submissions = lookedUp
@@ -114,16 +109,12 @@ func (t *Attempt) lookUpSubmissions(ctx context.Context) error {
 func (t *Attempt) lookUp(ctx context.Context, id *wire.Attempt) (reply *wire.Reply, _ *wire.Lookup, err error) {
 	peek := &wire.Query{UnlessHomeIsDown: true, Body: &wire.Query_Peek{Peek: id}}
 	t.unlocked(func() {
-		if t.runner.logChecksLookups() {
-			reply, err = t.runner.LeaderClient.Ask(ctx, peek)
-		} else {
-			reply, err = t.runner.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Query{Query: peek}})
-		}
+		reply, err = t.runner.LeaderClient.Ask(ctx, peek)
 	})
 	if err != nil {
 		return nil, nil, unavailable(err)
 	}
-	if reply.HomeIsDown && t.runner.logHearsOfAllOutages() {
+	if reply.HomeIsDown {
 		t.failedLookup = &wire.Payload{Submits: id.Workflow}
 	}
 	return reply, peek.Lookup, nil

@@ -58,7 +58,7 @@ func (t *Attempt) comparedAccounts() (accounts []*Call) {
 			accounts = append(accounts, c)
 		}
 	}
-	if len(accounts) < 2 || t.runner.watchesNoAnswers() {
+	if len(accounts) < 2 {
 		return nil
 	}
 	return accounts

@@ -9,9 +9,7 @@ func ForToken(ctx context.Context, fingerprint uint64) context.Context {
 	return context.WithValue(ctx, tokenKey{}, fingerprint)
 }
 
-func (rn *Runner) tokenToLog(ctx context.Context) (fingerprint uint64) {
-	if rn.logKeepsTokens() {
-		fingerprint, _ = ctx.Value(tokenKey{}).(uint64)
-	}
+func tokenToLog(ctx context.Context) (fingerprint uint64) {
+	fingerprint, _ = ctx.Value(tokenKey{}).(uint64)
 	return fingerprint
 }

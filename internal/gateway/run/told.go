@@ -22,7 +22,7 @@ func (t *Attempt) tagAnswer(c *Call, answer *api.Answer, cause error) *api.Answe
 		t.tagValue(answer)
 	case c.invalid != nil:
 		answer.Tag = uint64(invalidTag)
-	case c.saysNothing(answer.Error, cause), t.runner.goesOnFromFailedReads():
+	case c.saysNothing(answer.Error, cause):
 		answer.Tag = uint64(failedTag)
 	default:
 		answer.Tag = uint64(readFailureTag)

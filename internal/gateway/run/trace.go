@@ -65,7 +65,7 @@ func (t *Attempt) toldAtTheEnd(calls []*Call) []*wire.Told {
 
 // abortOnTrace ends the attempt if the result of a call that is a snapshot may show a trace.
 func (t *Attempt) abortOnTrace(ctx context.Context, c *Call, result *wire.Result) error {
-	if t.runner.tracesTouchAll() || !t.runner.View.Catalog().MayShowTrace(c.apart.Resources) {
+	if !t.runner.View.Catalog().MayShowTrace(c.apart.Resources) {
 		return nil
 	}
 	told := t.withDigest(&wire.Told{Route: wire.ToolRoute(c.Tool.Name), Resources: c.apart.Resources}, c, result)
@@ -81,17 +81,11 @@ func (t *Attempt) abortOnTrace(ctx context.Context, c *Call, result *wire.Result
 // describeTrace adds to a reversible call what its undo would leave, and the run's answers which that would touch.
 func (t *Attempt) describeTrace(c *Call, logCall *wire.LogCall) {
 	p, tool := logCall.PendingCall, c.reversible.Tool
-	if t.runner.tracesTouchAll() {
-		p.LeavesTrace = tool.DeclaresTrace()
-		return
-	}
-	p.DescribesTrace, p.LeavesTrace = true, t.runner.leavesTrace(tool)
+	p.DescribesTrace, p.LeavesTrace = true, tool.UndoLeavesTrace
 	if p.LeavesTrace {
 		undo := c.reversible.DescribeUndo()
 		p.UndoDigest, p.UndoPaths = undo.Rest, undo.ResultPaths
-		if t.runner.logComparesUndos() {
-			p.UndoTarget, p.IncidentalPaths, p.IdRule = undo.Target, undo.Incidental, undo.IDRule
-		}
+		p.UndoTarget, p.IncidentalPaths, p.IdRule = undo.Target, undo.Incidental, undo.IDRule
 		logCall.Beneath = slices.DeleteFunc(t.told(t.calls[:c.index]), func(told *wire.Told) bool {
 			return told.Route != wire.ToolRoute(tool.Name) && !overlap.Any(told.Resources, p.Resources)
 		})
@@ -101,7 +95,7 @@ func (t *Attempt) describeTrace(c *Call, logCall *wire.LogCall) {
 // pausesOnTrace returns the log's objection to the answers of a run that is about to pause, or nil.
 func (t *Attempt) pausesOnTrace(ctx context.Context) (objection *api.Error, err error) {
 	answers := t.toldAtTheEnd(t.calls[:t.placed()])
-	if len(answers) == 0 || t.runner.tracesTouchAll() {
+	if len(answers) == 0 {
 		return nil, nil
 	}
 	return t.checkForTraces(ctx, answers...)

@@ -12,8 +12,8 @@ func init() {
 	}
 	mutants = append(mutants,
 		one("lanes-take-no-turns", turns, "other.uses[service] > 0 || ", ""),
-		one("verdict-awaits-no-participant", aside, "isNext && len(v.Awaited) == 0", "isNext"),
-		one("verdict-passes-a-held-one", aside, "len(l.held) == 0 ||", "len(l.held) >= 0 ||"),
+		one("verdict-awaits-no-participant", aside, " && len(v.Awaited) == 0 || v.Kind", " || v.Kind"),
+		one("verdict-passes-a-held-one", aside, "if len(l.held) == 0 &&", "if len(l.held) >= 0 &&"),
 		one("seal-passes-a-late-intent", aside, "if in.late.Empty() {", "if true {"),
 		one("old-word-finishes-a-subordinate", aside, "if v.Number <= finished.Number {", "if true {"),
 		one("resolver-always-commits", postgres+"prepared.go", "[token == decision.intentID]", "[true]"),

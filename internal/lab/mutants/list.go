@@ -17,7 +17,7 @@ var mutants = []mutant{
 		{"if err := s.file.SyncData(); err != nil {", "if err := error(nil); err != nil {"},
 	}},
 	{name: "commit-of-other-input", file: "internal/txn/outcome/outcome.go", edits: []edit{
-		{"Outcome: withInputDigest(row)", "Outcome: row.Outcome"},
+		{"Outcome: WithInputDigest(row)", "Outcome: row.Outcome"},
 	}},
 	{name: "commit-in-flight-is-called-an-abort", file: "client/attempt.go", edits: []edit{
 		{"\tcase t.stream != l.stream:\n", `case t.stream != l.stream && t.commit != nil && t.commit.stream != nil:
@@ -25,8 +25,8 @@ var mutants = []mutant{
 			case t.stream != l.stream:
 `},
 	}},
-	{name: "verdict-of-an-old-relay", file: "internal/txn/intents/level3_lost.go", edits: []edit{
-		{"in.log.Level() < 4", "true"},
+	{name: "verdict-of-an-old-relay", file: "internal/txn/intents/lane.go", edits: []edit{
+		{" || report.Grant != l.Grant {", " {"},
 	}},
 	{name: "lane-reopens-before-its-replay", file: "internal/txn/intents/lost.go", edits: []edit{
 		{"l.Trouble, l.Barred = trouble, true", "l.Trouble = trouble"},
@@ -125,7 +125,7 @@ var mutants = []mutant{
 		{" && e.FirstWallMs == 0", ""},
 	}},
 	{name: "long-backlog-hides-a-moved-tool", file: "internal/txn/configuration.go", edits: []edit{
-		{" || !m.overlooksMovedTools()", ""},
+		{"> 0 || toAnyService", "> 0 || toAnyService && owedByAll <= maxScanned"},
 	}},
 	{name: "purchase-behind-a-mail", file: "internal/gateway/run/commit.go", edits: []edit{
 		{"t.putPurchasesFirst(seal.Held)", ""},
@@ -543,7 +543,7 @@ var mutants = []mutant{
 
 	// A repeated request is attended, but not for long. A late yes counts once. An outage costs few charges.
 	{name: "request-is-never-attended", file: "internal/txn/approvals/approvals.go", edits: []edit{
-		{"if row.Yes != nil && !ap.neverAttends() ||", "if false ||"},
+		{"if row.Yes != nil ||", "if false ||"},
 	}},
 	{name: "attended-requests-leave-no-rest", file: "internal/txn/approvals/turns.go", edits: []edit{
 		{"restFactor = 10", "restFactor = 1"},

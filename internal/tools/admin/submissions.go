@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -28,9 +27,6 @@ func (o *Operator) Submissions(ctx context.Context, r *api.ListSubmissionsReques
 
 // Submit has some worker run a workflow.
 func (o *Operator) Submit(ctx context.Context, r *api.SubmitRequest) error {
-	if r.After != api.After_NOTHING && o.lacksStages(ctx) {
-		return errors.New("this gateway is of 0.2.0, and would run a stage at once: upgrade it, and run `sluice upgrade finish`")
-	}
 	return o.showSubmission(o.sluice.Submit(ctx, r))
 }
 

@@ -141,7 +141,6 @@ func (s *Seal) OnlyAccounts() *Seal {
 	only := &Seal{
 		ConfigurationVersion: s.ConfigurationVersion, Decline: s.Decline, Unchecked: s.Unchecked, Told: s.Told, Tools: s.Tools, BudgetMs: s.BudgetMs,
 		PendingCalls: s.PendingCalls, Refusals: s.Refusals, Dropped: s.Dropped, ListsDropped: s.ListsDropped,
-		OnlyChecks: s.OnlyChecks, KeepsClaims: s.KeepsClaims, Standing: s.Standing,
 	}
 	for _, a := range s.Records {
 		if a.Account {

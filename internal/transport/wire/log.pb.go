@@ -724,14 +724,13 @@ func (x *Batch) GetCommands() []*Command {
 // every unanswered one again, in the original order, before any new one. Its
 // reply may come with a much later entry, and there may be more than one.
 type Command struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	StopsClock   bool                   `protobuf:"varint,1300,opt,name=stops_clock,json=stopsClock,proto3" json:"stops_clock,omitempty"`                                                                              // a wait for a resource to rest does not count towards its attempt's deadline
-	Id           uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`                                                                                                                   // unique for its gateway, and not 0
-	Attempt      *Attempt               `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`                                                                                                          // for begin to abort
-	Lookup       *Lookup                `protobuf:"bytes,19,opt,name=lookup,proto3" json:"lookup,omitempty"`                                                                                                           // with attempt, unless the cluster has only its built-in home
-	TimeoutsMs   map[string]int64       `protobuf:"bytes,870,rep,name=timeouts_ms,json=timeoutsMs,proto3" json:"timeouts_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`     // with resolve, by service
-	LifetimesMs  map[string]int64       `protobuf:"bytes,6520,rep,name=lifetimes_ms,json=lifetimesMs,proto3" json:"lifetimes_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // with resolve, by route, for the tools whose calls expire
-	ErasingTools *ErasingTools          `protobuf:"bytes,1240,opt,name=erasing_tools,json=erasingTools,proto3" json:"erasing_tools,omitempty"`                                                                         // with raise_level, from level 3
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	StopsClock  bool                   `protobuf:"varint,1300,opt,name=stops_clock,json=stopsClock,proto3" json:"stops_clock,omitempty"`                                                                              // a wait for a resource to rest does not count towards its attempt's deadline
+	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`                                                                                                                   // unique for its gateway, and not 0
+	Attempt     *Attempt               `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`                                                                                                          // for begin to abort
+	Lookup      *Lookup                `protobuf:"bytes,19,opt,name=lookup,proto3" json:"lookup,omitempty"`                                                                                                           // with attempt, unless the cluster has only its built-in home
+	TimeoutsMs  map[string]int64       `protobuf:"bytes,870,rep,name=timeouts_ms,json=timeoutsMs,proto3" json:"timeouts_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`     // with resolve, by service
+	LifetimesMs map[string]int64       `protobuf:"bytes,6520,rep,name=lifetimes_ms,json=lifetimesMs,proto3" json:"lifetimes_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // with resolve, by route, for the tools whose calls expire
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Command_Begin
@@ -859,13 +858,6 @@ func (x *Command) GetTimeoutsMs() map[string]int64 {
 func (x *Command) GetLifetimesMs() map[string]int64 {
 	if x != nil {
 		return x.LifetimesMs
-	}
-	return nil
-}
-
-func (x *Command) GetErasingTools() *ErasingTools {
-	if x != nil {
-		return x.ErasingTools
 	}
 	return nil
 }
@@ -1406,7 +1398,7 @@ type Command_Take struct {
 }
 
 type Command_RecordSteps struct {
-	RecordSteps *api.RecordSteps `protobuf:"bytes,404,opt,name=record_steps,json=recordSteps,proto3,oneof"` // at level 3
+	RecordSteps *api.RecordSteps `protobuf:"bytes,404,opt,name=record_steps,json=recordSteps,proto3,oneof"` // gateways send gathered_steps
 }
 
 type Command_GatheredSteps struct {
@@ -4452,14 +4444,12 @@ type PendingCall struct {
 	LeavesTrace          bool                   `protobuf:"varint,5400,opt,name=leaves_trace,json=leavesTrace,proto3" json:"leaves_trace,omitempty"`                          // its service still shows it after its undo
 	UndoPaths            []string               `protobuf:"bytes,1000,rep,name=undo_paths,json=undoPaths,proto3" json:"undo_paths,omitempty"`                                 // with leaves_trace: what its undo takes from its result, and
 	UndoDigest           uint64                 `protobuf:"fixed64,1001,opt,name=undo_digest,json=undoDigest,proto3" json:"undo_digest,omitempty"`                            // a digest of the rest of that undo
-	StandIn              uint64                 `protobuf:"varint,3400,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`                                      // unless 0, the effect that has had this hold since it grew old in an intent
 	Result               *Result                `protobuf:"bytes,10,opt,name=result,proto3" json:"result,omitempty"`                                                          // once known, and
 	AnsweredAt           uint64                 `protobuf:"varint,60,opt,name=answered_at,json=answeredAt,proto3" json:"answered_at,omitempty"`                               // the position at which it was logged
 	Exclusive            bool                   `protobuf:"varint,61,opt,name=exclusive,proto3" json:"exclusive,omitempty"`                                                   // it shares its resources with nobody, so that a refusal can be believed
 	Floor                *int64                 `protobuf:"zigzag64,62,opt,name=floor,proto3,oneof" json:"floor,omitempty"`                                                   // for a debit, the balance below which the service refuses it
 	Ceiling              *int64                 `protobuf:"zigzag64,230,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`                                              // for a credit, the balance above which the service refuses it
 	SharesWithOpposites  bool                   `protobuf:"varint,231,opt,name=shares_with_opposites,json=sharesWithOpposites,proto3" json:"shares_with_opposites,omitempty"` // since level 3, an entry without it waits for those of the other sign
-	HasNeighbours        bool                   `protobuf:"varint,950,opt,name=has_neighbours,json=hasNeighbours,proto3" json:"has_neighbours,omitempty"`                     // of a purchase's hold: another purchase may have a hold on its resources at the same time
 	UndoTarget           uint64                 `protobuf:"fixed64,7000,opt,name=undo_target,json=undoTarget,proto3" json:"undo_target,omitempty"`                            // with leaves_trace: see catalog.Undo. It is 0 below level 5
 	IncidentalPaths      []string               `protobuf:"bytes,7050,rep,name=incidental_paths,json=incidentalPaths,proto3" json:"incidental_paths,omitempty"`               // with undo_target: the undo_paths that do not tell two undos apart
 	IdRule               PendingCall_IdRule     `protobuf:"varint,7051,opt,name=id_rule,json=idRule,proto3,enum=sluice.wire.PendingCall_IdRule" json:"id_rule,omitempty"`     // with undo_target: which of the values at the other undo_paths is the id of what the call has made
@@ -4630,13 +4620,6 @@ func (x *PendingCall) GetUndoDigest() uint64 {
 	return 0
 }
 
-func (x *PendingCall) GetStandIn() uint64 {
-	if x != nil {
-		return x.StandIn
-	}
-	return 0
-}
-
 func (x *PendingCall) GetResult() *Result {
 	if x != nil {
 		return x.Result
@@ -4675,13 +4658,6 @@ func (x *PendingCall) GetCeiling() int64 {
 func (x *PendingCall) GetSharesWithOpposites() bool {
 	if x != nil {
 		return x.SharesWithOpposites
-	}
-	return false
-}
-
-func (x *PendingCall) GetHasNeighbours() bool {
-	if x != nil {
-		return x.HasNeighbours
 	}
 	return false
 }
@@ -4775,11 +4751,7 @@ type Seal struct {
 	RereadAfter    *uint64       `protobuf:"varint,230,opt,name=reread_after,json=rereadAfter,proto3,oneof" json:"reread_after,omitempty"`
 	ReadDigests    [][]byte      `protobuf:"bytes,231,rep,name=read_digests,json=readDigests,proto3" json:"read_digests,omitempty"`            // see gateway/reread.go
 	BuriedReads    []*BuriedRead `protobuf:"bytes,410,rep,name=buried_reads,json=buriedReads,proto3" json:"buried_reads,omitempty"`            // of a submitted workflow that needs approval
-	WantsClaims    bool          `protobuf:"varint,240,opt,name=wants_claims,json=wantsClaims,proto3" json:"wants_claims,omitempty"`           // a decline that is not to be accepted yet, but given a repair's claims: see gateway/level3_decline.go
 	BeforeBalances bool          `protobuf:"varint,2900,opt,name=before_balances,json=beforeBalances,proto3" json:"before_balances,omitempty"` // a decline whose decider goes first, and whose balances are confirmed afterwards: see txn/decline.go
-	OnlyChecks     bool          `protobuf:"varint,2910,opt,name=only_checks,json=onlyChecks,proto3" json:"only_checks,omitempty"`             // a decline that is validated, but not accepted: see gateway/level3_decline.go
-	KeepsClaims    bool          `protobuf:"varint,2912,opt,name=keeps_claims,json=keepsClaims,proto3" json:"keeps_claims,omitempty"`          // with only_checks: its records stay claimed, since an earlier pass has failed
-	Standing       *Standing     `protobuf:"bytes,2911,opt,name=standing,proto3" json:"standing,omitempty"`                                    // with only_checks, for the log to keep if the seal is valid
 	ValidAt        uint64        `protobuf:"varint,2901,opt,name=valid_at,json=validAt,proto3" json:"valid_at,omitempty"`                      // when the log found the first of those two seals valid
 	// With lists_dropped, the pending calls that its gateway knows of and that are in neither pending_calls nor refusals.
 	Dropped      []uint64 `protobuf:"varint,2810,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
@@ -4964,39 +4936,11 @@ func (x *Seal) GetBuriedReads() []*BuriedRead {
 	return nil
 }
 
-func (x *Seal) GetWantsClaims() bool {
-	if x != nil {
-		return x.WantsClaims
-	}
-	return false
-}
-
 func (x *Seal) GetBeforeBalances() bool {
 	if x != nil {
 		return x.BeforeBalances
 	}
 	return false
-}
-
-func (x *Seal) GetOnlyChecks() bool {
-	if x != nil {
-		return x.OnlyChecks
-	}
-	return false
-}
-
-func (x *Seal) GetKeepsClaims() bool {
-	if x != nil {
-		return x.KeepsClaims
-	}
-	return false
-}
-
-func (x *Seal) GetStanding() *Standing {
-	if x != nil {
-		return x.Standing
-	}
-	return nil
 }
 
 func (x *Seal) GetValidAt() uint64 {
@@ -5211,13 +5155,9 @@ func (x *Answers) GetTold() []*Told {
 	return nil
 }
 
-// Standing is the reversible calls that stood when an attempt's declines were checked: see gateway/level3_disturbance.go.
+// Standing marks an attempt one of whose calls 0.2.0 has undone to validate a decline: see run.Attempt.checkUndisturbed.
 type Standing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Calls         []*Standing_Call       `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
-	Passes        uint32                 `protobuf:"varint,2,opt,name=passes,proto3" json:"passes,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`   // of the first of those declines, and
-	Answers       [][]byte               `protobuf:"bytes,4,rep,name=answers,proto3" json:"answers,omitempty"` // a digest of each of its opaque reads and refusals, with the answer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5250,34 +5190,6 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
 	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{32}
-}
-
-func (x *Standing) GetCalls() []*Standing_Call {
-	if x != nil {
-		return x.Calls
-	}
-	return nil
-}
-
-func (x *Standing) GetPasses() uint32 {
-	if x != nil {
-		return x.Passes
-	}
-	return 0
-}
-
-func (x *Standing) GetReason() string {
-	if x != nil {
-		return x.Reason
-	}
-	return ""
-}
-
-func (x *Standing) GetAnswers() [][]byte {
-	if x != nil {
-		return x.Answers
-	}
-	return nil
 }
 
 // Ask is what a person must say yes to.
@@ -5876,10 +5788,8 @@ func (x *Held) GetSlowestMs() int64 {
 // Stale is the reply to a seal that needs repair. Reply.bases has fresh values.
 type Stale struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
-	HadClaims        bool                   `protobuf:"varint,240,opt,name=had_claims,json=hadClaims,proto3" json:"had_claims,omitempty"`                         // for a seal that wants claims: those of its last repair had not run out
 	OnlyBalancesLeft bool                   `protobuf:"varint,2900,opt,name=only_balances_left,json=onlyBalancesLeft,proto3" json:"only_balances_left,omitempty"` // for a seal with before_balances: all its other answers still hold
 	ValidAt          uint64                 `protobuf:"varint,2901,opt,name=valid_at,json=validAt,proto3" json:"valid_at,omitempty"`                              // with only_balances_left, for the second seal
-	Checked          bool                   `protobuf:"varint,2910,opt,name=checked,proto3" json:"checked,omitempty"`                                             // for a seal that only checks: it was valid
 	DeadlineUs       int64                  `protobuf:"varint,1000,opt,name=deadline_us,json=deadlineUs,proto3" json:"deadline_us,omitempty"`                     // of an attempt that has waited for a person, or for its turn to ask one
 	BalancesMoved    bool                   `protobuf:"varint,2902,opt,name=balances_moved,json=balancesMoved,proto3" json:"balances_moved,omitempty"`            // for the second seal: another program has made an entry since valid_at
 	OpaqueReads      []uint32               `protobuf:"varint,1,rep,packed,name=opaque_reads,json=opaqueReads,proto3" json:"opaque_reads,omitempty"`              // which must be repeated
@@ -5927,13 +5837,6 @@ func (*Stale) Descriptor() ([]byte, []int) {
 	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{38}
 }
 
-func (x *Stale) GetHadClaims() bool {
-	if x != nil {
-		return x.HadClaims
-	}
-	return false
-}
-
 func (x *Stale) GetOnlyBalancesLeft() bool {
 	if x != nil {
 		return x.OnlyBalancesLeft
@@ -5946,13 +5849,6 @@ func (x *Stale) GetValidAt() uint64 {
 		return x.ValidAt
 	}
 	return 0
-}
-
-func (x *Stale) GetChecked() bool {
-	if x != nil {
-		return x.Checked
-	}
-	return false
 }
 
 func (x *Stale) GetDeadlineUs() int64 {
@@ -6230,14 +6126,11 @@ func (x *KeepAlive) GetFailedRead() *Payload {
 }
 
 type Abort struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Reason     *api.Error             `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
-	Tools      []byte                 `protobuf:"bytes,2,opt,name=tools,proto3" json:"tools,omitempty"`                                // as in Seal
-	MayRecur   bool                   `protobuf:"varint,810,opt,name=may_recur,json=mayRecur,proto3" json:"may_recur,omitempty"`       // every attempt may end in this way, so a submission counts it as lost
-	FailedRead *Payload               `protobuf:"bytes,1000,opt,name=failed_read,json=failedRead,proto3" json:"failed_read,omitempty"` // under a grant, the read with which the run has met an outage
-	// At level 3, under a grant, the outage that the run has met, if any. The attempt may then be kept: see txn/level3_outage.go.
-	Outage        *api.Error    `protobuf:"bytes,430,opt,name=outage,proto3" json:"outage,omitempty"`
-	Reads         []*BuriedRead `protobuf:"bytes,870,rep,name=reads,proto3" json:"reads,omitempty"` // with an outage, and all provisional
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reason        *api.Error             `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
+	Tools         []byte                 `protobuf:"bytes,2,opt,name=tools,proto3" json:"tools,omitempty"`                                // as in Seal
+	MayRecur      bool                   `protobuf:"varint,810,opt,name=may_recur,json=mayRecur,proto3" json:"may_recur,omitempty"`       // every attempt may end in this way, so a submission counts it as lost
+	FailedRead    *Payload               `protobuf:"bytes,1000,opt,name=failed_read,json=failedRead,proto3" json:"failed_read,omitempty"` // under a grant, the read with which the run has met an outage
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6300,20 +6193,6 @@ func (x *Abort) GetFailedRead() *Payload {
 	return nil
 }
 
-func (x *Abort) GetOutage() *api.Error {
-	if x != nil {
-		return x.Outage
-	}
-	return nil
-}
-
-func (x *Abort) GetReads() []*BuriedRead {
-	if x != nil {
-		return x.Reads
-	}
-	return nil
-}
-
 type WorkflowLimits struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`                // without an owner's
@@ -6368,15 +6247,14 @@ func (x *WorkflowLimits) GetConcurrency() uint32 {
 
 // Submit is a request whose id and name start with their owner's name.
 type Submit struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Request          *api.SubmitRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Digest           uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`                                                 // of the input, as in Attempt
-	DigestOmitsUnset bool                   `protobuf:"varint,5230,opt,name=digest_omits_unset,json=digestOmitsUnset,proto3" json:"digest_omits_unset,omitempty"` // its gateway leaves a list of unset fields out of the digest
-	Ended            bool                   `protobuf:"varint,1370,opt,name=ended,proto3" json:"ended,omitempty"`                                                 // in a seal: the id has a final outcome. Its gateway has that from a home, and the log adds it to an intent
-	Lookup           *Lookup                `protobuf:"bytes,7400,opt,name=lookup,proto3" json:"lookup,omitempty"`                                                // in a seal, unless it has ended or is derived: how far the homes know that it has not ended
-	ExactDigest      uint64                 `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"`                 // as in Attempt
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       *api.SubmitRequest     `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`                                 // of the input, as in Attempt
+	Ended         bool                   `protobuf:"varint,1370,opt,name=ended,proto3" json:"ended,omitempty"`                                 // in a seal: the id has a final outcome. Its gateway has that from a home, and the log adds it to an intent
+	Lookup        *Lookup                `protobuf:"bytes,7400,opt,name=lookup,proto3" json:"lookup,omitempty"`                                // in a seal, unless it has ended or is derived: how far the homes know that it has not ended
+	ExactDigest   uint64                 `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"` // as in Attempt
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Submit) Reset() {
@@ -6421,13 +6299,6 @@ func (x *Submit) GetDigest() uint64 {
 		return x.Digest
 	}
 	return 0
-}
-
-func (x *Submit) GetDigestOmitsUnset() bool {
-	if x != nil {
-		return x.DigestOmitsUnset
-	}
-	return false
 }
 
 func (x *Submit) GetEnded() bool {
@@ -10329,26 +10200,14 @@ type Links struct {
 	Receipts          []*Confirmed           `protobuf:"bytes,7100,rep,name=receipts,proto3" json:"receipts,omitempty"`                                             // what its databases keep of an operator's word that it is done
 	Inherited         bool                   `protobuf:"varint,310,opt,name=inherited,proto3" json:"inherited,omitempty"`                                           // it was owed at a restore, and no operator has let it go since
 	NeverResent       bool                   `protobuf:"varint,870,opt,name=never_resent,json=neverResent,proto3" json:"never_resent,omitempty"`                    // it is inherited, and no RESEND lets it go: see outbox/inherited.go
-	HoldWaived        bool                   `protobuf:"varint,844,opt,name=hold_waived,json=holdWaived,proto3" json:"hold_waived,omitempty"`                       // an operator has said that it may go without a good hold
-	HoldLingers       bool                   `protobuf:"varint,861,opt,name=hold_lingers,json=holdLingers,proto3" json:"hold_lingers,omitempty"`                    // the undo of its last hold failed, so that may be in the way of the next
-	HoldUnsent        bool                   `protobuf:"varint,931,opt,name=hold_unsent,json=holdUnsent,proto3" json:"hold_unsent,omitempty"`                       // its hold is a renewal's, and no request that may take effect has named it
-	HoldWasUnsent     bool                   `protobuf:"varint,932,opt,name=hold_was_unsent,json=holdWasUnsent,proto3" json:"hold_was_unsent,omitempty"`            // so it was when the effect was last given to a relay
 	OldHoldMaybeUsed  bool                   `protobuf:"varint,935,opt,name=old_hold_maybe_used,json=oldHoldMaybeUsed,proto3" json:"old_hold_maybe_used,omitempty"` // a request that named an earlier hold may have taken effect
-	HoldMaybeUsed     []byte                 `protobuf:"bytes,6400,opt,name=hold_maybe_used,json=holdMaybeUsed,proto3" json:"hold_maybe_used,omitempty"`            // with old_hold_maybe_used, the last such hold
 	HoldLifetimeUs    int64                  `protobuf:"varint,6401,opt,name=hold_lifetime_us,json=holdLifetimeUs,proto3" json:"hold_lifetime_us,omitempty"`        // of the undo of a pending call that expires
-	HoldInherited     bool                   `protobuf:"varint,5230,opt,name=hold_inherited,json=holdInherited,proto3" json:"hold_inherited,omitempty"`             // its hold is from before a restore or a recovery, so a lost history may have undone it
 	HoldOverByUs      int64                  `protobuf:"varint,941,opt,name=hold_over_by_us,json=holdOverByUs,proto3" json:"hold_over_by_us,omitempty"`             // when its present hold, or the one that it undoes, has surely run out, by this log's clock
-	SparesOverByUs    int64                  `protobuf:"varint,942,opt,name=spares_over_by_us,json=sparesOverByUs,proto3" json:"spares_over_by_us,omitempty"`       // the same for all the holds that it has left without an undo
 	RaisedLifetimeMs  int64                  `protobuf:"varint,6500,opt,name=raised_lifetime_ms,json=raisedLifetimeMs,proto3" json:"raised_lifetime_ms,omitempty"`  // unless 0, the longest lifetime that its hold's tool has had at a renewal, if that is above its own
 	AwaitsSpares      bool                   `protobuf:"varint,6501,opt,name=awaits_spares,json=awaitsSpares,proto3" json:"awaits_spares,omitempty"`                // it is on a resource of its workflow's earlier hold, so it also waits while a purchase that it follows lingers
-	Loose             bool                   `protobuf:"varint,845,opt,name=loose,proto3" json:"loose,omitempty"`                                                   // it is a renewal that its purchase does not wait for
-	StandIn           bool                   `protobuf:"varint,3400,opt,name=stand_in,json=standIn,proto3" json:"stand_in,omitempty"`                               // it is never sent, and only keeps a hold for a purchase that has yet to commit
-	Renewal           uint64                 `protobuf:"varint,3401,opt,name=renewal,proto3" json:"renewal,omitempty"`                                              // unless 0, the id of its renewals, which it has from its stand-in
 	Purchase          uint64                 `protobuf:"varint,3402,opt,name=purchase,proto3" json:"purchase,omitempty"`                                            // of a renewal: unless 0, the id of its purchase, where that does not follow from its own
-	HoldLastsUs       int64                  `protobuf:"varint,846,opt,name=hold_lasts_us,json=holdLastsUs,proto3" json:"hold_lasts_us,omitempty"`                  // unless 0, until when a renewed hold lasts if its last request made it
 	FirstClockUs      int64                  `protobuf:"varint,843,opt,name=first_clock_us,json=firstClockUs,proto3" json:"first_clock_us,omitempty"`               // unless 0, first_wall_ms by this log's clock
 	HoldRound         uint32                 `protobuf:"varint,840,opt,name=hold_round,json=holdRound,proto3" json:"hold_round,omitempty"`                          // the generation of the next effect that makes its hold again, or releases it
-	HoldRefused       bool                   `protobuf:"varint,841,opt,name=hold_refused,json=holdRefused,proto3" json:"hold_refused,omitempty"`                    // its hold had expired and was refused again, while nothing else kept it from being sent
 	HoldEndsUs        int64                  `protobuf:"varint,842,opt,name=hold_ends_us,json=holdEndsUs,proto3" json:"hold_ends_us,omitempty"`                     // hold_expires_wall_ms by this log's clock
 	Resends           uint32                 `protobuf:"varint,311,opt,name=resends,proto3" json:"resends,omitempty"`                                               // how often an operator had it sent again under the same key
 	OrderingKeys      []string               `protobuf:"bytes,1,rep,name=ordering_keys,json=orderingKeys,proto3" json:"ordering_keys,omitempty"`                    // it follows the effect before it under each
@@ -10461,46 +10320,11 @@ func (x *Links) GetNeverResent() bool {
 	return false
 }
 
-func (x *Links) GetHoldWaived() bool {
-	if x != nil {
-		return x.HoldWaived
-	}
-	return false
-}
-
-func (x *Links) GetHoldLingers() bool {
-	if x != nil {
-		return x.HoldLingers
-	}
-	return false
-}
-
-func (x *Links) GetHoldUnsent() bool {
-	if x != nil {
-		return x.HoldUnsent
-	}
-	return false
-}
-
-func (x *Links) GetHoldWasUnsent() bool {
-	if x != nil {
-		return x.HoldWasUnsent
-	}
-	return false
-}
-
 func (x *Links) GetOldHoldMaybeUsed() bool {
 	if x != nil {
 		return x.OldHoldMaybeUsed
 	}
 	return false
-}
-
-func (x *Links) GetHoldMaybeUsed() []byte {
-	if x != nil {
-		return x.HoldMaybeUsed
-	}
-	return nil
 }
 
 func (x *Links) GetHoldLifetimeUs() int64 {
@@ -10510,23 +10334,9 @@ func (x *Links) GetHoldLifetimeUs() int64 {
 	return 0
 }
 
-func (x *Links) GetHoldInherited() bool {
-	if x != nil {
-		return x.HoldInherited
-	}
-	return false
-}
-
 func (x *Links) GetHoldOverByUs() int64 {
 	if x != nil {
 		return x.HoldOverByUs
-	}
-	return 0
-}
-
-func (x *Links) GetSparesOverByUs() int64 {
-	if x != nil {
-		return x.SparesOverByUs
 	}
 	return 0
 }
@@ -10545,37 +10355,9 @@ func (x *Links) GetAwaitsSpares() bool {
 	return false
 }
 
-func (x *Links) GetLoose() bool {
-	if x != nil {
-		return x.Loose
-	}
-	return false
-}
-
-func (x *Links) GetStandIn() bool {
-	if x != nil {
-		return x.StandIn
-	}
-	return false
-}
-
-func (x *Links) GetRenewal() uint64 {
-	if x != nil {
-		return x.Renewal
-	}
-	return 0
-}
-
 func (x *Links) GetPurchase() uint64 {
 	if x != nil {
 		return x.Purchase
-	}
-	return 0
-}
-
-func (x *Links) GetHoldLastsUs() int64 {
-	if x != nil {
-		return x.HoldLastsUs
 	}
 	return 0
 }
@@ -10592,13 +10374,6 @@ func (x *Links) GetHoldRound() uint32 {
 		return x.HoldRound
 	}
 	return 0
-}
-
-func (x *Links) GetHoldRefused() bool {
-	if x != nil {
-		return x.HoldRefused
-	}
-	return false
 }
 
 func (x *Links) GetHoldEndsUs() int64 {
@@ -11747,9 +11522,8 @@ type Postponement struct {
 	Stalled       bool                   `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // it has been failing for longer than a caller would wait
 	Overdue       bool                   `protobuf:"varint,860,opt,name=overdue,proto3" json:"overdue,omitempty"`                 // it is a reversible call that keeps failing, and an outage may not be the reason
 	Failing       *Failing               `protobuf:"bytes,4,opt,name=failing,proto3" json:"failing,omitempty"`
-	Definition    uint64                 `protobuf:"fixed64,7500,opt,name=definition,proto3" json:"definition,omitempty"`                 // of its service, as this relay knew it
-	NeverSent     bool                   `protobuf:"varint,215,opt,name=never_sent,json=neverSent,proto3" json:"never_sent,omitempty"`    // no byte left this relay, nor one that handed the job back before
-	HoldUnused    bool                   `protobuf:"varint,932,opt,name=hold_unused,json=holdUnused,proto3" json:"hold_unused,omitempty"` // no request that named this job's hold took effect, whatever became of earlier jobs' requests
+	Definition    uint64                 `protobuf:"fixed64,7500,opt,name=definition,proto3" json:"definition,omitempty"`              // of its service, as this relay knew it
+	NeverSent     bool                   `protobuf:"varint,215,opt,name=never_sent,json=neverSent,proto3" json:"never_sent,omitempty"` // no byte left this relay, nor one that handed the job back before
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -11829,13 +11603,6 @@ func (x *Postponement) GetDefinition() uint64 {
 func (x *Postponement) GetNeverSent() bool {
 	if x != nil {
 		return x.NeverSent
-	}
-	return false
-}
-
-func (x *Postponement) GetHoldUnused() bool {
-	if x != nil {
-		return x.HoldUnused
 	}
 	return false
 }
@@ -11982,7 +11749,6 @@ type Result struct {
 	Balance            *int64                 `protobuf:"zigzag64,4,opt,name=balance,proto3,oneof" json:"balance,omitempty"` // of an account, just after this entry or refusal
 	Version            uint64                 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	HoldExpired        bool                   `protobuf:"varint,6,opt,name=hold_expired,json=holdExpired,proto3" json:"hold_expired,omitempty"`                            // it was parked because of its hold_expires_wall_ms
-	HoldUnused         bool                   `protobuf:"varint,6400,opt,name=hold_unused,json=holdUnused,proto3" json:"hold_unused,omitempty"`                            // with hold_expired, as in Postponement
 	HoldLeft           bool                   `protobuf:"varint,6401,opt,name=hold_left,json=holdLeft,proto3" json:"hold_left,omitempty"`                                  // for an undo: it must not be sent, and its hold runs out by itself, so no operator is needed
 	RunningUntilWallMs int64                  `protobuf:"varint,871,opt,name=running_until_wall_ms,json=runningUntilWallMs,proto3" json:"running_until_wall_ms,omitempty"` // with IN_DOUBT: until when its service or its worker may be at work on it
 	Keyed              bool                   `protobuf:"varint,6700,opt,name=keyed,proto3" json:"keyed,omitempty"`                                                        // with IN_DOUBT: its service tells its requests by their key
@@ -12070,13 +11836,6 @@ func (x *Result) GetVersion() uint64 {
 func (x *Result) GetHoldExpired() bool {
 	if x != nil {
 		return x.HoldExpired
-	}
-	return false
-}
-
-func (x *Result) GetHoldUnused() bool {
-	if x != nil {
-		return x.HoldUnused
 	}
 	return false
 }
@@ -12470,82 +12229,6 @@ func (x *Wake) GetUnfit() []uint64 {
 	return nil
 }
 
-type Standing_Call struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Effect        uint64                 `protobuf:"varint,1,opt,name=effect,proto3" json:"effect,omitempty"`
-	Pass          uint32                 `protobuf:"varint,2,opt,name=pass,proto3" json:"pass,omitempty"` // the first before which it stood
-	Tool          string                 `protobuf:"bytes,3,opt,name=tool,proto3" json:"tool,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"` // of the tool and its arguments
-	Resources     []string               `protobuf:"bytes,5,rep,name=resources,proto3" json:"resources,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Standing_Call) Reset() {
-	*x = Standing_Call{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[110]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Standing_Call) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Standing_Call) ProtoMessage() {}
-
-func (x *Standing_Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[110]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Standing_Call.ProtoReflect.Descriptor instead.
-func (*Standing_Call) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{32, 0}
-}
-
-func (x *Standing_Call) GetEffect() uint64 {
-	if x != nil {
-		return x.Effect
-	}
-	return 0
-}
-
-func (x *Standing_Call) GetPass() uint32 {
-	if x != nil {
-		return x.Pass
-	}
-	return 0
-}
-
-func (x *Standing_Call) GetTool() string {
-	if x != nil {
-		return x.Tool
-	}
-	return ""
-}
-
-func (x *Standing_Call) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
-}
-
-func (x *Standing_Call) GetResources() []string {
-	if x != nil {
-		return x.Resources
-	}
-	return nil
-}
-
 var File_internal_transport_wire_log_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_log_proto_rawDesc = "" +
@@ -12562,7 +12245,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tcommitted\x18\xb0; \x01(\x04R\tcommitted\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xa4\x18\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xeb\x17\n" +
 	"\aCommand\x12 \n" +
 	"\vstops_clock\x18\x94\n" +
 	" \x01(\bR\n" +
@@ -12572,8 +12255,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06lookup\x18\x13 \x01(\v2\x13.sluice.wire.LookupR\x06lookup\x12F\n" +
 	"\vtimeouts_ms\x18\xe6\x06 \x03(\v2$.sluice.wire.Command.TimeoutsMsEntryR\n" +
 	"timeoutsMs\x12I\n" +
-	"\flifetimes_ms\x18\xf82 \x03(\v2%.sluice.wire.Command.LifetimesMsEntryR\vlifetimesMs\x12?\n" +
-	"\rerasing_tools\x18\xd8\t \x01(\v2\x19.sluice.wire.ErasingToolsR\ferasingTools\x12*\n" +
+	"\flifetimes_ms\x18\xf82 \x03(\v2%.sluice.wire.Command.LifetimesMsEntryR\vlifetimesMs\x12*\n" +
 	"\x05begin\x18\x03 \x01(\v2\x12.sluice.wire.BeginH\x00R\x05begin\x12'\n" +
 	"\x04read\x18\x04 \x01(\v2\x11.sluice.wire.ReadH\x00R\x04read\x12:\n" +
 	"\vopaque_read\x18\x05 \x01(\v2\x17.sluice.wire.OpaqueReadH\x00R\n" +
@@ -12645,7 +12327,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x10LifetimesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x06\n" +
-	"\x04body\"\xbe\r\n" +
+	"\x04bodyJ\x06\b\xd8\t\x10\xd9\t\"\xbe\r\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
 	"\x0eunless_decided\x18F \x01(\v2\x14.sluice.wire.AttemptR\runlessDecided\x12+\n" +
@@ -12921,7 +12603,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vunreachable\x18\xed@ \x01(\bR\vunreachableB\v\n" +
 	"\t_rate_key\"&\n" +
 	"\fErasingTools\x12\x16\n" +
-	"\x06routes\x18\x01 \x03(\tR\x06routes\"\xc1\b\n" +
+	"\x06routes\x18\x01 \x03(\tR\x06routes\"\x8d\b\n" +
 	"\vPendingCall\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12#\n" +
 	"\rmade_clock_us\x18\xc8\x06 \x01(\x03R\vmadeClockUs\x12\x17\n" +
@@ -12946,8 +12628,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"undo_paths\x18\xe8\a \x03(\tR\tundoPaths\x12 \n" +
 	"\vundo_digest\x18\xe9\a \x01(\x06R\n" +
-	"undoDigest\x12\x1a\n" +
-	"\bstand_in\x18\xc8\x1a \x01(\x04R\astandIn\x12+\n" +
+	"undoDigest\x12+\n" +
 	"\x06result\x18\n" +
 	" \x01(\v2\x13.sluice.wire.ResultR\x06result\x12\x1f\n" +
 	"\vanswered_at\x18< \x01(\x04R\n" +
@@ -12955,8 +12636,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\texclusive\x18= \x01(\bR\texclusive\x12\x19\n" +
 	"\x05floor\x18> \x01(\x12H\x00R\x05floor\x88\x01\x01\x12\x1e\n" +
 	"\aceiling\x18\xe6\x01 \x01(\x12H\x01R\aceiling\x88\x01\x01\x123\n" +
-	"\x15shares_with_opposites\x18\xe7\x01 \x01(\bR\x13sharesWithOpposites\x12&\n" +
-	"\x0ehas_neighbours\x18\xb6\a \x01(\bR\rhasNeighbours\x12 \n" +
+	"\x15shares_with_opposites\x18\xe7\x01 \x01(\bR\x13sharesWithOpposites\x12 \n" +
 	"\vundo_target\x18\xd86 \x01(\x06R\n" +
 	"undoTarget\x12*\n" +
 	"\x10incidental_paths\x18\x8a7 \x03(\tR\x0fincidentalPaths\x129\n" +
@@ -12967,9 +12647,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05NAMED\x10\x02B\b\n" +
 	"\x06_floorB\n" +
 	"\n" +
-	"\b_ceiling\" \n" +
+	"\b_ceilingJ\x06\b\xb6\a\x10\xb7\aJ\x06\b\xc8\x1a\x10\xc9\x1a\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xaf\v\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xb1\n" +
+	"\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
 	"\x15configuration_version\x18d \x01(\x04R\x14configurationVersion\x12-\n" +
@@ -12990,13 +12671,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\adecider\x18\x82\x01 \x01(\v2\x14.sluice.wire.DeciderR\adecider\x12'\n" +
 	"\freread_after\x18\xe6\x01 \x01(\x04H\x00R\vrereadAfter\x88\x01\x01\x12\"\n" +
 	"\fread_digests\x18\xe7\x01 \x03(\fR\vreadDigests\x12;\n" +
-	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\x12\"\n" +
-	"\fwants_claims\x18\xf0\x01 \x01(\bR\vwantsClaims\x12(\n" +
-	"\x0fbefore_balances\x18\xd4\x16 \x01(\bR\x0ebeforeBalances\x12 \n" +
-	"\vonly_checks\x18\xde\x16 \x01(\bR\n" +
-	"onlyChecks\x12\"\n" +
-	"\fkeeps_claims\x18\xe0\x16 \x01(\bR\vkeepsClaims\x122\n" +
-	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12\x1a\n" +
+	"\fburied_reads\x18\x9a\x03 \x03(\v2\x17.sluice.wire.BuriedReadR\vburiedReads\x12(\n" +
+	"\x0fbefore_balances\x18\xd4\x16 \x01(\bR\x0ebeforeBalances\x12\x1a\n" +
 	"\bvalid_at\x18\xd5\x16 \x01(\x04R\avalidAt\x12\x19\n" +
 	"\adropped\x18\xfa\x15 \x03(\x04R\adropped\x12$\n" +
 	"\rlists_dropped\x18\xfb\x15 \x01(\bR\flistsDropped\x12\x1d\n" +
@@ -13014,7 +12690,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06caller\x18\xd86 \x01(\v2\x14.sluice.wire.AttemptR\x06caller\x12\x19\n" +
 	"\acovered\x18\xd96 \x03(\tR\acovered\x12=\n" +
 	"\runread_writes\x18\xda6 \x03(\v2\x17.sluice.wire.OpaqueReadR\funreadWritesB\x0f\n" +
-	"\r_reread_after\"h\n" +
+	"\r_reread_afterJ\x06\b\xf0\x01\x10\xf1\x01J\x06\b\xde\x16\x10\xdf\x16J\x06\b\xdf\x16\x10\xe0\x16J\x06\b\xe0\x16\x10\xe1\x16\"h\n" +
 	"\x04Told\x12\x14\n" +
 	"\x05route\x18\x01 \x01(\tR\x05route\x12\x1c\n" +
 	"\tresources\x18\x02 \x03(\tR\tresources\x12\x16\n" +
@@ -13022,18 +12698,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05since\x18\x04 \x01(\x04R\x05since\"L\n" +
 	"\aAnswers\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12%\n" +
-	"\x04told\x18\x02 \x03(\v2\x11.sluice.wire.ToldR\x04told\"\x84\x02\n" +
-	"\bStanding\x120\n" +
-	"\x05calls\x18\x01 \x03(\v2\x1a.sluice.wire.Standing.CallR\x05calls\x12\x16\n" +
-	"\x06passes\x18\x02 \x01(\rR\x06passes\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x18\n" +
-	"\aanswers\x18\x04 \x03(\fR\aanswers\x1a|\n" +
-	"\x04Call\x12\x16\n" +
-	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x12\n" +
-	"\x04pass\x18\x02 \x01(\rR\x04pass\x12\x12\n" +
-	"\x04tool\x18\x03 \x01(\tR\x04tool\x12\x16\n" +
-	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1c\n" +
-	"\tresources\x18\x05 \x03(\tR\tresources\"\xb7\x01\n" +
+	"\x04told\x18\x02 \x03(\v2\x11.sluice.wire.ToldR\x04told\"\x10\n" +
+	"\bStandingJ\x04\b\x01\x10\n" +
+	"\"\xb7\x01\n" +
 	"\x03Ask\x12,\n" +
 	"\apreview\x18\x01 \x01(\v2\x12.sluice.v1.PreviewR\apreview\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\tR\x06digest\x12\x17\n" +
@@ -13110,13 +12777,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\x12\x1e\n" +
 	"\n" +
-	"slowest_ms\x18\xcd: \x01(\x03R\tslowestMs\"\xb4\x04\n" +
-	"\x05Stale\x12\x1e\n" +
-	"\n" +
-	"had_claims\x18\xf0\x01 \x01(\bR\thadClaims\x12-\n" +
+	"slowest_ms\x18\xcd: \x01(\x03R\tslowestMs\"\x89\x04\n" +
+	"\x05Stale\x12-\n" +
 	"\x12only_balances_left\x18\xd4\x16 \x01(\bR\x10onlyBalancesLeft\x12\x1a\n" +
-	"\bvalid_at\x18\xd5\x16 \x01(\x04R\avalidAt\x12\x19\n" +
-	"\achecked\x18\xde\x16 \x01(\bR\achecked\x12 \n" +
+	"\bvalid_at\x18\xd5\x16 \x01(\x04R\avalidAt\x12 \n" +
 	"\vdeadline_us\x18\xe8\a \x01(\x03R\n" +
 	"deadlineUs\x12&\n" +
 	"\x0ebalances_moved\x18\xd6\x16 \x01(\bR\rbalancesMoved\x12!\n" +
@@ -13130,7 +12794,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bchanging\x18\xea\b \x01(\v2\x15.sluice.wire.ChangingR\bchanging\x12\x19\n" +
 	"\alookups\x18\xe89 \x01(\bR\alookups\x12\x19\n" +
 	"\acovered\x18\xd86 \x03(\tR\acovered\x12\x1d\n" +
-	"\tovertaken\x18\xd96 \x03(\tR\tovertaken\"h\n" +
+	"\tovertaken\x18\xd96 \x03(\tR\tovertakenJ\x06\b\xf0\x01\x10\xf1\x01J\x06\b\xde\x16\x10\xdf\x16\"h\n" +
 	"\bChanging\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\fR\x04from\x12\x1b\n" +
@@ -13143,26 +12807,23 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06absent\x18\x01 \x01(\bR\x06absent\x12\x19\n" +
 	"\astalled\x18\xaa\x06 \x01(\bR\astalled\x126\n" +
 	"\vfailed_read\x18\xe89 \x01(\v2\x14.sluice.wire.PayloadR\n" +
-	"failedRead\"\xf8\x01\n" +
+	"failedRead\"\xad\x01\n" +
 	"\x05Abort\x12(\n" +
 	"\x06reason\x18\x01 \x01(\v2\x10.sluice.v1.ErrorR\x06reason\x12\x14\n" +
 	"\x05tools\x18\x02 \x01(\fR\x05tools\x12\x1c\n" +
 	"\tmay_recur\x18\xaa\x06 \x01(\bR\bmayRecur\x126\n" +
 	"\vfailed_read\x18\xe8\a \x01(\v2\x14.sluice.wire.PayloadR\n" +
-	"failedRead\x12)\n" +
-	"\x06outage\x18\xae\x03 \x01(\v2\x10.sluice.v1.ErrorR\x06outage\x12.\n" +
-	"\x05reads\x18\xe6\x06 \x03(\v2\x17.sluice.wire.BuriedReadR\x05reads\"F\n" +
+	"failedReadJ\x06\b\xae\x03\x10\xaf\x03J\x06\b\xe6\x06\x10\xe7\x06\"F\n" +
 	"\x0eWorkflowLimits\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
-	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\xec\x01\n" +
+	"\vconcurrency\x18\x02 \x01(\rR\vconcurrency\"\xc5\x01\n" +
 	"\x06Submit\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.sluice.v1.SubmitRequestR\arequest\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12-\n" +
-	"\x12digest_omits_unset\x18\xee( \x01(\bR\x10digestOmitsUnset\x12\x15\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x15\n" +
 	"\x05ended\x18\xda\n" +
 	" \x01(\bR\x05ended\x12,\n" +
 	"\x06lookup\x18\xe89 \x01(\v2\x13.sluice.wire.LookupR\x06lookup\x12\"\n" +
-	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\"?\n" +
+	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigestJ\x06\b\xee(\x10\xef(\"?\n" +
 	"\x06Signal\x12\x1d\n" +
 	"\n" +
 	"value_json\x18\x01 \x01(\tR\tvalueJson\x12\x16\n" +
@@ -13547,35 +13208,21 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06record\x18\x11 \x01(\tR\x06record\x12!\n" +
 	"\x03ops\x18\x12 \x03(\v2\x0f.sluice.wire.OpR\x03opsB\x0f\n" +
 	"\r_renewed_holdB\x14\n" +
-	"\x12_version_at_commit\"\xa3\x14\n" +
+	"\x12_version_at_commit\"\xde\x11\n" +
 	"\x05Links\x12+\n" +
 	"\x04lost\x18\x92\t \x01(\v2\x16.sluice.wire.ConfirmedR\x04lost\x123\n" +
 	"\breceipts\x18\xbc7 \x03(\v2\x16.sluice.wire.ConfirmedR\breceipts\x12\x1d\n" +
 	"\tinherited\x18\xb6\x02 \x01(\bR\tinherited\x12\"\n" +
-	"\fnever_resent\x18\xe6\x06 \x01(\bR\vneverResent\x12 \n" +
-	"\vhold_waived\x18\xcc\x06 \x01(\bR\n" +
-	"holdWaived\x12\"\n" +
-	"\fhold_lingers\x18\xdd\x06 \x01(\bR\vholdLingers\x12 \n" +
-	"\vhold_unsent\x18\xa3\a \x01(\bR\n" +
-	"holdUnsent\x12'\n" +
-	"\x0fhold_was_unsent\x18\xa4\a \x01(\bR\rholdWasUnsent\x12.\n" +
-	"\x13old_hold_maybe_used\x18\xa7\a \x01(\bR\x10oldHoldMaybeUsed\x12'\n" +
-	"\x0fhold_maybe_used\x18\x802 \x01(\fR\rholdMaybeUsed\x12)\n" +
+	"\fnever_resent\x18\xe6\x06 \x01(\bR\vneverResent\x12.\n" +
+	"\x13old_hold_maybe_used\x18\xa7\a \x01(\bR\x10oldHoldMaybeUsed\x12)\n" +
 	"\x10hold_lifetime_us\x18\x812 \x01(\x03R\x0eholdLifetimeUs\x12&\n" +
-	"\x0ehold_inherited\x18\xee( \x01(\bR\rholdInherited\x12&\n" +
-	"\x0fhold_over_by_us\x18\xad\a \x01(\x03R\fholdOverByUs\x12*\n" +
-	"\x11spares_over_by_us\x18\xae\a \x01(\x03R\x0esparesOverByUs\x12-\n" +
+	"\x0fhold_over_by_us\x18\xad\a \x01(\x03R\fholdOverByUs\x12-\n" +
 	"\x12raised_lifetime_ms\x18\xe42 \x01(\x03R\x10raisedLifetimeMs\x12$\n" +
-	"\rawaits_spares\x18\xe52 \x01(\bR\fawaitsSpares\x12\x15\n" +
-	"\x05loose\x18\xcd\x06 \x01(\bR\x05loose\x12\x1a\n" +
-	"\bstand_in\x18\xc8\x1a \x01(\bR\astandIn\x12\x19\n" +
-	"\arenewal\x18\xc9\x1a \x01(\x04R\arenewal\x12\x1b\n" +
-	"\bpurchase\x18\xca\x1a \x01(\x04R\bpurchase\x12#\n" +
-	"\rhold_lasts_us\x18\xce\x06 \x01(\x03R\vholdLastsUs\x12%\n" +
+	"\rawaits_spares\x18\xe52 \x01(\bR\fawaitsSpares\x12\x1b\n" +
+	"\bpurchase\x18\xca\x1a \x01(\x04R\bpurchase\x12%\n" +
 	"\x0efirst_clock_us\x18\xcb\x06 \x01(\x03R\ffirstClockUs\x12\x1e\n" +
 	"\n" +
-	"hold_round\x18\xc8\x06 \x01(\rR\tholdRound\x12\"\n" +
-	"\fhold_refused\x18\xc9\x06 \x01(\bR\vholdRefused\x12!\n" +
+	"hold_round\x18\xc8\x06 \x01(\rR\tholdRound\x12!\n" +
 	"\fhold_ends_us\x18\xca\x06 \x01(\x03R\n" +
 	"holdEndsUs\x12\x19\n" +
 	"\aresends\x18\xb7\x02 \x01(\rR\aresends\x12#\n" +
@@ -13641,7 +13288,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x06UNSAID\x10\x00\x12\b\n" +
 	"\x04SENT\x10\x01\x12\v\n" +
 	"\aDROPPED\x10\x02B\x16\n" +
-	"\x14_balance_after_entryJ\x04\b\b\x10\t\"S\n" +
+	"\x14_balance_after_entryJ\x04\b\b\x10\tJ\x06\b\xc9\x06\x10\xca\x06J\x06\b\xcc\x06\x10\xcd\x06J\x06\b\xcd\x06\x10\xce\x06J\x06\b\xce\x06\x10\xcf\x06J\x06\b\xdd\x06\x10\xde\x06J\x06\b\xa3\a\x10\xa4\aJ\x06\b\xa4\a\x10\xa5\aJ\x06\b\xae\a\x10\xaf\aJ\x06\b\xc8\x1a\x10\xc9\x1aJ\x06\b\xc9\x1a\x10\xca\x1aJ\x06\b\xee(\x10\xef(J\x06\b\x802\x10\x812\"S\n" +
 	"\x05Write\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
@@ -13725,7 +13372,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"leadership\x88\x01\x01\x12\x12\n" +
 	"\x04home\x18\x05 \x01(\rR\x04home\x12\x17\n" +
 	"\x06window\x18\xa6\t \x01(\rR\x06windowB\r\n" +
-	"\v_leadership\"\x8e\x02\n" +
+	"\v_leadership\"\xf4\x01\n" +
 	"\fPostponement\x12\x19\n" +
 	"\bpause_us\x18\x01 \x01(\x03R\apauseUs\x12\x1b\n" +
 	"\tno_effect\x18\x02 \x01(\bR\bnoEffect\x12\x18\n" +
@@ -13736,9 +13383,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"definition\x18\xcc: \x01(\x06R\n" +
 	"definition\x12\x1e\n" +
 	"\n" +
-	"never_sent\x18\xd7\x01 \x01(\bR\tneverSent\x12 \n" +
-	"\vhold_unused\x18\xa4\a \x01(\bR\n" +
-	"holdUnused\"\xa3\x03\n" +
+	"never_sent\x18\xd7\x01 \x01(\bR\tneverSentJ\x06\b\xa4\a\x10\xa5\a\"\xa3\x03\n" +
 	"\aFailing\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\"\n" +
 	"\rfirst_wall_ms\x18\x02 \x01(\x03R\vfirstWallMs\x12 \n" +
@@ -13752,16 +13397,14 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tthrottled\x18\xa6\t \x01(\rR\tthrottled\x12\x17\n" +
 	"\x06reason\x18\xa7\t \x01(\tR\x06reason\x12,\n" +
 	"\x11only_unauthorized\x18\xf0G \x01(\bR\x10onlyUnauthorized\x12+\n" +
-	"\x06stored\x18\xf1G \x01(\v2\x12.sluice.wire.WriteR\x06stored\"\xe9\x05\n" +
+	"\x06stored\x18\xf1G \x01(\v2\x12.sluice.wire.WriteR\x06stored\"\xcf\x05\n" +
 	"\x06Result\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.sluice.wire.Result.KindR\x04kind\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1d\n" +
 	"\abalance\x18\x04 \x01(\x12H\x00R\abalance\x88\x01\x01\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12!\n" +
-	"\fhold_expired\x18\x06 \x01(\bR\vholdExpired\x12 \n" +
-	"\vhold_unused\x18\x802 \x01(\bR\n" +
-	"holdUnused\x12\x1c\n" +
+	"\fhold_expired\x18\x06 \x01(\bR\vholdExpired\x12\x1c\n" +
 	"\thold_left\x18\x812 \x01(\bR\bholdLeft\x122\n" +
 	"\x15running_until_wall_ms\x18\xe7\x06 \x01(\x03R\x12runningUntilWallMs\x12\x15\n" +
 	"\x05keyed\x18\xac4 \x01(\bR\x05keyed\x12\x16\n" +
@@ -13781,7 +13424,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bIN_DOUBT\x10\x02\x12\x12\n" +
 	"\x0eEXTERNAL_WRITE\x10\x03B\n" +
 	"\n" +
-	"\b_balanceJ\x06\b\xe6\x06\x10\xe7\x06\"\xe1\x01\n" +
+	"\b_balanceJ\x06\b\xe6\x06\x10\xe7\x06J\x06\b\x802\x10\x812\"\xe1\x01\n" +
 	"\aReceipt\x12%\n" +
 	"\x04base\x18\x01 \x01(\v2\x11.sluice.wire.BaseR\x04base\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x128\n" +
@@ -13823,7 +13466,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 111)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 110)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(KeyForm)(0),                        // 0: sluice.wire.KeyForm
 	(Base_State)(0),                     // 1: sluice.wire.Base.State
@@ -13946,63 +13589,62 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Wake)(nil),                        // 118: sluice.wire.Wake
 	nil,                                 // 119: sluice.wire.Command.TimeoutsMsEntry
 	nil,                                 // 120: sluice.wire.Command.LifetimesMsEntry
-	(*Standing_Call)(nil),               // 121: sluice.wire.Standing.Call
-	(*api.GetSubmissionRequest)(nil),    // 122: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 123: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 124: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 125: sluice.v1.Release
-	(*Tick)(nil),                        // 126: sluice.wire.Tick
-	(*api.ResolveRequest)(nil),          // 127: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 128: sluice.v1.ApprovalDecision
-	(*Confirmed)(nil),                   // 129: sluice.wire.Confirmed
-	(*Lacking)(nil),                     // 130: sluice.wire.Lacking
-	(*Replicated)(nil),                  // 131: sluice.wire.Replicated
-	(*Identified)(nil),                  // 132: sluice.wire.Identified
-	(*Reached)(nil),                     // 133: sluice.wire.Reached
-	(*Replay)(nil),                      // 134: sluice.wire.Replay
-	(*api.GetOutcomeRequest)(nil),       // 135: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 136: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 137: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 138: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 139: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 140: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 141: sluice.v1.ListSubmissionsRequest
-	(*api.ListSchedulesRequest)(nil),    // 142: sluice.v1.ListSchedulesRequest
-	(*api.ListResolutionsRequest)(nil),  // 143: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 144: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 145: sluice.v1.ListApprovalsRequest
-	(*Audit)(nil),                       // 146: sluice.wire.Audit
-	(*api.Error)(nil),                   // 147: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 148: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 149: sluice.v1.Status
-	(*api.HotResource)(nil),             // 150: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 151: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 152: sluice.v1.ListWorkflowsResponse
-	(*AuditReply)(nil),                  // 153: sluice.wire.AuditReply
-	(*Timeline)(nil),                    // 154: sluice.wire.Timeline
-	(*Reach)(nil),                       // 155: sluice.wire.Reach
-	(*ReplayReply)(nil),                 // 156: sluice.wire.ReplayReply
-	(*api.Submission)(nil),              // 157: sluice.v1.Submission
-	(*api.ListSchedulesResponse)(nil),   // 158: sluice.v1.ListSchedulesResponse
-	(*DueSchedules)(nil),                // 159: sluice.wire.DueSchedules
-	(*Skip)(nil),                        // 160: sluice.wire.Skip
-	(*api.Assignment)(nil),              // 161: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 162: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 163: sluice.v1.ListApprovalsResponse
-	(*api.Owed)(nil),                    // 164: sluice.v1.Owed
-	(*Floor)(nil),                       // 165: sluice.wire.Floor
-	(*api.Preview)(nil),                 // 166: sluice.v1.Preview
-	(Reservation)(0),                    // 167: sluice.wire.Reservation
-	(*api.SubmitRequest)(nil),           // 168: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 169: sluice.v1.Take
-	(*LostPromises)(nil),                // 170: sluice.wire.LostPromises
-	(*Pass)(nil),                        // 171: sluice.wire.Pass
-	(*api.ConfigureRequest)(nil),        // 172: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 173: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 174: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 175: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 176: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 177: sluice.v1.Return
+	(*api.GetSubmissionRequest)(nil),    // 121: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 122: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 123: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 124: sluice.v1.Release
+	(*Tick)(nil),                        // 125: sluice.wire.Tick
+	(*api.ResolveRequest)(nil),          // 126: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 127: sluice.v1.ApprovalDecision
+	(*Confirmed)(nil),                   // 128: sluice.wire.Confirmed
+	(*Lacking)(nil),                     // 129: sluice.wire.Lacking
+	(*Replicated)(nil),                  // 130: sluice.wire.Replicated
+	(*Identified)(nil),                  // 131: sluice.wire.Identified
+	(*Reached)(nil),                     // 132: sluice.wire.Reached
+	(*Replay)(nil),                      // 133: sluice.wire.Replay
+	(*api.GetOutcomeRequest)(nil),       // 134: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 135: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 136: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 137: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 138: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 139: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 140: sluice.v1.ListSubmissionsRequest
+	(*api.ListSchedulesRequest)(nil),    // 141: sluice.v1.ListSchedulesRequest
+	(*api.ListResolutionsRequest)(nil),  // 142: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 143: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 144: sluice.v1.ListApprovalsRequest
+	(*Audit)(nil),                       // 145: sluice.wire.Audit
+	(*api.Error)(nil),                   // 146: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 147: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 148: sluice.v1.Status
+	(*api.HotResource)(nil),             // 149: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 150: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 151: sluice.v1.ListWorkflowsResponse
+	(*AuditReply)(nil),                  // 152: sluice.wire.AuditReply
+	(*Timeline)(nil),                    // 153: sluice.wire.Timeline
+	(*Reach)(nil),                       // 154: sluice.wire.Reach
+	(*ReplayReply)(nil),                 // 155: sluice.wire.ReplayReply
+	(*api.Submission)(nil),              // 156: sluice.v1.Submission
+	(*api.ListSchedulesResponse)(nil),   // 157: sluice.v1.ListSchedulesResponse
+	(*DueSchedules)(nil),                // 158: sluice.wire.DueSchedules
+	(*Skip)(nil),                        // 159: sluice.wire.Skip
+	(*api.Assignment)(nil),              // 160: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 161: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 162: sluice.v1.ListApprovalsResponse
+	(*api.Owed)(nil),                    // 163: sluice.v1.Owed
+	(*Floor)(nil),                       // 164: sluice.wire.Floor
+	(*api.Preview)(nil),                 // 165: sluice.v1.Preview
+	(Reservation)(0),                    // 166: sluice.wire.Reservation
+	(*api.SubmitRequest)(nil),           // 167: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 168: sluice.v1.Take
+	(*LostPromises)(nil),                // 169: sluice.wire.LostPromises
+	(*Pass)(nil),                        // 170: sluice.wire.Pass
+	(*api.ConfigureRequest)(nil),        // 171: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 172: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 173: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 174: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 175: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 176: sluice.v1.Return
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	12,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -14011,258 +13653,253 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	17,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
 	119, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
 	120, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
-	37,  // 6: sluice.wire.Command.erasing_tools:type_name -> sluice.wire.ErasingTools
-	27,  // 7: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
-	30,  // 8: sluice.wire.Command.read:type_name -> sluice.wire.Read
-	34,  // 9: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
-	36,  // 10: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
-	39,  // 11: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
-	40,  // 12: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	52,  // 13: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
-	53,  // 14: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	55,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	122, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	123, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	56,  // 18: sluice.wire.Command.signal:type_name -> sluice.wire.Signal
-	60,  // 19: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	124, // 20: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	32,  // 21: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
-	125, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	58,  // 23: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	57,  // 24: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	60,  // 25: sluice.wire.Command.unanswered_take:type_name -> sluice.wire.Take
-	126, // 26: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
-	118, // 27: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
-	72,  // 28: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	73,  // 29: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	81,  // 30: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	95,  // 31: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	92,  // 32: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	97,  // 33: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	105, // 34: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	106, // 35: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
-	110, // 36: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	127, // 37: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	14,  // 38: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	85,  // 39: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	51,  // 40: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	128, // 41: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	66,  // 42: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	129, // 43: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
-	130, // 44: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
-	131, // 45: sluice.wire.Command.replicated:type_name -> sluice.wire.Replicated
-	132, // 46: sluice.wire.Command.identified:type_name -> sluice.wire.Identified
-	133, // 47: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
-	134, // 48: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
-	25,  // 49: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	18,  // 50: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	78,  // 51: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
-	19,  // 52: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	26,  // 53: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	17,  // 54: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	24,  // 55: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	26,  // 56: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	29,  // 57: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	46,  // 58: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	34,  // 59: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	104, // 60: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	117, // 61: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
-	135, // 62: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	136, // 63: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	137, // 64: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	138, // 65: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	139, // 66: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	140, // 67: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	141, // 68: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	142, // 69: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
-	143, // 70: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	144, // 71: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	145, // 72: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	146, // 73: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
-	42,  // 74: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	16,  // 75: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	147, // 76: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	148, // 77: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	28,  // 78: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	38,  // 79: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	103, // 80: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	49,  // 81: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	98,  // 82: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	59,  // 83: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	43,  // 84: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	86,  // 85: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	77,  // 86: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	149, // 87: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	150, // 88: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	151, // 89: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	152, // 90: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	99,  // 91: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	153, // 92: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
-	154, // 93: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
-	155, // 94: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
-	156, // 95: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
-	65,  // 96: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	157, // 97: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	157, // 98: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	158, // 99: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
-	159, // 100: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
-	160, // 101: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
-	161, // 102: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	162, // 103: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	163, // 104: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	17,  // 105: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	21,  // 106: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	25,  // 107: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	22,  // 108: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	115, // 109: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	109, // 110: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	164, // 111: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
-	35,  // 112: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
-	165, // 113: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
-	20,  // 114: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	18,  // 115: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	23,  // 116: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	22,  // 117: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	22,  // 118: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	1,   // 119: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	28,  // 120: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	28,  // 121: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	28,  // 122: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	31,  // 123: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	33,  // 124: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	124, // 125: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	45,  // 126: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	46,  // 127: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	26,  // 128: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	26,  // 129: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
-	63,  // 130: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
-	38,  // 131: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	41,  // 132: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	113, // 133: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	2,   // 134: sluice.wire.PendingCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
-	45,  // 135: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	34,  // 136: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	46,  // 137: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	48,  // 138: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	55,  // 139: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	147, // 140: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	44,  // 141: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	61,  // 142: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	59,  // 143: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	43,  // 144: sluice.wire.Seal.standing:type_name -> sluice.wire.Standing
-	41,  // 145: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	26,  // 146: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
-	34,  // 147: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
-	41,  // 148: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	121, // 149: sluice.wire.Standing.calls:type_name -> sluice.wire.Standing.Call
-	166, // 150: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	28,  // 151: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	47,  // 152: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	167, // 153: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
-	3,   // 154: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	70,  // 155: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	50,  // 156: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	98,  // 157: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
-	147, // 158: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	98,  // 159: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	147, // 160: sluice.wire.Abort.outage:type_name -> sluice.v1.Error
-	59,  // 161: sluice.wire.Abort.reads:type_name -> sluice.wire.BuriedRead
-	168, // 162: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	17,  // 163: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
-	98,  // 164: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
-	125, // 165: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	59,  // 166: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	34,  // 167: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	113, // 168: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	169, // 169: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	4,   // 170: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	64,  // 171: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	63,  // 172: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	170, // 173: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
-	165, // 174: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
-	171, // 175: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	70,  // 176: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	63,  // 177: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	63,  // 178: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
-	68,  // 179: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 180: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	47,  // 181: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	167, // 182: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	113, // 183: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	5,   // 184: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	71,  // 185: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	87,  // 186: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	86,  // 187: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	172, // 188: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	87,  // 189: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	74,  // 190: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	84,  // 191: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	82,  // 192: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	75,  // 193: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	90,  // 194: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	173, // 195: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	83,  // 196: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	84,  // 197: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	82,  // 198: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	74,  // 199: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	76,  // 200: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	174, // 201: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	78,  // 202: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
-	80,  // 203: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
-	79,  // 204: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
-	174, // 205: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	87,  // 206: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	82,  // 207: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	82,  // 208: sluice.wire.Declare.newly_ordered:type_name -> sluice.wire.DroppedTool
-	91,  // 209: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	90,  // 210: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	89,  // 211: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	54,  // 212: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	175, // 213: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	88,  // 214: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
-	93,  // 215: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	115, // 216: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	116, // 217: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	94,  // 218: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	176, // 219: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	177, // 220: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	110, // 221: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	105, // 222: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	6,   // 223: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 224: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	101, // 225: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	102, // 226: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	113, // 227: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	112, // 228: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	100, // 229: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	47,  // 230: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	129, // 231: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	129, // 232: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
-	38,  // 233: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	7,   // 234: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	99,  // 235: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	62,  // 236: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	95,  // 237: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	8,   // 238: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	108, // 239: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	107, // 240: sluice.wire.AskPermit.shutout:type_name -> sluice.wire.ShutoutNews
-	9,   // 241: sluice.wire.ShutoutNews.event:type_name -> sluice.wire.ShutoutNews.Event
-	113, // 242: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	111, // 243: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	112, // 244: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	113, // 245: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	101, // 246: sluice.wire.Failing.stored:type_name -> sluice.wire.Write
-	10,  // 247: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	70,  // 248: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	69,  // 249: sluice.wire.Result.tables:type_name -> sluice.wire.TableNames
-	28,  // 250: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	34,  // 251: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	113, // 252: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	253, // [253:253] is the sub-list for method output_type
-	253, // [253:253] is the sub-list for method input_type
-	253, // [253:253] is the sub-list for extension type_name
-	253, // [253:253] is the sub-list for extension extendee
-	0,   // [0:253] is the sub-list for field type_name
+	27,  // 6: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
+	30,  // 7: sluice.wire.Command.read:type_name -> sluice.wire.Read
+	34,  // 8: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
+	36,  // 9: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
+	39,  // 10: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
+	40,  // 11: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
+	52,  // 12: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
+	53,  // 13: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	55,  // 14: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
+	121, // 15: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	122, // 16: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	56,  // 17: sluice.wire.Command.signal:type_name -> sluice.wire.Signal
+	60,  // 18: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	123, // 19: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	32,  // 20: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
+	124, // 21: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	58,  // 22: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	57,  // 23: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	60,  // 24: sluice.wire.Command.unanswered_take:type_name -> sluice.wire.Take
+	125, // 25: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
+	118, // 26: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
+	72,  // 27: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	73,  // 28: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	81,  // 29: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	95,  // 30: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	92,  // 31: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	97,  // 32: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	105, // 33: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	106, // 34: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
+	110, // 35: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	126, // 36: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	14,  // 37: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	85,  // 38: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	51,  // 39: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	127, // 40: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	66,  // 41: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	128, // 42: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
+	129, // 43: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
+	130, // 44: sluice.wire.Command.replicated:type_name -> sluice.wire.Replicated
+	131, // 45: sluice.wire.Command.identified:type_name -> sluice.wire.Identified
+	132, // 46: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
+	133, // 47: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
+	25,  // 48: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	18,  // 49: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	78,  // 50: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
+	19,  // 51: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	26,  // 52: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	17,  // 53: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	24,  // 54: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	26,  // 55: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	29,  // 56: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	46,  // 57: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	34,  // 58: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	104, // 59: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	117, // 60: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
+	134, // 61: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	135, // 62: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	136, // 63: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	137, // 64: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	138, // 65: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	139, // 66: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	140, // 67: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	141, // 68: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
+	142, // 69: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	143, // 70: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	144, // 71: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	145, // 72: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	42,  // 73: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	16,  // 74: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	146, // 75: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	147, // 76: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	28,  // 77: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	38,  // 78: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	103, // 79: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	49,  // 80: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	98,  // 81: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	59,  // 82: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	43,  // 83: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	86,  // 84: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	77,  // 85: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	148, // 86: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	149, // 87: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	150, // 88: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	151, // 89: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	99,  // 90: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	152, // 91: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	153, // 92: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
+	154, // 93: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
+	155, // 94: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	65,  // 95: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	156, // 96: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	156, // 97: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	157, // 98: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
+	158, // 99: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
+	159, // 100: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
+	160, // 101: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	161, // 102: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	162, // 103: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	17,  // 104: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	21,  // 105: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	25,  // 106: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	22,  // 107: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	115, // 108: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	109, // 109: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	163, // 110: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	35,  // 111: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
+	164, // 112: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
+	20,  // 113: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	18,  // 114: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	23,  // 115: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	22,  // 116: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	22,  // 117: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	1,   // 118: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	28,  // 119: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	28,  // 120: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	28,  // 121: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	31,  // 122: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	33,  // 123: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	123, // 124: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	45,  // 125: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	46,  // 126: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	26,  // 127: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	26,  // 128: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
+	63,  // 129: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
+	38,  // 130: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	41,  // 131: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	113, // 132: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	2,   // 133: sluice.wire.PendingCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
+	45,  // 134: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	34,  // 135: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	46,  // 136: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	48,  // 137: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	55,  // 138: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	146, // 139: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	44,  // 140: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	61,  // 141: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	59,  // 142: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	41,  // 143: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	26,  // 144: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
+	34,  // 145: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
+	41,  // 146: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	165, // 147: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	28,  // 148: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	47,  // 149: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	166, // 150: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	3,   // 151: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	70,  // 152: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	50,  // 153: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	98,  // 154: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
+	146, // 155: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	98,  // 156: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	167, // 157: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	17,  // 158: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
+	98,  // 159: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
+	124, // 160: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	59,  // 161: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	34,  // 162: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	113, // 163: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	168, // 164: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	4,   // 165: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	64,  // 166: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	63,  // 167: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	169, // 168: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
+	164, // 169: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
+	170, // 170: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	70,  // 171: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	63,  // 172: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	63,  // 173: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
+	68,  // 174: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 175: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	47,  // 176: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	166, // 177: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	113, // 178: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	5,   // 179: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	71,  // 180: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	87,  // 181: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	86,  // 182: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	171, // 183: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	87,  // 184: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	74,  // 185: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	84,  // 186: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	82,  // 187: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	75,  // 188: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	90,  // 189: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	172, // 190: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	83,  // 191: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	84,  // 192: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	82,  // 193: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	74,  // 194: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	76,  // 195: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	173, // 196: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	78,  // 197: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
+	80,  // 198: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
+	79,  // 199: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
+	173, // 200: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	87,  // 201: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	82,  // 202: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	82,  // 203: sluice.wire.Declare.newly_ordered:type_name -> sluice.wire.DroppedTool
+	91,  // 204: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	90,  // 205: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	89,  // 206: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	54,  // 207: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	174, // 208: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	88,  // 209: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
+	93,  // 210: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	115, // 211: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	116, // 212: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	94,  // 213: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	175, // 214: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	176, // 215: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	110, // 216: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	105, // 217: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	6,   // 218: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 219: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	101, // 220: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	102, // 221: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	113, // 222: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	112, // 223: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	100, // 224: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	47,  // 225: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	128, // 226: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	128, // 227: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
+	38,  // 228: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	7,   // 229: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	99,  // 230: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	62,  // 231: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	95,  // 232: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	8,   // 233: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	108, // 234: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	107, // 235: sluice.wire.AskPermit.shutout:type_name -> sluice.wire.ShutoutNews
+	9,   // 236: sluice.wire.ShutoutNews.event:type_name -> sluice.wire.ShutoutNews.Event
+	113, // 237: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	111, // 238: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	112, // 239: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	113, // 240: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	101, // 241: sluice.wire.Failing.stored:type_name -> sluice.wire.Write
+	10,  // 242: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	70,  // 243: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	69,  // 244: sluice.wire.Result.tables:type_name -> sluice.wire.TableNames
+	28,  // 245: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	34,  // 246: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	113, // 247: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	248, // [248:248] is the sub-list for method output_type
+	248, // [248:248] is the sub-list for method input_type
+	248, // [248:248] is the sub-list for extension type_name
+	248, // [248:248] is the sub-list for extension extendee
+	0,   // [0:248] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -14372,7 +14009,7 @@ func file_internal_transport_wire_log_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      11,
-			NumMessages:   111,
+			NumMessages:   110,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -217,18 +217,6 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.ErasingTools != nil {
-		size, err := m.ErasingTools.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x4d
-		i--
-		dAtA[i] = 0xc2
-	}
 	if len(m.TimeoutsMs) > 0 {
 		for k := range m.TimeoutsMs {
 			v := m.TimeoutsMs[k]
@@ -4815,15 +4803,6 @@ func (m *PendingCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.StandIn != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StandIn))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xd4
-		i--
-		dAtA[i] = 0xc0
-	}
 	if m.DescribesTrace {
 		i--
 		if m.DescribesTrace {
@@ -4854,18 +4833,6 @@ func (m *PendingCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xc2
 		}
-	}
-	if m.HasNeighbours {
-		i--
-		if m.HasNeighbours {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3b
-		i--
-		dAtA[i] = 0xb0
 	}
 	if m.Origin != 0 {
 		i -= 8
@@ -5176,48 +5143,6 @@ func (m *Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
-	if m.KeepsClaims {
-		i--
-		if m.KeepsClaims {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb6
-		i--
-		dAtA[i] = 0x80
-	}
-	if m.Standing != nil {
-		size, err := m.Standing.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb5
-		i--
-		dAtA[i] = 0xfa
-	}
-	if m.OnlyChecks {
-		i--
-		if m.OnlyChecks {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb5
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.ValidAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValidAt))
 		i--
@@ -5380,18 +5305,6 @@ func (m *Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x82
 		}
-	}
-	if m.WantsClaims {
-		i--
-		if m.WantsClaims {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xf
-		i--
-		dAtA[i] = 0x80
 	}
 	if len(m.ReadDigests) > 0 {
 		for iNdEx := len(m.ReadDigests) - 1; iNdEx >= 0; iNdEx-- {
@@ -5691,72 +5604,6 @@ func (m *Answers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Standing_Call) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *Standing_Call) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Standing_Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Resources) > 0 {
-		for iNdEx := len(m.Resources) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Resources[iNdEx])
-			copy(dAtA[i:], m.Resources[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Resources[iNdEx])))
-			i--
-			dAtA[i] = 0x2a
-		}
-	}
-	if len(m.Digest) > 0 {
-		i -= len(m.Digest)
-		copy(dAtA[i:], m.Digest)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Digest)))
-		i--
-		dAtA[i] = 0x22
-	}
-	if len(m.Tool) > 0 {
-		i -= len(m.Tool)
-		copy(dAtA[i:], m.Tool)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Tool)))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if m.Pass != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pass))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Effect != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Effect))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *Standing) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -5786,39 +5633,6 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.Answers) > 0 {
-		for iNdEx := len(m.Answers) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Answers[iNdEx])
-			copy(dAtA[i:], m.Answers[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Answers[iNdEx])))
-			i--
-			dAtA[i] = 0x22
-		}
-	}
-	if len(m.Reason) > 0 {
-		i -= len(m.Reason)
-		copy(dAtA[i:], m.Reason)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Reason)))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if m.Passes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Passes))
-		i--
-		dAtA[i] = 0x10
-	}
-	if len(m.Calls) > 0 {
-		for iNdEx := len(m.Calls) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Calls[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0xa
-		}
 	}
 	return len(dAtA) - i, nil
 }
@@ -6505,20 +6319,6 @@ func (m *Stale) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
-	if m.Checked {
-		i--
-		if m.Checked {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb5
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.BalancesMoved {
 		i--
 		if m.BalancesMoved {
@@ -6596,18 +6396,6 @@ func (m *Stale) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x25
 		i--
 		dAtA[i] = 0xc2
-	}
-	if m.HadClaims {
-		i--
-		if m.HadClaims {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xf
-		i--
-		dAtA[i] = 0x80
 	}
 	if len(m.ReadDigests) > 0 {
 		for iNdEx := len(m.ReadDigests) - 1; iNdEx >= 0; iNdEx-- {
@@ -6913,20 +6701,6 @@ func (m *Abort) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
-	if len(m.Reads) > 0 {
-		for iNdEx := len(m.Reads) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Reads[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x36
-			i--
-			dAtA[i] = 0xb2
-		}
-	}
 	if m.MayRecur {
 		i--
 		if m.MayRecur {
@@ -6938,30 +6712,6 @@ func (m *Abort) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x32
 		i--
 		dAtA[i] = 0xd0
-	}
-	if m.Outage != nil {
-		if vtmsg, ok := interface{}(m.Outage).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Outage)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-		}
-		i--
-		dAtA[i] = 0x1a
-		i--
-		dAtA[i] = 0xf2
 	}
 	if len(m.Tools) > 0 {
 		i -= len(m.Tools)
@@ -7093,20 +6843,6 @@ func (m *Submit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xce
 		i--
 		dAtA[i] = 0xc2
-	}
-	if m.DigestOmitsUnset {
-		i--
-		if m.DigestOmitsUnset {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc6
-		i--
-		dAtA[i] = 0xf0
 	}
 	if m.Ended {
 		i--
@@ -11337,31 +11073,6 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x88
 	}
-	if len(m.HoldMaybeUsed) > 0 {
-		i -= len(m.HoldMaybeUsed)
-		copy(dAtA[i:], m.HoldMaybeUsed)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HoldMaybeUsed)))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x90
-		i--
-		dAtA[i] = 0x82
-	}
-	if m.HoldInherited {
-		i--
-		if m.HoldInherited {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc6
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.Purchase != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Purchase))
 		i--
@@ -11370,29 +11081,6 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd4
 		i--
 		dAtA[i] = 0xd0
-	}
-	if m.Renewal != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Renewal))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xd4
-		i--
-		dAtA[i] = 0xc8
-	}
-	if m.StandIn {
-		i--
-		if m.StandIn {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xd4
-		i--
-		dAtA[i] = 0xc0
 	}
 	if m.HoldEndsInMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldEndsInMs))
@@ -11481,13 +11169,6 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
-	if m.SparesOverByUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SparesOverByUs))
-		i--
-		dAtA[i] = 0x3a
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.HoldOverByUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldOverByUs))
 		i--
@@ -11506,30 +11187,6 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3a
 		i--
 		dAtA[i] = 0xb8
-	}
-	if m.HoldWasUnsent {
-		i--
-		if m.HoldWasUnsent {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3a
-		i--
-		dAtA[i] = 0xa0
-	}
-	if m.HoldUnsent {
-		i--
-		if m.HoldUnsent {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3a
-		i--
-		dAtA[i] = 0x98
 	}
 	if m.TracedBefore != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TracedBefore))
@@ -11561,18 +11218,6 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
-	if m.HoldLingers {
-		i--
-		if m.HoldLingers {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x35
-		i--
-		dAtA[i] = 0xe8
-	}
 	if m.Overdue {
 		i--
 		if m.Overdue {
@@ -11582,37 +11227,6 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x35
-		i--
-		dAtA[i] = 0xe0
-	}
-	if m.HoldLastsUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldLastsUs))
-		i--
-		dAtA[i] = 0x34
-		i--
-		dAtA[i] = 0xf0
-	}
-	if m.Loose {
-		i--
-		if m.Loose {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x34
-		i--
-		dAtA[i] = 0xe8
-	}
-	if m.HoldWaived {
-		i--
-		if m.HoldWaived {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x34
 		i--
 		dAtA[i] = 0xe0
 	}
@@ -11629,18 +11243,6 @@ func (m *Links) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x34
 		i--
 		dAtA[i] = 0xd0
-	}
-	if m.HoldRefused {
-		i--
-		if m.HoldRefused {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x34
-		i--
-		dAtA[i] = 0xc8
 	}
 	if m.HoldRound != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldRound))
@@ -12710,18 +12312,6 @@ func (m *Postponement) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe1
 	}
-	if m.HoldUnused {
-		i--
-		if m.HoldUnused {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3a
-		i--
-		dAtA[i] = 0xa0
-	}
 	if m.Overdue {
 		i--
 		if m.Overdue {
@@ -13036,20 +12626,6 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x90
 		i--
 		dAtA[i] = 0x88
-	}
-	if m.HoldUnused {
-		i--
-		if m.HoldUnused {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0x90
-		i--
-		dAtA[i] = 0x80
 	}
 	if m.HoldLifetimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HoldLifetimeMs))
@@ -13507,10 +13083,6 @@ func (m *Command) SizeVT() (n int) {
 			mapEntrySize := 1 + len(k) + protohelpers.SizeOfVarint(uint64(len(k))) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
-	}
-	if m.ErasingTools != nil {
-		l = m.ErasingTools.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.StopsClock {
 		n += 3
@@ -15633,9 +15205,6 @@ func (m *PendingCall) SizeVT() (n int) {
 	if m.Origin != 0 {
 		n += 10
 	}
-	if m.HasNeighbours {
-		n += 3
-	}
 	if len(m.UndoPaths) > 0 {
 		for _, s := range m.UndoPaths {
 			l = len(s)
@@ -15647,9 +15216,6 @@ func (m *PendingCall) SizeVT() (n int) {
 	}
 	if m.DescribesTrace {
 		n += 3
-	}
-	if m.StandIn != 0 {
-		n += 3 + protohelpers.SizeOfVarint(uint64(m.StandIn))
 	}
 	if m.LeavesTrace {
 		n += 4
@@ -15775,9 +15341,6 @@ func (m *Seal) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.WantsClaims {
-		n += 3
-	}
 	if len(m.Submissions) > 0 {
 		for _, e := range m.Submissions {
 			l = e.SizeVT()
@@ -15835,16 +15398,6 @@ func (m *Seal) SizeVT() (n int) {
 	}
 	if m.ValidAt != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.ValidAt))
-	}
-	if m.OnlyChecks {
-		n += 4
-	}
-	if m.Standing != nil {
-		l = m.Standing.SizeVT()
-		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.KeepsClaims {
-		n += 4
 	}
 	if m.Caller != nil {
 		l = m.Caller.SizeVT()
@@ -15918,61 +15471,12 @@ func (m *Answers) SizeVT() (n int) {
 	return n
 }
 
-func (m *Standing_Call) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Effect != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Effect))
-	}
-	if m.Pass != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pass))
-	}
-	l = len(m.Tool)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.Digest)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.Resources) > 0 {
-		for _, s := range m.Resources {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
 func (m *Standing) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if len(m.Calls) > 0 {
-		for _, e := range m.Calls {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if m.Passes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Passes))
-	}
-	l = len(m.Reason)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.Answers) > 0 {
-		for _, b := range m.Answers {
-			l = len(b)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -16255,9 +15759,6 @@ func (m *Stale) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.HadClaims {
-		n += 3
-	}
 	if len(m.Searches) > 0 {
 		l = 0
 		for _, e := range m.Searches {
@@ -16279,9 +15780,6 @@ func (m *Stale) SizeVT() (n int) {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.ValidAt))
 	}
 	if m.BalancesMoved {
-		n += 4
-	}
-	if m.Checked {
 		n += 4
 	}
 	if len(m.Covered) > 0 {
@@ -16386,24 +15884,8 @@ func (m *Abort) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Outage != nil {
-		if size, ok := interface{}(m.Outage).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Outage)
-		}
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.MayRecur {
 		n += 3
-	}
-	if len(m.Reads) > 0 {
-		for _, e := range m.Reads {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	if m.FailedRead != nil {
 		l = m.FailedRead.SizeVT()
@@ -16451,9 +15933,6 @@ func (m *Submit) SizeVT() (n int) {
 	}
 	if m.Ended {
 		n += 3
-	}
-	if m.DigestOmitsUnset {
-		n += 4
 	}
 	if m.Lookup != nil {
 		l = m.Lookup.SizeVT()
@@ -18199,28 +17678,13 @@ func (m *Links) SizeVT() (n int) {
 	if m.HoldRound != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldRound))
 	}
-	if m.HoldRefused {
-		n += 3
-	}
 	if m.HoldEndsUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldEndsUs))
 	}
 	if m.FirstClockUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstClockUs))
 	}
-	if m.HoldWaived {
-		n += 3
-	}
-	if m.Loose {
-		n += 3
-	}
-	if m.HoldLastsUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldLastsUs))
-	}
 	if m.Overdue {
-		n += 3
-	}
-	if m.HoldLingers {
 		n += 3
 	}
 	if m.NeverResent {
@@ -18235,20 +17699,11 @@ func (m *Links) SizeVT() (n int) {
 	if m.TracedBefore != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TracedBefore))
 	}
-	if m.HoldUnsent {
-		n += 3
-	}
-	if m.HoldWasUnsent {
-		n += 3
-	}
 	if m.OldHoldMaybeUsed {
 		n += 3
 	}
 	if m.HoldOverByUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldOverByUs))
-	}
-	if m.SparesOverByUs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SparesOverByUs))
 	}
 	if m.FollowersInRun != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FollowersInRun))
@@ -18282,21 +17737,8 @@ func (m *Links) SizeVT() (n int) {
 	if m.HoldEndsInMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldEndsInMs))
 	}
-	if m.StandIn {
-		n += 4
-	}
-	if m.Renewal != 0 {
-		n += 3 + protohelpers.SizeOfVarint(uint64(m.Renewal))
-	}
 	if m.Purchase != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.Purchase))
-	}
-	if m.HoldInherited {
-		n += 4
-	}
-	l = len(m.HoldMaybeUsed)
-	if l > 0 {
-		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HoldLifetimeUs != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.HoldLifetimeUs))
@@ -18624,9 +18066,6 @@ func (m *Postponement) SizeVT() (n int) {
 	if m.Overdue {
 		n += 3
 	}
-	if m.HoldUnused {
-		n += 3
-	}
 	if m.Definition != 0 {
 		n += 11
 	}
@@ -18724,9 +18163,6 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.HoldLifetimeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HoldLifetimeMs))
-	}
-	if m.HoldUnused {
-		n += 4
 	}
 	if m.HoldLeft {
 		n += 4
@@ -21080,42 +20516,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Command_GatheredSteps{GatheredSteps: v}
-			}
-			iNdEx = postIndex
-		case 1240:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ErasingTools", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.ErasingTools == nil {
-				m.ErasingTools = &ErasingTools{}
-			}
-			if err := m.ErasingTools.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
 			}
 			iNdEx = postIndex
 		case 1300:
@@ -29395,26 +28795,6 @@ func (m *PendingCall) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Origin = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 950:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasNeighbours", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasNeighbours = bool(v != 0)
 		case 1000:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UndoPaths", wireType)
@@ -29477,25 +28857,6 @@ func (m *PendingCall) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DescribesTrace = bool(v != 0)
-		case 3400:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StandIn", wireType)
-			}
-			m.StandIn = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StandIn |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 5400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeavesTrace", wireType)
@@ -30341,26 +29702,6 @@ func (m *Seal) UnmarshalVT(dAtA []byte) error {
 			m.ReadDigests = append(m.ReadDigests, make([]byte, postIndex-iNdEx))
 			copy(m.ReadDigests[len(m.ReadDigests)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 240:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WantsClaims", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.WantsClaims = bool(v != 0)
 		case 400:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Submissions", wireType)
@@ -30736,82 +30077,6 @@ func (m *Seal) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 2910:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OnlyChecks", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.OnlyChecks = bool(v != 0)
-		case 2911:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Standing", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Standing == nil {
-				m.Standing = &Standing{}
-			}
-			if err := m.Standing.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 2912:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepsClaims", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KeepsClaims = bool(v != 0)
 		case 7000:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
@@ -31236,193 +30501,6 @@ func (m *Answers) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Standing_Call) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Standing_Call: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Standing_Call: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Effect", wireType)
-			}
-			m.Effect = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Effect |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Pass", wireType)
-			}
-			m.Pass = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Pass |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Tool", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Tool = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Digest = append(m.Digest[:0], dAtA[iNdEx:postIndex]...)
-			if m.Digest == nil {
-				m.Digest = []byte{}
-			}
-			iNdEx = postIndex
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Resources", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Resources = append(m.Resources, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
 func (m *Standing) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -31452,123 +30530,6 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: Standing: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Calls", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Calls = append(m.Calls, &Standing_Call{})
-			if err := m.Calls[len(m.Calls)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Passes", wireType)
-			}
-			m.Passes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Passes |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reason", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Reason = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Answers", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Answers = append(m.Answers, make([]byte, postIndex-iNdEx))
-			copy(m.Answers[len(m.Answers)-1], dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -33411,26 +32372,6 @@ func (m *Stale) UnmarshalVT(dAtA []byte) error {
 			m.ReadDigests = append(m.ReadDigests, make([]byte, postIndex-iNdEx))
 			copy(m.ReadDigests[len(m.ReadDigests)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 240:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HadClaims", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HadClaims = bool(v != 0)
 		case 600:
 			if wireType == 0 {
 				var v uint32
@@ -33621,26 +32562,6 @@ func (m *Stale) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BalancesMoved = bool(v != 0)
-		case 2910:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Checked", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Checked = bool(v != 0)
 		case 7000:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Covered", wireType)
@@ -34266,50 +33187,6 @@ func (m *Abort) UnmarshalVT(dAtA []byte) error {
 				m.Tools = []byte{}
 			}
 			iNdEx = postIndex
-		case 430:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Outage", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Outage == nil {
-				m.Outage = &api.Error{}
-			}
-			if unmarshal, ok := interface{}(m.Outage).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Outage); err != nil {
-					return err
-				}
-			}
-			iNdEx = postIndex
 		case 810:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MayRecur", wireType)
@@ -34330,40 +33207,6 @@ func (m *Abort) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayRecur = bool(v != 0)
-		case 870:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reads", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Reads = append(m.Reads, &BuriedRead{})
-			if err := m.Reads[len(m.Reads)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 1000:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FailedRead", wireType)
@@ -34627,26 +33470,6 @@ func (m *Submit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Ended = bool(v != 0)
-		case 5230:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DigestOmitsUnset", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.DigestOmitsUnset = bool(v != 0)
 		case 7400:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lookup", wireType)
@@ -45428,26 +44251,6 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 841:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HoldRefused", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HoldRefused = bool(v != 0)
 		case 842:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HoldEndsUs", wireType)
@@ -45486,65 +44289,6 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 844:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HoldWaived", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HoldWaived = bool(v != 0)
-		case 845:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Loose", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Loose = bool(v != 0)
-		case 846:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HoldLastsUs", wireType)
-			}
-			m.HoldLastsUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HoldLastsUs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 860:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Overdue", wireType)
@@ -45565,26 +44309,6 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Overdue = bool(v != 0)
-		case 861:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HoldLingers", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HoldLingers = bool(v != 0)
 		case 870:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NeverResent", wireType)
@@ -45656,46 +44380,6 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 931:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HoldUnsent", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HoldUnsent = bool(v != 0)
-		case 932:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HoldWasUnsent", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HoldWasUnsent = bool(v != 0)
 		case 935:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldHoldMaybeUsed", wireType)
@@ -45731,25 +44415,6 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HoldOverByUs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 942:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SparesOverByUs", wireType)
-			}
-			m.SparesOverByUs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SparesOverByUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -45978,45 +44643,6 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 3400:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StandIn", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.StandIn = bool(v != 0)
-		case 3401:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Renewal", wireType)
-			}
-			m.Renewal = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Renewal |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 3402:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Purchase", wireType)
@@ -46036,60 +44662,6 @@ func (m *Links) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5230:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HoldInherited", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HoldInherited = bool(v != 0)
-		case 6400:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HoldMaybeUsed", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.HoldMaybeUsed = append(m.HoldMaybeUsed[:0], dAtA[iNdEx:postIndex]...)
-			if m.HoldMaybeUsed == nil {
-				m.HoldMaybeUsed = []byte{}
-			}
-			iNdEx = postIndex
 		case 6401:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HoldLifetimeUs", wireType)
@@ -48076,26 +46648,6 @@ func (m *Postponement) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Overdue = bool(v != 0)
-		case 932:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HoldUnused", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HoldUnused = bool(v != 0)
 		case 7500:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Definition", wireType)
@@ -48744,26 +47296,6 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 6400:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HoldUnused", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HoldUnused = bool(v != 0)
 		case 6401:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HoldLeft", wireType)

@@ -1020,67 +1020,65 @@ func (x *AttemptRow) GetStandsBackUntilUs() int64 {
 
 // SubmissionRow is a submitted workflow that has not ended. Its input and its steps are in BlobRows.
 type SubmissionRow struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Workflow          string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
-	ShelvedAt         uint64                 `protobuf:"varint,1350,opt,name=shelved_at,json=shelvedAt,proto3" json:"shelved_at,omitempty"`                            // the position at which it first went to disk in its present state, or 0
-	Woken             bool                   `protobuf:"varint,1351,opt,name=woken,proto3" json:"woken,omitempty"`                                                     // the waker has made it wait, and it has not been granted since
-	BlobBytes         uint64                 `protobuf:"varint,1352,opt,name=blob_bytes,json=blobBytes,proto3" json:"blob_bytes,omitempty"`                            // of its input, and of its other blobs that are not steps
-	DueBeforeMs       int64                  `protobuf:"varint,845,opt,name=due_before_ms,json=dueBeforeMs,proto3" json:"due_before_ms,omitempty"`                     // unless 0, due_ms as it was before the time of day was put back
-	DueOnceBelievedMs int64                  `protobuf:"varint,860,opt,name=due_once_believed_ms,json=dueOnceBelievedMs,proto3" json:"due_once_believed_ms,omitempty"` // unless 0, due_ms as it was before a step forward of the time of day put it off
-	DueSetMs          int64                  `protobuf:"varint,840,opt,name=due_set_ms,json=dueSetMs,proto3" json:"due_set_ms,omitempty"`                              // the time of day from which due_ms was counted; 0 below level 3
-	AtMs              int64                  `protobuf:"varint,841,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`                                            // as in its request
-	Key               string                 `protobuf:"bytes,1400,opt,name=key,proto3" json:"key,omitempty"`                                                          // likewise, or its parent's, and so is
-	Priority          api.Priority           `protobuf:"varint,1401,opt,name=priority,proto3,enum=sluice.v1.Priority" json:"priority,omitempty"`
-	TurnMs            int64                  `protobuf:"varint,1402,opt,name=turn_ms,json=turnMs,proto3" json:"turn_ms,omitempty"` // when the row before it with its key was granted, by the clock of due_ms, and
-	Turn              uint64                 `protobuf:"varint,1403,opt,name=turn,proto3" json:"turn,omitempty"`                   // that grant
-	Name              string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Digest            uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	Born              uint64                 `protobuf:"varint,4,opt,name=born,proto3" json:"born,omitempty"`
-	State             api.Submission_State   `protobuf:"varint,5,opt,name=state,proto3,enum=sluice.v1.Submission_State" json:"state,omitempty"`
-	DueMs             int64                  `protobuf:"varint,6,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"` // by the log's clock and ClusterRow.due_offset_ms. At level 3, a time of day
-	Grant             uint64                 `protobuf:"varint,7,opt,name=grant,proto3" json:"grant,omitempty"`              // while it is RUNNING, with
-	Lease             uint64                 `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
-	Attempt           uint32                 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`                                             // an open attempt that has left its worker, or 0
-	LastUndo          uint64                 `protobuf:"varint,10,opt,name=last_undo,json=lastUndo,proto3" json:"last_undo,omitempty"`                          // before level 3, the compensation that its next attempt waits for
-	OwedUndos         uint32                 `protobuf:"varint,410,opt,name=owed_undos,json=owedUndos,proto3" json:"owed_undos,omitempty"`                      // the compensations of its attempts that are in the outbox
-	AnswerDigests     []uint64               `protobuf:"fixed64,411,rep,packed,name=answer_digests,json=answerDigests,proto3" json:"answer_digests,omitempty"`  // as in Outcome
-	HasBuriedReads    bool                   `protobuf:"varint,412,opt,name=has_buried_reads,json=hasBuriedReads,proto3" json:"has_buried_reads,omitempty"`     // a BlobRow has those of `attempt`
-	Outrun            uint32                 `protobuf:"varint,413,opt,name=outrun,proto3" json:"outrun,omitempty"`                                             // its attempts that ended because their effects changed after every yes
-	Progress          uint32                 `protobuf:"varint,414,opt,name=progress,proto3" json:"progress,omitempty"`                                         // the pending calls and questions of its run when it last paused, and
-	FurthestProgress  uint32                 `protobuf:"varint,415,opt,name=furthest_progress,json=furthestProgress,proto3" json:"furthest_progress,omitempty"` // the most at any pause
-	WastedAnswers     uint32                 `protobuf:"varint,416,opt,name=wasted_answers,json=wastedAnswers,proto3" json:"wasted_answers,omitempty"`          // the answers since then after which it made refused calls again, and got no further
-	Compensated       uint32                 `protobuf:"varint,810,opt,name=compensated,proto3" json:"compensated,omitempty"`                                   // its attempts whose reversible calls had to be undone at their end
-	RefusedBy         string                 `protobuf:"bytes,870,opt,name=refused_by,json=refusedBy,proto3" json:"refused_by,omitempty"`                       // the bound that turned its last attempt away, if it may be slowed for that
-	Obstacle          *Obstacle              `protobuf:"bytes,1000,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
-	Stalled           bool                   `protobuf:"varint,811,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // as in the last KeepAlive under its present grant
-	TimedOut          uint64                 `protobuf:"varint,430,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"` // the grant of its last lost attempt, if that ran out of time and may yet be excused
-	Excused           bool                   `protobuf:"varint,431,opt,name=excused,proto3" json:"excused,omitempty"`                   // its present grant's attempt has been
-	Starts            uint32                 `protobuf:"varint,11,opt,name=starts,proto3" json:"starts,omitempty"`
-	Lost              uint32                 `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
-	Retries           uint32                 `protobuf:"varint,13,opt,name=retries,proto3" json:"retries,omitempty"` // in a row
-	Reason            string                 `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
-	Question          *api.Question          `protobuf:"bytes,15,opt,name=question,proto3" json:"question,omitempty"`
-	StepKeys          []byte                 `protobuf:"bytes,16,opt,name=step_keys,json=stepKeys,proto3" json:"step_keys,omitempty"` // one after another
-	StepBytes         uint64                 `protobuf:"varint,17,opt,name=step_bytes,json=stepBytes,proto3" json:"step_bytes,omitempty"`
-	Watchers          []*Waiter              `protobuf:"bytes,18,rep,name=watchers,proto3" json:"watchers,omitempty"`
-	ExpiresUs         int64                  `protobuf:"varint,19,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`                      // when its grant ends unless it has an open attempt, and
-	Attempted         bool                   `protobuf:"varint,20,opt,name=attempted,proto3" json:"attempted,omitempty"`                                       // whether it has had one
-	Raised            uint32                 `protobuf:"varint,1040,opt,name=raised,proto3" json:"raised,omitempty"`                                           // the tries that it has used
-	HandedBackBy      []uint64               `protobuf:"fixed64,1041,rep,packed,name=handed_back_by,json=handedBackBy,proto3" json:"handed_back_by,omitempty"` // the schemas that cannot parse its input. A PARKED row that has some is unfit
-	Schema            uint64                 `protobuf:"fixed64,1045,opt,name=schema,proto3" json:"schema,omitempty"`                                          // of the worker that has its present grant
-	Branches          uint32                 `protobuf:"varint,1042,opt,name=branches,proto3" json:"branches,omitempty"`                                       // how many attempts its present grant may have side by side, if several, and
-	LostBranch        string                 `protobuf:"bytes,1043,opt,name=lost_branch,json=lostBranch,proto3" json:"lost_branch,omitempty"`                  // why one of them counts as a lost attempt, if one does
-	Winner            uint32                 `protobuf:"varint,1046,opt,name=winner,proto3" json:"winner,omitempty"`                                           // the attempt that has won its race by asking a person, if one has
-	DropsStepsOf      uint64                 `protobuf:"varint,1044,opt,name=drops_steps_of,json=dropsStepsOf,proto3" json:"drops_steps_of,omitempty"`         // the last grant of which a step was dropped for want of memory
-	Stage             *Stage                 `protobuf:"bytes,1370,opt,name=stage,proto3" json:"stage,omitempty"`
-	Joins             []*Listener            `protobuf:"bytes,1371,rep,name=joins,proto3" json:"joins,omitempty"`                                                  // the stages that wait for its end
-	OnFailure         string                 `protobuf:"bytes,1372,opt,name=on_failure,json=onFailure,proto3" json:"on_failure,omitempty"`                         // as in the Offer of the worker that was last given it
-	Derived           bool                   `protobuf:"varint,7400,opt,name=derived,proto3" json:"derived,omitempty"`                                             // as in its request
-	ExactDigest       uint64                 `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"`                 // as in Attempt
-	Cancelled         string                 `protobuf:"bytes,8401,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                                          // why an operator has stopped it, while another branch had an intent
-	AbortedUnheard    []uint32               `protobuf:"fixed32,8402,rep,packed,name=aborted_unheard,json=abortedUnheard,proto3" json:"aborted_unheard,omitempty"` // the latest attempts that were aborted with no grant, before the log knew whose they were
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Workflow         string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	ShelvedAt        uint64                 `protobuf:"varint,1350,opt,name=shelved_at,json=shelvedAt,proto3" json:"shelved_at,omitempty"` // the position at which it first went to disk in its present state, or 0
+	Woken            bool                   `protobuf:"varint,1351,opt,name=woken,proto3" json:"woken,omitempty"`                          // the waker has made it wait, and it has not been granted since
+	BlobBytes        uint64                 `protobuf:"varint,1352,opt,name=blob_bytes,json=blobBytes,proto3" json:"blob_bytes,omitempty"` // of its input, and of its other blobs that are not steps
+	DueSetMs         int64                  `protobuf:"varint,840,opt,name=due_set_ms,json=dueSetMs,proto3" json:"due_set_ms,omitempty"`   // the time of day from which due_ms was counted; 0 below level 3
+	AtMs             int64                  `protobuf:"varint,841,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`                 // as in its request
+	Key              string                 `protobuf:"bytes,1400,opt,name=key,proto3" json:"key,omitempty"`                               // likewise, or its parent's, and so is
+	Priority         api.Priority           `protobuf:"varint,1401,opt,name=priority,proto3,enum=sluice.v1.Priority" json:"priority,omitempty"`
+	TurnMs           int64                  `protobuf:"varint,1402,opt,name=turn_ms,json=turnMs,proto3" json:"turn_ms,omitempty"` // when the row before it with its key was granted, by the clock of due_ms, and
+	Turn             uint64                 `protobuf:"varint,1403,opt,name=turn,proto3" json:"turn,omitempty"`                   // that grant
+	Name             string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Digest           uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Born             uint64                 `protobuf:"varint,4,opt,name=born,proto3" json:"born,omitempty"`
+	State            api.Submission_State   `protobuf:"varint,5,opt,name=state,proto3,enum=sluice.v1.Submission_State" json:"state,omitempty"`
+	DueMs            int64                  `protobuf:"varint,6,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"` // by the log's clock and ClusterRow.due_offset_ms. At level 3, a time of day
+	Grant            uint64                 `protobuf:"varint,7,opt,name=grant,proto3" json:"grant,omitempty"`              // while it is RUNNING, with
+	Lease            uint64                 `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
+	Attempt          uint32                 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`                                             // an open attempt that has left its worker, or 0
+	LastUndo         uint64                 `protobuf:"varint,10,opt,name=last_undo,json=lastUndo,proto3" json:"last_undo,omitempty"`                          // before level 3, the compensation that its next attempt waits for
+	OwedUndos        uint32                 `protobuf:"varint,410,opt,name=owed_undos,json=owedUndos,proto3" json:"owed_undos,omitempty"`                      // the compensations of its attempts that are in the outbox
+	AnswerDigests    []uint64               `protobuf:"fixed64,411,rep,packed,name=answer_digests,json=answerDigests,proto3" json:"answer_digests,omitempty"`  // as in Outcome
+	HasBuriedReads   bool                   `protobuf:"varint,412,opt,name=has_buried_reads,json=hasBuriedReads,proto3" json:"has_buried_reads,omitempty"`     // a BlobRow has those of `attempt`
+	Outrun           uint32                 `protobuf:"varint,413,opt,name=outrun,proto3" json:"outrun,omitempty"`                                             // its attempts that ended because their effects changed after every yes
+	Progress         uint32                 `protobuf:"varint,414,opt,name=progress,proto3" json:"progress,omitempty"`                                         // the pending calls and questions of its run when it last paused, and
+	FurthestProgress uint32                 `protobuf:"varint,415,opt,name=furthest_progress,json=furthestProgress,proto3" json:"furthest_progress,omitempty"` // the most at any pause
+	WastedAnswers    uint32                 `protobuf:"varint,416,opt,name=wasted_answers,json=wastedAnswers,proto3" json:"wasted_answers,omitempty"`          // the answers since then after which it made refused calls again, and got no further
+	Compensated      uint32                 `protobuf:"varint,810,opt,name=compensated,proto3" json:"compensated,omitempty"`                                   // its attempts whose reversible calls had to be undone at their end
+	RefusedBy        string                 `protobuf:"bytes,870,opt,name=refused_by,json=refusedBy,proto3" json:"refused_by,omitempty"`                       // the bound that turned its last attempt away, if it may be slowed for that
+	Obstacle         *Obstacle              `protobuf:"bytes,1000,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	Stalled          bool                   `protobuf:"varint,811,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // as in the last KeepAlive under its present grant
+	TimedOut         uint64                 `protobuf:"varint,430,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"` // the grant of its last lost attempt, if that ran out of time and may yet be excused
+	Excused          bool                   `protobuf:"varint,431,opt,name=excused,proto3" json:"excused,omitempty"`                   // its present grant's attempt has been
+	Starts           uint32                 `protobuf:"varint,11,opt,name=starts,proto3" json:"starts,omitempty"`
+	Lost             uint32                 `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
+	Retries          uint32                 `protobuf:"varint,13,opt,name=retries,proto3" json:"retries,omitempty"` // in a row
+	Reason           string                 `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
+	Question         *api.Question          `protobuf:"bytes,15,opt,name=question,proto3" json:"question,omitempty"`
+	StepKeys         []byte                 `protobuf:"bytes,16,opt,name=step_keys,json=stepKeys,proto3" json:"step_keys,omitempty"` // one after another
+	StepBytes        uint64                 `protobuf:"varint,17,opt,name=step_bytes,json=stepBytes,proto3" json:"step_bytes,omitempty"`
+	Watchers         []*Waiter              `protobuf:"bytes,18,rep,name=watchers,proto3" json:"watchers,omitempty"`
+	ExpiresUs        int64                  `protobuf:"varint,19,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`                      // when its grant ends unless it has an open attempt, and
+	Attempted        bool                   `protobuf:"varint,20,opt,name=attempted,proto3" json:"attempted,omitempty"`                                       // whether it has had one
+	Raised           uint32                 `protobuf:"varint,1040,opt,name=raised,proto3" json:"raised,omitempty"`                                           // the tries that it has used
+	HandedBackBy     []uint64               `protobuf:"fixed64,1041,rep,packed,name=handed_back_by,json=handedBackBy,proto3" json:"handed_back_by,omitempty"` // the schemas that cannot parse its input. A PARKED row that has some is unfit
+	Schema           uint64                 `protobuf:"fixed64,1045,opt,name=schema,proto3" json:"schema,omitempty"`                                          // of the worker that has its present grant
+	Branches         uint32                 `protobuf:"varint,1042,opt,name=branches,proto3" json:"branches,omitempty"`                                       // how many attempts its present grant may have side by side, if several, and
+	LostBranch       string                 `protobuf:"bytes,1043,opt,name=lost_branch,json=lostBranch,proto3" json:"lost_branch,omitempty"`                  // why one of them counts as a lost attempt, if one does
+	Winner           uint32                 `protobuf:"varint,1046,opt,name=winner,proto3" json:"winner,omitempty"`                                           // the attempt that has won its race by asking a person, if one has
+	DropsStepsOf     uint64                 `protobuf:"varint,1044,opt,name=drops_steps_of,json=dropsStepsOf,proto3" json:"drops_steps_of,omitempty"`         // the last grant of which a step was dropped for want of memory
+	Stage            *Stage                 `protobuf:"bytes,1370,opt,name=stage,proto3" json:"stage,omitempty"`
+	Joins            []*Listener            `protobuf:"bytes,1371,rep,name=joins,proto3" json:"joins,omitempty"`                                                  // the stages that wait for its end
+	OnFailure        string                 `protobuf:"bytes,1372,opt,name=on_failure,json=onFailure,proto3" json:"on_failure,omitempty"`                         // as in the Offer of the worker that was last given it
+	Derived          bool                   `protobuf:"varint,7400,opt,name=derived,proto3" json:"derived,omitempty"`                                             // as in its request
+	ExactDigest      uint64                 `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"`                 // as in Attempt
+	Cancelled        string                 `protobuf:"bytes,8401,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                                          // why an operator has stopped it, while another branch had an intent
+	AbortedUnheard   []uint32               `protobuf:"fixed32,8402,rep,packed,name=aborted_unheard,json=abortedUnheard,proto3" json:"aborted_unheard,omitempty"` // the latest attempts that were aborted with no grant, before the log knew whose they were
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SubmissionRow) Reset() {
@@ -1137,20 +1135,6 @@ func (x *SubmissionRow) GetWoken() bool {
 func (x *SubmissionRow) GetBlobBytes() uint64 {
 	if x != nil {
 		return x.BlobBytes
-	}
-	return 0
-}
-
-func (x *SubmissionRow) GetDueBeforeMs() int64 {
-	if x != nil {
-		return x.DueBeforeMs
-	}
-	return 0
-}
-
-func (x *SubmissionRow) GetDueOnceBelievedMs() int64 {
-	if x != nil {
-		return x.DueOnceBelievedMs
 	}
 	return 0
 }
@@ -7139,7 +7123,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x122\n" +
 	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12\x19\n" +
 	"\ayielded\x18\xae\x03 \x01(\tR\ayielded\x120\n" +
-	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xcb\x0e\n" +
+	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\x84\x0e\n" +
 	"\rSubmissionRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1e\n" +
 	"\n" +
@@ -7149,9 +7133,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	" \x01(\bR\x05woken\x12\x1e\n" +
 	"\n" +
 	"blob_bytes\x18\xc8\n" +
-	" \x01(\x04R\tblobBytes\x12#\n" +
-	"\rdue_before_ms\x18\xcd\x06 \x01(\x03R\vdueBeforeMs\x120\n" +
-	"\x14due_once_believed_ms\x18\xdc\x06 \x01(\x03R\x11dueOnceBelievedMs\x12\x1d\n" +
+	" \x01(\x04R\tblobBytes\x12\x1d\n" +
 	"\n" +
 	"due_set_ms\x18\xc8\x06 \x01(\x03R\bdueSetMs\x12\x14\n" +
 	"\x05at_ms\x18\xc9\x06 \x01(\x03R\x04atMs\x12\x11\n" +
@@ -7218,7 +7200,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aderived\x18\xe89 \x01(\bR\aderived\x12\"\n" +
 	"\fexact_digest\x18\xd0A \x01(\x06R\vexactDigest\x12\x1d\n" +
 	"\tcancelled\x18\xd1A \x01(\tR\tcancelled\x12(\n" +
-	"\x0faborted_unheard\x18\xd2A \x03(\aR\x0eabortedUnheard\"\x95\x02\n" +
+	"\x0faborted_unheard\x18\xd2A \x03(\aR\x0eabortedUnheardJ\x06\b\xcd\x06\x10\xce\x06J\x06\b\xdc\x06\x10\xdd\x06\"\x95\x02\n" +
 	"\x05Stage\x12&\n" +
 	"\x05after\x18\x01 \x01(\x0e2\x10.sluice.v1.AfterR\x05after\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\rR\x05slots\x12\x18\n" +

@@ -1136,20 +1136,6 @@ func (m *SubmissionRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
-	if m.DueOnceBelievedMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueOnceBelievedMs))
-		i--
-		dAtA[i] = 0x35
-		i--
-		dAtA[i] = 0xe0
-	}
-	if m.DueBeforeMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueBeforeMs))
-		i--
-		dAtA[i] = 0x34
-		i--
-		dAtA[i] = 0xe8
-	}
 	if m.AtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AtMs))
 		i--
@@ -7095,12 +7081,6 @@ func (m *SubmissionRow) SizeVT() (n int) {
 	if m.AtMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AtMs))
 	}
-	if m.DueBeforeMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueBeforeMs))
-	}
-	if m.DueOnceBelievedMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueOnceBelievedMs))
-	}
 	l = len(m.RefusedBy)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -12266,44 +12246,6 @@ func (m *SubmissionRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AtMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 845:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DueBeforeMs", wireType)
-			}
-			m.DueBeforeMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DueBeforeMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 860:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DueOnceBelievedMs", wireType)
-			}
-			m.DueOnceBelievedMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DueOnceBelievedMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1143,26 +1143,14 @@ func _(m *Links) {
 		m.Receipts,
 		m.Inherited,
 		m.NeverResent,
-		m.HoldWaived,
-		m.HoldLingers,
-		m.HoldUnsent,
-		m.HoldWasUnsent,
 		m.OldHoldMaybeUsed,
-		m.HoldMaybeUsed,
 		m.HoldLifetimeUs,
-		m.HoldInherited,
 		m.HoldOverByUs,
-		m.SparesOverByUs,
 		m.RaisedLifetimeMs,
 		m.AwaitsSpares,
-		m.Loose,
-		m.StandIn,
-		m.Renewal,
 		m.Purchase,
-		m.HoldLastsUs,
 		m.FirstClockUs,
 		m.HoldRound,
-		m.HoldRefused,
 		m.HoldEndsUs,
 		m.Resends,
 		m.OrderingKeys,
@@ -1224,26 +1212,14 @@ func (m *Links) Append(b []byte) []byte {
 		len(m.Receipts) > 0 ||
 		m.Inherited ||
 		m.NeverResent ||
-		m.HoldWaived ||
-		m.HoldLingers ||
-		m.HoldUnsent ||
-		m.HoldWasUnsent ||
 		m.OldHoldMaybeUsed ||
-		len(m.HoldMaybeUsed) > 0 ||
 		m.HoldLifetimeUs != 0 ||
-		m.HoldInherited ||
 		m.HoldOverByUs != 0 ||
-		m.SparesOverByUs != 0 ||
 		m.RaisedLifetimeMs != 0 ||
 		m.AwaitsSpares ||
-		m.Loose ||
-		m.StandIn ||
-		m.Renewal != 0 ||
 		m.Purchase != 0 ||
-		m.HoldLastsUs != 0 ||
 		m.FirstClockUs != 0 ||
 		m.HoldRound != 0 ||
-		m.HoldRefused ||
 		m.HoldEndsUs != 0 ||
 		m.Resends != 0 ||
 		len(m.Followers) > 0 ||
@@ -1386,14 +1362,12 @@ func _(m *PendingCall) {
 		m.LeavesTrace,
 		m.UndoPaths,
 		m.UndoDigest,
-		m.StandIn,
 		m.Result,
 		m.AnsweredAt,
 		m.Exclusive,
 		m.Floor,
 		m.Ceiling,
 		m.SharesWithOpposites,
-		m.HasNeighbours,
 		m.UndoTarget,
 		m.IncidentalPaths,
 		m.IdRule,
@@ -1421,14 +1395,12 @@ func (m *PendingCall) Append(b []byte) []byte {
 		m.LeavesTrace ||
 		len(m.UndoPaths) > 0 ||
 		m.UndoDigest != 0 ||
-		m.StandIn != 0 ||
 		m.Result != nil ||
 		m.AnsweredAt != 0 ||
 		m.Exclusive ||
 		m.Floor != nil ||
 		m.Ceiling != nil ||
 		m.SharesWithOpposites ||
-		m.HasNeighbours ||
 		m.UndoTarget != 0 ||
 		len(m.IncidentalPaths) > 0 ||
 		m.IdRule != 0 {

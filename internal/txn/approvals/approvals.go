@@ -108,7 +108,7 @@ func (ap *Table) Outrun(t *attempts.Attempt) *api.Error {
 // Open records the request of a seal that has just been validated. It keeps parts of the seal.
 func (ap *Table) Open(t *attempts.Attempt, seal *wire.Seal) {
 	row, ask := ap.edit(t), seal.Ask
-	if row.Yes != nil && !ap.neverAttends() || ap.queued(t) || ap.Called(t) {
+	if row.Yes != nil || ap.queued(t) || ap.Called(t) {
 		ap.askAgain(t, seal)
 	}
 	ap.startUnchanged(row, seal)

@@ -43,9 +43,7 @@ func (ap *Table) NoteExpiry(t *attempts.Attempt) {
 
 // noteUnused takes the request whose yes an attempt has just been given.
 func (ap *Table) noteUnused(t *attempts.Attempt, request *wire.ExpiredRequest) {
-	if ap.leavesUnusedYeses() {
-		ap.edit(t).Unused = request
-	}
+	ap.edit(t).Unused = request
 }
 
 // Spend takes an attempt whose yes may take effect although the attempt aborts. No other attempt will have that yes.

@@ -155,7 +155,7 @@ func (ap *Table) askAgain(t *attempts.Attempt, seal *wire.Seal) {
 
 // AskQuestionAgain takes a question that follows a wasted answer. Out of turn, that is an ordinary wait.
 func (ap *Table) AskQuestionAgain(t *attempts.Attempt) {
-	if resources := keptBy(t, nil); !ap.neverAttends() && ap.mayHaveTurn(t, resources) && !ap.anyRests(resources) {
+	if resources := keptBy(t, nil); ap.mayHaveTurn(t, resources) && !ap.anyRests(resources) {
 		ap.move(t, askedInTurn, resources)
 	}
 }

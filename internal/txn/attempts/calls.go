@@ -73,7 +73,7 @@ func copyInto(room, n *int64) *int64 {
 func (a *Table) indexCall(t *Attempt, c *Call) {
 	c.Attempt, t.PendingCalls = t, append(t.PendingCalls, c)
 	a.log.CountKept(t.Id.Workflow, c.keptBytes())
-	a.log.CountOverhead(t.Id.Workflow, c.overhead())
+	a.log.CountKept(t.Id.Workflow, c.overhead())
 	c.locks = slices.Grow(c.lockRoom[:0], len(c.Resources))[:len(c.Resources)]
 	for i, name := range c.Resources {
 		c.locks[i].Call = c.Number()
@@ -156,7 +156,7 @@ func (a *Table) DropCall(c *Call) {
 	c.Attempt.PendingCalls = slices.Delete(c.Attempt.PendingCalls, i, i+1)
 	a.calls.Remove(c)
 	a.log.CountKept(c.Attempt.Id.Workflow, -c.keptBytes())
-	a.log.CountOverhead(c.Attempt.Id.Workflow, -c.overhead())
+	a.log.CountKept(c.Attempt.Id.Workflow, -c.overhead())
 	for i := range c.locks {
 		c.locks[i].Unlock()
 	}

@@ -12,7 +12,7 @@ import (
 // commit, the customer would be charged, and the purchase would find no seat.
 func (t *Attempt) AgedHolds(seal *wire.Seal, log *cluster.State) (effects []uint64) {
 	for _, id := range seal.PendingCalls {
-		if p := t.PendingCall(id).Message(); p.GetFreshForMs() != 0 && (ageMs(p, log) >= oldAtMs(p, seal) || p.StandIn != 0) {
+		if p := t.PendingCall(id).Message(); p.GetFreshForMs() != 0 && ageMs(p, log) >= oldAtMs(p, seal) {
 			effects = append(effects, id)
 		}
 	}

@@ -136,7 +136,7 @@ func (c *Table) enter(h *claimant, claim *wire.Claim) {
 
 // countMemory adds to what the replicas keep for a claimant (W9).
 func (c *Table) countMemory(h *claimant, bytes int) {
-	c.log.CountOverhead(h.attempt.Id.Workflow, bytes)
+	c.log.CountKept(h.attempt.Id.Workflow, bytes)
 }
 
 // find returns a claim of one of the claimant's lists, or nil.
@@ -266,9 +266,7 @@ func (c *Table) Release(t *attempts.Attempt) {
 
 // End drops all that is known of an attempt that has been decided.
 func (c *Table) End(t *attempts.Attempt) {
-	if !c.wakesOnlyForClaims() {
-		c.WakeWaitersFor(t) // it may have no claim, and have been awaited for its place in a queue
-	}
+	c.WakeWaitersFor(t) // it may have no claim, and have been awaited for its place in a queue
 	if c.of(t) == nil {
 		return
 	}

@@ -52,7 +52,7 @@ func (c *Table) checkWaits() error {
 		if !slices.Contains(t.Waits, w) {
 			return fmt.Errorf("command %d is queued, and does not wait", w.Command.Id)
 		}
-		if w.Holder != 0 && c.attempts.BornAt(w.Holder) == nil && !c.wakesOnlyForClaims() {
+		if w.Holder != 0 && c.attempts.BornAt(w.Holder) == nil {
 			return fmt.Errorf("workflow %q waits on %s for an attempt that has ended", t.Id.Workflow, w.Resource)
 		}
 		unindexed--

@@ -45,9 +45,6 @@ func (c *Table) needUs(t *attempts.Attempt, estimateMs uint32) int64 {
 
 // startTurn comes with the budget of a run, before its claims.
 func (c *Table) startTurn(h *claimant, estimateMs uint32) {
-	if c.neverRests() {
-		return
-	}
 	h.NeedUs = c.needUs(h.attempt, estimateMs)
 	if h.NeedUs > briefUs {
 		h.TurnUntilUs = c.log.ClockUs + h.NeedUs
@@ -56,7 +53,7 @@ func (c *Table) startTurn(h *claimant, estimateMs uint32) {
 
 // raiseNeed is for a run whose budget has run out. If it is not waiting, it has many steps, or a slow one that its worker does not time.
 func (c *Table) raiseNeed(h *claimant) {
-	if t := h.attempt; len(t.Waits) == 0 && h.ClaimedUs != untimed && !c.neverRests() {
+	if t := h.attempt; len(t.Waits) == 0 && h.ClaimedUs != untimed {
 		h.NeedUs = 2 * min(max(h.NeedUs, h.ClaimsUntilUs-t.ActiveUs), h.ClaimsUntilUs-h.ClaimedUs)
 	}
 }
@@ -78,12 +75,12 @@ func (c *Table) IsOwedATurn(t *attempts.Attempt, seal *wire.Seal) bool {
 	if slices.ContainsFunc(c.UnnamedReads(t, seal), func(resource string) bool { return c.starvesFor(t, resource) }) {
 		return true
 	}
-	return !c.loadCostsATurn() && c.needUs(t, seal.BudgetMs) > briefUs && len(WideReads(seal))+len(c.UnnamedReads(t, seal)) > 0
+	return c.needUs(t, seal.BudgetMs) > briefUs && len(WideReads(seal))+len(c.UnnamedReads(t, seal)) > 0
 }
 
 // hasTurnOn reports whether an attempt's turn is running, and has claimed what it reads of a resource.
 func (c *Table) hasTurnOn(t *attempts.Attempt, resource string) bool {
-	return !c.restEndsATurn() && c.of(t).GetTurnUntilUs() != 0 && c.rows.Get(t.Born).claimsRead(resource)
+	return c.of(t).GetTurnUntilUs() != 0 && c.rows.Get(t.Born).claimsRead(resource)
 }
 
 // owesRest reports whether a claimant has a turn on a resource that rests.

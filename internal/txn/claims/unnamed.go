@@ -49,7 +49,7 @@ func readsRows(seal *wire.Seal) bool {
 // NoteStaleVerdict precedes a repair, and reports whether that must go without claims.
 func (c *Table) NoteStaleVerdict(t *attempts.Attempt, seal *wire.Seal) (yields bool) {
 	databases := databasesOf(seal)
-	if c.claimsOnlyByName() || len(databases) == 0 || !readsRows(seal) {
+	if len(databases) == 0 || !readsRows(seal) {
 		return false
 	}
 	h := c.claimant(t)

@@ -29,7 +29,7 @@ func Load(set *table.Set) *State {
 		row.Row.Settings = &wire.Settings{}
 	}
 	wire.RequireLevel(row.Row.Settings.Level)
-	return &State{ClusterRow: row.Row, row: row, kept: kept{all: tally{owners: wire.Shares{}}, logged: tally{owners: wire.Shares{}}}}
+	return &State{ClusterRow: row.Row, row: row, kept: kept{owners: wire.Shares{}}}
 }
 
 // SavedClockUs returns the clock of the last checkpoint. Any goroutine may call it.

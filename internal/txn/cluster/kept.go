@@ -18,52 +18,33 @@ const defaultKeptMiB = 512
 
 // kept is an index, which each part adds to as it loads its rows.
 type kept struct {
-	all    tally
-	logged tally // without the overhead: see level4_overhead.go
-}
-
-type tally struct {
 	total  int
 	owners wire.Shares
 }
 
-func (t *tally) count(id string, bytes int) {
-	t.total += bytes
-	if owner := wire.OwnerOf(id); owner != "" && bytes != 0 {
-		t.owners.Count(strings.Clone(owner), bytes)
-	}
-}
-
 // CountKept adds bytes to what the owner of a workflow's id or name keeps, or takes them away.
+// That includes the rows and indexes that a replica builds around the logged bytes. A claim takes fifty times its name.
 func (s *State) CountKept(id string, bytes int) {
-	s.kept.all.count(id, bytes)
-	s.kept.logged.count(id, bytes)
-}
-
-// CountOverhead is CountKept for the rows and indexes that a replica builds around the logged bytes. A claim takes fifty times its name.
-func (s *State) CountOverhead(id string, bytes int) { s.kept.all.count(id, bytes) }
-
-func (s *State) tally() *tally {
-	if s.ignoresOverhead() {
-		return &s.kept.logged
+	s.kept.total += bytes
+	if owner := wire.OwnerOf(id); owner != "" && bytes != 0 {
+		s.kept.owners.Count(strings.Clone(owner), bytes)
 	}
-	return &s.kept.all
 }
 
 // Kept returns the bytes of all owners.
-func (s *State) Kept() int { return s.tally().total }
+func (s *State) Kept() int { return s.kept.total }
 
 // MayKeepMore reports whether the owner of an id or a name may start another workflow.
 func (s *State) MayKeepMore(id string) bool { return s.hasRoom(id, s.Kept()) }
 
 // MayGrow reports whether the workflows of an id's or a name's owner that have started may keep more.
 func (s *State) MayGrow(id string) bool {
-	return !s.boundsGrowth() || s.hasRoom(id, s.Kept()-s.maxKeptMiB()<<20)
+	return s.hasRoom(id, s.Kept()-s.maxKeptMiB()<<20)
 }
 
 func (s *State) hasRoom(id string, used int) bool {
 	limit := s.maxKeptMiB() << 20
-	return used < limit || s.tally().owners.HasRoomFor(wire.OwnerOf(id), used, limit)
+	return used < limit || s.kept.owners.HasRoomFor(wire.OwnerOf(id), used, limit)
 }
 
 // KeepsTooMuch is the refusal of a workflow that may not start, or grow.

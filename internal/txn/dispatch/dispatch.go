@@ -29,6 +29,8 @@ const BuiltIn = 0
 // Owner is the orderer. It hears what becomes of every effect, whichever home has it.
 type Owner interface {
 	outbox.Owner
+	// TakeOver has the orderer owe an undo that a home has handed over: see txn/level5_spares.go.
+	TakeOver(undo *wire.Effect)
 	// Position is the latest in the orderer's log.
 	Position() uint64
 	Settings() *wire.Settings

@@ -93,7 +93,7 @@ func (d *Dispatcher) useReadyHomes() {
 	if ready == old.Homes {
 		return
 	}
-	old.EndedAt, old.KeepsProxies = d.owner.Position(), old.Homes == 0 && !d.losesSightOfDeferredWrites()
+	old.EndedAt, old.KeepsProxies = d.owner.Position(), old.Homes == 0
 	d.row.Maps = append(d.row.Maps, &wire.MapRow{Homes: ready})
 	d.dropOldMaps()
 	d.ShareSettings()

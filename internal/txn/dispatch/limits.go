@@ -63,11 +63,8 @@ func (d *Dispatcher) ShareSettings() {
 	all := d.owner.Settings()
 	share := &wire.Settings{RelayLeaseUs: all.RelayLeaseUs, Level: all.Level, OutcomeExtensions: all.OutcomeExtensions, IdMemoryUs: all.IdMemoryUs}
 	for _, s := range all.Services {
-		limits := &wire.ServiceLimits{Name: s.Name}
+		limits := &wire.ServiceLimits{Name: s.Name, Definition: s.Definition}
 		limits.Concurrency, limits.DrainRate = d.share(s)
-		if sharesDefinitions(all) {
-			limits.Definition = s.Definition
-		}
 		share.Services = append(share.Services, limits)
 	}
 	for _, f := range d.feeds {

@@ -231,9 +231,6 @@ func (m *Machine) take(item *wire.Item) {
 	case wire.Item_SETTINGS:
 		wire.RequireLevel(item.Settings.Level)
 		m.outbox.EndPauses(m.state.Settings, item.Settings)
-		for _, e := range m.outbox.ExemptAtSwitch(m.state.Settings.Level, item.Settings.Level) {
-			owner{m}.Parked(e)
-		}
 		m.state.Settings = item.Settings
 		m.outbox.MarkAllDirty()
 	case wire.Item_TICK:

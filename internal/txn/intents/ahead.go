@@ -54,7 +54,7 @@ func (in *Table) AheadOn(row string) (ahead *Ahead) {
 // checks that read behind them. The hints are older than such a value, whenever they were logged.
 func (in *Table) follows(seal *wire.Seal, row string) bool {
 	a := claims.Overwrite(seal, row)
-	if !a.GetDecided() || laneOf(seal) == "" || isPromise(seal) || in.awaitsEveryWriter() {
+	if !a.GetDecided() || laneOf(seal) == "" || isPromise(seal) {
 		return false
 	}
 	if ahead := in.AheadOn(row); ahead == nil || !bytes.Equal(ahead.To, a.Base.Value) {

@@ -38,22 +38,18 @@ func databaseUses(timestamp frontier.Timestamp, decider *wire.Decider) (uses []f
 func (in *Table) setAside(t *attempts.Attempt) {
 	if !in.rows.Get(t.Born).SetAside && !in.HasGivenUpTurn(t) {
 		intent := in.rows.Edit(t.Born)
-		intent.SetAside, intent.NeverPassed = true, !in.letsSealsPass()
+		intent.SetAside, intent.NeverPassed = true, true
 		in.indexAside(t)
 	}
 }
 
 func (in *Table) indexAside(t *attempts.Attempt) {
 	addAll(&in.late, databaseUses(t.Age(), t.Seal().Decider))
-	in.aside.add(t)
 }
 
 func (in *Table) unindexAside(t *attempts.Attempt) {
 	removeAll(&in.late, databaseUses(t.Age(), t.Seal().Decider))
-	in.aside.remove(t)
-	if !in.letsSealsPass() {
-		in.claims.WakeWaitersFor(t) // a promise stays open, but its databases are free
-	}
+	in.claims.WakeWaitersFor(t) // a promise stays open, but its databases are free
 }
 
 // lateIntent returns an intent that has been set aside and uses one of a decider's databases, and that database. It returns nil if there is none.
@@ -71,9 +67,6 @@ func (in *Table) lateIntent(decider *wire.Decider) (_ *attempts.Attempt, databas
 
 // awaitAside returns an intent that has been set aside, and that a seal must wait for.
 func (in *Table) awaitAside(seal *wire.Seal) *claims.Blocker {
-	if in.letsSealsPass() {
-		return in.awaitConflicting(seal)
-	}
 	if laneOf(seal) == "" {
 		return nil
 	}
@@ -108,8 +101,7 @@ func (in *Table) noteAwaited(l *lane, t *attempts.Attempt, v *wire.Verdict) {
 
 // concludeOrHold holds a verdict whose subordinate has not committed, or which follows one that is held.
 func (in *Table) concludeOrHold(l *lane, t *attempts.Attempt, v *wire.Verdict) {
-	isNext := len(l.held) == 0 || in.passesHeldVerdicts(l, t.Seal())
-	if isNext && len(v.Awaited) == 0 || v.Kind == wire.Verdict_BUSY || v.Kind == wire.Verdict_REVOKED {
+	if len(l.held) == 0 && len(v.Awaited) == 0 || v.Kind == wire.Verdict_BUSY || v.Kind == wire.Verdict_REVOKED {
 		in.owner.Conclude(t, v, nil)
 		return
 	}
@@ -120,7 +112,6 @@ func (in *Table) concludeOrHold(l *lane, t *attempts.Attempt, v *wire.Verdict) {
 
 func (l *lane) hold(t *attempts.Attempt) {
 	l.held = append(l.held, t)
-	l.heldFootprints.add(t)
 }
 
 // finishSubordinates takes a relay's word that a participant has answered, and has committed its subordinates up to a number.
@@ -142,7 +133,7 @@ func (in *Table) finishSubordinates(l *lane, report *wire.Verdicts) {
 		p.FirstUs = in.log.ClockUs
 	}
 	held := l.held
-	l.held, l.heldFootprints = nil, footprints{}
+	l.held = nil
 	for _, t := range held {
 		v := in.rows.Edit(t.Born).Held
 		if v.Number <= finished.Number {
@@ -159,5 +150,12 @@ func (in *Table) dropHeldVerdicts(l *lane) {
 		in.count(l, t, +1)
 	}
 	l.intents = append(l.held, l.intents...)
-	l.held, l.heldFootprints, l.Awaited = nil, footprints{}, nil
+	l.held, l.Awaited = nil, nil
+}
+
+// notePassed tells snapshots that an intent which ends may have been passed, as one could that 0.3.0 had set aside.
+func (in *Table) notePassed(t *attempts.Attempt, intent *wire.PendingIntent) {
+	if !intent.NeverPassed {
+		in.lane(t.Seal().Decider.Service).PassedAt = in.log.Position
+	}
 }

@@ -67,7 +67,6 @@ type Table struct {
 	locks       frontier.Table
 	orderLocks  frontier.Table     // see orderLocksOf
 	late        frontier.Table     // the databases of the intents that are set aside
-	aside       footprints         // of those intents, for level 4
 	escrow      map[string]*escrow // by record
 	purchases   map[string]int64   // by service
 	children    map[string]child   // by id
@@ -445,7 +444,7 @@ func RowsOf(v *wire.Verdict) map[string]*wire.Row {
 // Empty reports whether no intent is pending.
 func (in *Table) Empty() bool {
 	return in.rows.Len()+len(in.byTimestamp)+len(in.escrow)+len(in.byLaneKey)+len(in.returning) == 0 &&
-		in.locks.Empty() && in.late.Empty() && in.aside.Empty() && in.promised.Empty() && in.overdue.Empty() && in.waiting.Empty()
+		in.locks.Empty() && in.late.Empty() && in.promised.Empty() && in.overdue.Empty() && in.waiting.Empty()
 }
 
 // SealedBefore names the oldest few workflows whose intents were sealed under a configuration before a version.

@@ -9,7 +9,6 @@ import (
 
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
-	"sluice/internal/txn/losses"
 )
 
 // A database has one lane: its intents are numbered, one relay takes them to it in that order, and
@@ -40,8 +39,7 @@ type lane struct {
 	aside   int            // how many of them are set aside
 	uses    map[string]int // how many of the others use each database
 
-	held           []*attempts.Attempt // whose verdicts are held, by number
-	heldFootprints footprints
+	held []*attempts.Attempt // whose verdicts are held, by number
 }
 
 func (l *lane) hasRoom() bool {
@@ -105,7 +103,7 @@ func (in *Table) pushIntents(l *lane, attempts ...*attempts.Attempt) {
 	intents.Issued, intents.Probe = l.Decided+uint64(len(l.intents)), l.ProbedUs != 0
 	intents.LostPromises = in.lostPromises()
 	intents.OrphansBefore, intents.Floors = l.OrphansBefore, in.floorsFor(l, attempts)
-	if len(l.held) > 0 && losses.ProvesHistories(in.log) {
+	if len(l.held) > 0 {
 		intents.FirstHeld = in.rows.Get(l.held[0].Born).Number
 	}
 	for _, p := range l.Awaited {
@@ -167,7 +165,7 @@ func (in *Table) patienceUs(p *wire.AwaitedParticipant) int64 {
 func (in *Table) TendLanes() {
 	in.tendPromises()
 	for _, l := range in.allLanes() {
-		if l.Stopped && !in.letsSealsPass() {
+		if l.Stopped {
 			in.endLongTurn(l)
 		}
 		if l.idle() || l.Stopped {
@@ -202,7 +200,7 @@ func (in *Table) TendLanes() {
 //	A's report commits the workflow                        the database is as far as the log, and nobody misses the rows
 func (in *Table) TakeVerdicts(report *wire.Verdicts) {
 	l := in.lanes.Edit(report.Service)
-	if l == nil || l.Stopped || l.Incarnation != report.Incarnation || report.Grant != l.Grant && !in.heedsOldGrants() {
+	if l == nil || l.Stopped || l.Incarnation != report.Incarnation || report.Grant != l.Grant {
 		return
 	}
 	defer in.returnToLanes()
@@ -263,9 +261,8 @@ func (in *Table) stopLane(l *lane) {
 		l.StoppedIds = append(l.StoppedIds, in.intentID(t))
 	}
 	for _, t := range l.held {
-		if intent := in.rows.Edit(t.Born); losses.ProvesHistories(in.log) {
-			intent.Overwritten = intent.Held.Overwritten
-		}
+		intent := in.rows.Edit(t.Born)
+		intent.Overwritten = intent.Held.Overwritten
 	}
 	in.dropHeldVerdicts(l)
 	reason := fmt.Sprintf("the database and the log disagree, so it is not known whether this commit was applied: %s", l.Trouble)
@@ -282,9 +279,7 @@ func (in *Table) StoppedIntent(e *wire.Effect) *wire.StoppedIntent {
 	}
 	l := in.lanes.Get(e.Service)
 	stopped := &wire.StoppedIntent{Service: l.Service, Incarnation: l.Incarnation, Decided: l.Decided, Ids: l.StoppedIds, Number: number}
-	if losses.ProvesHistories(in.log) {
-		stopped.Databases = databasesOf(in.attempts.BornAt(e.Links.Intent).Seal().Decider)
-	}
+	stopped.Databases = databasesOf(in.attempts.BornAt(e.Links.Intent).Seal().Decider)
 	return stopped
 }
 

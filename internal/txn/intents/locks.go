@@ -173,7 +173,7 @@ func (in *Table) lock(t *attempts.Attempt, seal *wire.Seal) {
 	for u := range usesOf(t, seal) {
 		if u.locks != frontier.LogCall {
 			in.locks.Add(frontier.Claim{Timestamp: t.Age(), Resource: u.resource, Mode: u.locks})
-			in.log.CountOverhead(t.Id.Workflow, frontier.Bytes(u.resource))
+			in.log.CountKept(t.Id.Workflow, frontier.Bytes(u.resource))
 		}
 	}
 	for _, a := range seal.Records {
@@ -210,7 +210,7 @@ func (in *Table) unlock(t *attempts.Attempt, seal *wire.Seal) {
 	for u := range usesOf(t, seal) {
 		if u.locks != frontier.LogCall {
 			in.locks.Remove(frontier.Claim{Timestamp: t.Age(), Resource: u.resource, Mode: u.locks})
-			in.log.CountOverhead(t.Id.Workflow, -frontier.Bytes(u.resource))
+			in.log.CountKept(t.Id.Workflow, -frontier.Bytes(u.resource))
 		}
 	}
 	for _, a := range seal.Records {
@@ -255,7 +255,7 @@ func (in *Table) Blocker(t *attempts.Attempt, seal *wire.Seal) *claims.Blocker {
 
 // IsPassedBy reports whether a seal is a snapshot's that only lanes validate (P31). It has no effect, so it may come before any open promise.
 func (in *Table) IsPassedBy(seal *wire.Seal) bool {
-	return seal.PassesIntents() && !in.holdsSnapshotsUp()
+	return seal.PassesIntents()
 }
 
 func (in *Table) awaitBranches(t *attempts.Attempt) *claims.Blocker {

@@ -5,7 +5,6 @@ import (
 
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
-	"sluice/internal/txn/losses"
 )
 
 // Describe fills in what the tail keeps of an attempt's intent, which must be in a lane.
@@ -121,9 +120,7 @@ func (in *Table) Overwritten(t *attempts.Attempt) []uint64 { return in.rows.Get(
 
 // contest follows a change of server. Both the old and the new one may judge the intents that a lane has now.
 func (in *Table) contest(l *lane) {
-	if losses.ProvesHistories(in.log) {
-		l.Contested = l.Decided + uint64(len(l.intents))
-	}
+	l.Contested = l.Decided + uint64(len(l.intents))
 }
 
 // IsContested reports whether an attempt's intent, which must be in a lane, is one of those.

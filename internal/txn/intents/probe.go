@@ -11,9 +11,6 @@ import (
 
 // Probe takes a gateway's word that a database is silent. That may be the gateway's own fault, so it closes nothing by itself.
 func (in *Table) Probe(service string) {
-	if !in.probesDatabases() {
-		return
-	}
 	l := in.lane(strings.Clone(service))
 	if l.Stopped || l.ProbedUs != 0 {
 		return

@@ -6,7 +6,6 @@ import (
 
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/cluster"
-	"sluice/internal/txn/losses"
 )
 
 // keptServers bounds LaneRow.Servers, which grows with each restart of a database.
@@ -18,7 +17,7 @@ func (in *Table) LaneStates() (states []*wire.LaneState) {
 		state := &wire.LaneState{
 			Service: l.Service, Incarnation: l.Incarnation, Decided: l.Decided, Concluded: l.Decided, Server: l.Server, Stopped: l.Stopped,
 			PassedAt: l.PassedAt, Servers: slices.Clone(l.Servers),
-			BarredAlone: l.Barred && losses.ProvesHistories(in.log) && !in.reachesBeyond(l, l.Service),
+			BarredAlone: l.Barred && !in.reachesBeyond(l, l.Service),
 		}
 		for _, mark := range l.Written {
 			state.Written = append(state.Written, wire.Copy(mark))
@@ -33,7 +32,7 @@ func (in *Table) LaneStates() (states []*wire.LaneState) {
 
 // NoteWritten takes the verdict with which a lane has accepted a seal. Only a commit counts, since no audit misses anything else.
 func (in *Table) NoteWritten(seal *wire.Seal, v *wire.Verdict) {
-	if !in.vouchesForStates() || seal.Decline != nil {
+	if seal.Decline != nil {
 		return
 	}
 	l := in.lane(seal.Decider.Service)
@@ -54,7 +53,7 @@ func (l *lane) noteWritten(database string, number uint64) {
 // NoteServer records that a database's commits are now made on a server, which succeeds all the others.
 func (in *Table) NoteServer(service, server string) {
 	l := in.lane(service)
-	if n := len(l.Servers); server == "" || n > 0 && l.Servers[n-1] == server || !in.vouchesForStates() {
+	if n := len(l.Servers); server == "" || n > 0 && l.Servers[n-1] == server {
 		return
 	}
 	others := slices.DeleteFunc(l.Servers, func(other string) bool { return other == server })

@@ -68,7 +68,7 @@ func passOf(intent *wire.PendingIntent) *wire.Pass {
 }
 
 func (in *Table) startPromise(t *attempts.Attempt, intent *wire.PendingIntent) {
-	intent.Promise = &wire.Promise{Id: in.log.Next(), OverdueUs: in.log.ClockUs + t.Seal().Decider.CallMs*1000 + passesUs, Guarded: in.guardsPromises()}
+	intent.Promise = &wire.Promise{Id: in.log.Next(), OverdueUs: in.log.ClockUs + t.Seal().Decider.CallMs*1000 + passesUs, Guarded: true}
 	in.lockPromise(t, intent.Promise)
 	in.LeavePhase(t)
 	in.noteProbe(t.Seal())
@@ -187,7 +187,7 @@ func (in *Table) mayReturn(l *lane, t *attempts.Attempt) bool {
 			return false
 		}
 	}
-	if late, _ := in.lateIntent(t.Seal().Decider); late != nil && !in.letsSealsPass() {
+	if late, _ := in.lateIntent(t.Seal().Decider); late != nil {
 		return false
 	}
 	return l.bytes < laneBytes && l.aside == 0 && in.rows.Get(t.Born).Promise.DueUs <= in.log.ClockUs
@@ -246,7 +246,7 @@ func (in *Table) tendPromises() {
 // markOrphans tells a lane's relay which reservations no open promise owns (I47). A restore leaves those, and so may
 // an operator's word in a stopped lane. Either starts a new lane. A later promise may yet be replayed, so its reservation stays.
 func (in *Table) markOrphans(l *lane) {
-	if l.OrphansBefore == l.Incarnation || !in.makesPromises() {
+	if l.OrphansBefore == l.Incarnation {
 		return
 	}
 	oldest := l.Incarnation

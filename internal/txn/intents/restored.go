@@ -14,11 +14,8 @@ import (
 //	a promise holds the last unit, and its call is accepted     the cluster is restored, and releases the unit
 //	another workflow is promised that unit, and calls too
 
-// noteLostPromises starts a restore of a log that is certain up to a position. It returns nil at level 4.
+// noteLostPromises starts a restore of a log that is certain up to a position.
 func (in *Table) noteLostPromises(certain uint64) *wire.LostPromises {
-	if !in.keepsLostPromises() {
-		return nil
-	}
 	lost := &wire.LostPromises{First: certain + 1, Before: in.log.Position}
 	in.log.LostPromises = append(in.log.LostPromises, lost)
 	return lost

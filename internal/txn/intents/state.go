@@ -61,7 +61,7 @@ func (in *Table) FilledWithin(service string, us int64) bool {
 // CountSealsAtGate looks at every wait, so it is done only once a second.
 // It leaves out those that follow in a record's queue, which come one in each of the record's turns, however quick the lane is.
 func (in *Table) CountSealsAtGate() {
-	if in.lanes.Len() == 0 || in.hasFixedWindows() {
+	if in.lanes.Len() == 0 {
 		return
 	}
 	seals := map[string]int64{}

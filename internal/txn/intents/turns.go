@@ -47,9 +47,7 @@ func (in *Table) AwaitLanes(decider *wire.Decider) (queue *claims.Blocker, reaso
 	}
 	if len(decider.Coordinators) < 2 {
 		l := in.lane(decider.Service)
-		if in.choosesCoordinators() {
-			l.NeededUs = in.log.ClockUs
-		}
+		l.NeededUs = in.log.ClockUs
 		return in.joinQueue(l, decider), nil
 	}
 	var lanes []*lane

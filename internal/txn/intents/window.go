@@ -32,7 +32,7 @@ func (l *lane) window() int {
 
 // measure comes before a report's verdicts are applied. A turn is the time in which the lane had intents, over its verdicts.
 func (in *Table) measure(l *lane, verdicts int) {
-	if verdicts = min(verdicts, len(l.intents)); verdicts == 0 || in.hasFixedWindows() {
+	if verdicts = min(verdicts, len(l.intents)); verdicts == 0 {
 		return
 	}
 	tookUs, sinceLastUs := in.oldestAgeUs(l), in.log.ClockUs-l.ReportedUs

@@ -13,7 +13,7 @@ import (
 
 // NoteGap takes the positions between which the log has lost its history.
 func (t *Tail) NoteGap(from, to uint64) {
-	if ProvesHistories(t.log) && t.row.Row.Last > 0 {
+	if t.row.Row.Last > 0 {
 		row := t.row.Edit()
 		row.Gaps = cluster.KeepLast(row.Gaps, &wire.Gap{Last: row.Last, From: from, To: to}, keptReaches)
 	}
@@ -26,7 +26,7 @@ func (t *Tail) GapsAfter(c *wire.Confirmed) []*wire.Gap {
 
 // NoteCluster takes the name of the cluster whose commits the tail has, unless it has one.
 func (t *Tail) NoteCluster(name string) {
-	if ProvesHistories(t.log) && t.row.Row.Cluster == nil {
+	if t.row.Row.Cluster == nil {
 		t.row.Edit().Cluster = new(strings.Clone(name))
 	}
 }

@@ -47,9 +47,6 @@ func (t *Tail) Floor(database string) *wire.Floor { return t.history(database).G
 
 // Require raises a database's floor to its newest commit.
 func (t *Tail) Require(database string, c *wire.Confirmed) {
-	if !ProvesHistories(t.log) {
-		return
-	}
 	h := t.editHistory(database)
 	floor := h.Floor
 	if !c.IsIntent() {
@@ -103,9 +100,6 @@ func (t *Tail) Lower(loss *wire.Lacking) (lacked []*wire.Reach) {
 //
 // An intent that has committed must be the tail's newest entry.
 func (t *Tail) Contest(database string, c *wire.Confirmed) {
-	if !ProvesHistories(t.log) {
-		return
-	}
 	kept := wire.Copy(c)
 	if kept.Place = t.row.Row.Last; !c.Surplus || len(c.Steps) > contestedBytes {
 		kept.Steps, kept.Overwritten = nil, nil

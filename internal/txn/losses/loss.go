@@ -27,14 +27,14 @@ func (t *Table) edit(database string) *wire.LossRow {
 	row := t.rows.Edit(database)
 	if row == nil {
 		row = t.rows.Insert(database)
-		row.Database, row.Incarnation, row.Ordered = strings.Clone(database), t.log.Next(), ProvesHistories(t.log)
+		row.Database, row.Incarnation, row.Ordered = strings.Clone(database), t.log.Next(), true
 	}
 	return row
 }
 
 // IsOrdered reports whether a database's row is ordered, or would be if it were made now.
 func (t *Table) IsOrdered(database string) bool {
-	return t.Get(database).GetOrdered() || t.Get(database) == nil && ProvesHistories(t.log)
+	return t.Get(database).GetOrdered() || t.Get(database) == nil
 }
 
 // Add queues the parked effect of a lost entry for the replay, in the place of its commit. The order in which losses are named will not do:

@@ -18,9 +18,6 @@ const keptStandbys = 1024
 
 // NoteReplicated takes a gateway's word on a database's standbys.
 func (t *Tail) NoteReplicated(r *wire.Replicated) {
-	if !ProvesHistories(t.log) {
-		return
-	}
 	h := t.editHistory(r.Database)
 	if r.Last == nil {
 		h.Replicated = nil
@@ -33,7 +30,7 @@ func (t *Tail) NoteReplicated(r *wire.Replicated) {
 // NoteRoles takes what a gateway has seen of the hosts of a database's newest server. A database's own note that a host
 // was its primary may have come back with a base backup, so the log says which hosts have been standbys since.
 func (t *Tail) NoteRoles(seen *wire.Timeline) {
-	if !ProvesHistories(t.log) || len(seen.GetStandbys())+len(seen.GetPrimaries()) == 0 {
+	if len(seen.GetStandbys())+len(seen.GetPrimaries()) == 0 {
 		return
 	}
 	row := t.row.Edit()

@@ -162,10 +162,8 @@ func (t *Tail) Clear() {
 	if len(t.row.Row.Forgotten) > 0 {
 		t.row.Edit().Forgotten = nil
 	}
-	if ProvesHistories(t.log) {
-		row := t.row.Edit()
-		row.Histories, row.Gaps, row.Cluster = nil, nil, nil
-	}
+	row := t.row.Edit()
+	row.Histories, row.Gaps, row.Cluster = nil, nil, nil
 }
 
 // Audit answers without decoding an entry.
@@ -196,9 +194,8 @@ func (t *Tail) Name(loss *wire.Lacking) (entries []*wire.Confirmed) {
 		for _, id := range loss.Ids[from:to] {
 			if i, found := slices.BinarySearch(named.Ids, id); !found {
 				named.Ids, entries = slices.Insert(named.Ids, i, id), append(entries, decoded[id-p.First])
-				if c := decoded[id-p.First]; ProvesHistories(t.log) {
-					c.Place = cmp.Or(c.Place, id)
-				}
+				c := decoded[id-p.First]
+				c.Place = cmp.Or(c.Place, id)
 			}
 		}
 	}

@@ -39,9 +39,7 @@ func (t *Timelines) IsOutdated(r *wire.Reached) bool {
 func (t *Timelines) Note(r *wire.Reached) (newest *wire.Timeline, promoted bool) {
 	isOwn := func(known *wire.Timeline) bool { return known.System == r.Timeline.GetSystem() }
 	reached := &wire.Timeline{System: strings.Clone(r.Timeline.GetSystem()), Number: r.Timeline.GetNumber(), Mark: r.Timeline.GetMark()}
-	if ProvesHistories(t.log) {
-		reached.Server = strings.Clone(r.Timeline.GetServer())
-	}
+	reached.Server = strings.Clone(r.Timeline.GetServer())
 	if row := t.rows.Get(r.Database); r.Unapplied && r.Url != row.GetUrl() {
 		if i := slices.IndexFunc(row.GetNewest(), isOwn); i >= 0 {
 			return row.Newest[i], false
@@ -64,7 +62,6 @@ func (t *Timelines) Note(r *wire.Reached) (newest *wire.Timeline, promoted bool)
 		return reached, false
 	}
 	switch known := row.Newest[i]; {
-	case t.winsByItsNumber(reached, known):
 	case r.Timeline.GivesWayTo(known), reached.IsOnServerOf(known):
 		return known, false
 	case reached.Number == known.Number && reached.Mark == known.Mark:

@@ -33,8 +33,7 @@ func (o *Outbox) Doubt(grants uint64, loss *wire.Loss) {
 		e.Links.FirstClockUs = 0 // a restore moves the log's clock on by more than has passed
 		o.skipHoldRounds(e)
 		o.keepUndoOrder(e)
-		o.doubtRenewals(e)
-		e.Links.NeverResent = e.Links.NeverResent || loss.Later && o.withholds(e) || whyNeverResent(e) != "" && !o.resendsUnproved()
+		e.Links.NeverResent = e.Links.NeverResent || loss.Later && o.withholds(e) || whyNeverResent(e) != ""
 		e.Links.Inherited = e.Links.Inherited || e.Parked == nil
 		if e.Parked != nil {
 			e.Parked = doubted(e.Parked)
@@ -45,11 +44,10 @@ func (o *Outbox) Doubt(grants uint64, loss *wire.Loss) {
 		o.service(name).Withholding = true
 		o.service(name).ResendFrom = 0
 	}
-	o.doubtLingering()
 	slices.Sort(ids)
 	for _, id := range ids {
 		e := o.edit(id)
-		if e == nil || o.isPurchase(e) && o.tell(e, hold.Restored, nil, nil) != hold.Withhold {
+		if e == nil || isPurchase(e) && o.tell(e, hold.Restored, nil, nil) != hold.Withhold {
 			continue
 		}
 		if e.Parked == nil && e.Links.Blockers == 0 {

@@ -16,7 +16,6 @@ func (o *Outbox) releaseFollowers(e *wire.Effect, result *wire.Result, inJob uin
 			o.passGiveUp(e, follower)
 		}
 		o.unblock(follower)
-		o.yieldIfPaused(follower)
 	}
 }
 
@@ -32,7 +31,7 @@ func (o *Outbox) passGiveUp(e, follower *wire.Effect) {
 	case word == wire.Links_DROPPED && follower.Workflow == e.Workflow:
 		follower.Links.FollowersInRun = word
 	case word == wire.Links_SENT && follower.Workflow == e.Workflow:
-	case e.Links.Refusable && follower.Links.Irreversible, e.HasFollowersInRun() && follower.Id == e.Links.Successor && !o.sendsFollowersUnasked():
+	case e.Links.Refusable && follower.Links.Irreversible, e.HasFollowersInRun() && follower.Id == e.Links.Successor:
 		follower.Links.Orphaned = true
 	}
 }

@@ -21,7 +21,7 @@ func (o *Outbox) ready(e *wire.Effect) { o.enqueue(e, false) }
 // enqueue takes an effect that has nothing left to follow. With first, it goes ahead of its service's queue.
 func (o *Outbox) enqueue(e *wire.Effect, first bool) {
 	if e.Links.Noop {
-		o.finish(e, resultOfNoop(e), 0)
+		o.finish(e, &wire.Result{Kind: wire.Result_DONE}, 0)
 		return
 	}
 	if isDropped(e) {
@@ -52,9 +52,7 @@ func (o *Outbox) enqueue(e *wire.Effect, first bool) {
 		return
 	}
 	o.watchFill(s)
-	if isRenewal(e.Id) && !e.Links.Loose {
-		o.queueRenewal(e)
-	} else if goesFirst(e) {
+	if goesFirst(e) {
 		o.joinLine(e)
 	} else if first {
 		s.Head-- // which may wrap around
@@ -78,9 +76,7 @@ func (o *Outbox) Dispatch() {
 				break
 			}
 			// While it queued, a late report may have finished it, or a resumed call taken it.
-			if e := o.preferPurchase(o.edit(id)); e != nil && o.awaitsRenewal(e) {
-				o.resume(e)
-			} else if e != nil && e.Parked == nil && o.jobs.Get(e.Id) == nil && phaseOf(e).MayGo() {
+			if e := o.edit(id); e != nil && e.Parked == nil && o.jobs.Get(e.Id) == nil && phaseOf(e).MayGo() {
 				o.push(e)
 			}
 		}
@@ -159,7 +155,6 @@ func (o *Outbox) Reclaim(gateway uint64, workflow string, payload []byte) {
 func (o *Outbox) grant(e *wire.Effect, gateway uint64, direct bool) (grant uint64) {
 	o.resume(e)
 	e.Grants++
-	e.Links.HoldWasUnsent, e.Links.HoldUnsent = e.Links.HoldUnsent, false
 	o.correctHoldExpiry(e)
 	if e.FirstWallMs == 0 {
 		e.FirstWallMs = o.owner.WallMs()
@@ -168,7 +163,7 @@ func (o *Outbox) grant(e *wire.Effect, gateway uint64, direct bool) (grant uint6
 	o.correctFirstSend(e)
 	if e.Links.JobSize == 0 {
 		e.Links.JobSize = o.measure(e)
-	} else if !o.resendsUnproved() {
+	} else {
 		o.leaveWithheldBehind(e)
 	}
 	s := o.service(e.Service)
@@ -360,11 +355,10 @@ func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 	o.service(e.Service).Window = r.Window
 	kind, job := r.Result.GetKind(), o.jobs.Get(e.Id)
 	switch {
-	case e.Links.Blockers > 0 && !o.believesReportOutOfTurn(e):
+	case e.Links.Blockers > 0:
 		// Only a lost history can have sent it. If it ended now, the effects that it follows would have no follower to release.
 	case r.Result != nil && kind == wire.Result_DONE:
 		o.endDetour(gateway, e.Service)
-		o.undoUnsentHold(e)
 		o.finishJob(e, r.Result)
 	case job == nil:
 	case job.Grant != r.Grant:
@@ -376,12 +370,8 @@ func (o *Outbox) Report(gateway uint64, r *wire.Report) {
 	case r.Result == nil:
 		o.startDetour(job.Gateway, e)
 		o.postpone(e, r.Postponement)
-		o.renewIfDue(e)
-		o.yieldToPurchase(e)
 	case o.believesExpiry(e, r.Result):
 		o.takeExpired(e, r.Result)
-	case r.Result.HoldExpired && (o.mayRenew(e) || e.Links.HoldWaived):
-		o.renewExpired(e, r.Result)
 	case r.Result.HoldLeft:
 		o.finishJob(e, r.Result)
 	case e.Undo && e.Links.Account:

@@ -18,11 +18,7 @@ func (o *Outbox) LimitUndo(undo *wire.Effect, expiresWallMs, overByUs int64) {
 
 // passHoldEnd takes an effect that has finished. If an undo follows it, only now is it known how long the hold can last.
 func (o *Outbox) passHoldEnd(e *wire.Effect, result *wire.Result, successor *wire.Effect) {
-	switch {
-	case successor.Links.HoldLifetimeUs == 0:
-	case e.Links.StandIn:
-		o.copyHoldEnd(successor, e)
-	default:
+	if successor.Links.HoldLifetimeUs != 0 {
 		successor.Links.HoldOverByUs = o.owner.ClockUs() + max(successor.Links.HoldLifetimeUs, result.HoldLifetimeMs*1000)
 	}
 }

@@ -28,8 +28,6 @@ type Owner interface {
 	Finished(e *wire.Effect, result *wire.Result)
 	// Parked says that an effect now needs an operator.
 	Parked(e *wire.Effect)
-	// TakeOver has the orderer owe the undo of a spare hold, as an effect of its own: see level3_spares.go.
-	TakeOver(undo *wire.Effect)
 	// Limits returns a service's limits.
 	Limits(service string) *wire.ServiceLimits
 	// WallMs is the leader's time of day.
@@ -62,7 +60,6 @@ type Outbox struct {
 	staying []uint64            // the relays that take jobs, in order. There may be hundreds of others, on workers' machines
 	flow    Flow
 	hosts   hosts
-	renewals
 
 	trips    *prefetch.Queue
 	expected []uint64 // see prefetch.go
@@ -95,7 +92,7 @@ func Load(set *table.Set, owner Owner) *Outbox {
 	for job := range o.jobs.All() {
 		o.index(o.peek(job.Service), job)
 	}
-	o.loadRenewals(set)
+	o.requireNoRenewals(set)
 	o.listStaying()
 	return o
 }
@@ -172,8 +169,6 @@ func (o *Outbox) Add(e *wire.Effect, ancestor uint64, after ...uint64) {
 	}
 	if e.Links.Blockers == 0 {
 		o.ready(e)
-	} else {
-		o.yieldIfPaused(e)
 	}
 }
 
@@ -224,19 +219,14 @@ func (o *Outbox) remove(e *wire.Effect, result *wire.Result, inJob uint64) {
 	}
 	o.effects.Delete(e.Id)
 	o.service(e.Service).Owed--
-	switch {
-	case isRescue(e.Id):
+	if isRescue(e.Id) {
 		o.endRescue(e, result)
-	case isRenewal(e.Id):
-		o.endRenewal(e, result)
-	default:
-		o.flow.Count()
-		if !o.linger(e, result) {
-			o.owner.Finished(e, result)
-		}
-		o.releaseInOrder(e, result, inJob)
-		o.releaseNextUndo(e)
+		return
 	}
+	o.flow.Count()
+	o.owner.Finished(e, result)
+	o.releaseInOrder(e, result, inJob)
+	o.releaseNextUndo(e)
 }
 
 func (o *Outbox) service(name string) *service {
@@ -286,8 +276,6 @@ func (o *Outbox) Status() (services []*api.ServiceStatus) {
 func (o *Outbox) PassTime() {
 	o.Expire(o.owner.ClockUs())
 	o.ringAlarms()
-	o.renewHolds()
-	o.sweepLingering()
 	o.continueResends()
 	o.MarkAllDirty()
 	o.Fit()

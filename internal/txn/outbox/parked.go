@@ -10,8 +10,7 @@ import (
 
 // Park leaves an effect, which waits for no other, to an operator.
 func (o *Outbox) Park(e *wire.Effect, reason *wire.Result) {
-	if isRescue(e.Id) || isRenewal(e.Id) { // its purchase is parked instead, if it ends up with no hold
-		o.handOver(e, reason)
+	if isRescue(e.Id) { // its purchase is parked instead, if it ends up with no hold
 		o.finishJob(e, reason)
 		return
 	}
@@ -78,7 +77,7 @@ func (o *Outbox) Parked(id uint64) *wire.Effect {
 func (o *Outbox) Resolve(r *api.ResolveRequest, configurationVersion uint64) {
 	switch r.Action {
 	case api.ResolveRequest_RETRY:
-		o.retry(r.Effect, configurationVersion, r.WithoutHold || o.everyRetryWaivesHold())
+		o.retry(r.Effect, configurationVersion, r.WithoutHold)
 	case api.ResolveRequest_DONE:
 		o.Settle(r.Effect, &wire.Result{Kind: wire.Result_DONE, Value: []byte(r.ResultJson)})
 	default:
@@ -108,8 +107,8 @@ func (o *Outbox) retry(id, configurationVersion uint64, withoutHold bool) {
 	}
 	e.ConfigurationVersion = configurationVersion
 	// The operator has been told so, or has said what to do if so.
-	holdExpired := e.Parked.HoldExpired || withoutHold && o.isPurchase(e) && !o.everyRetryWaivesHold()
-	if e.InheritedSend != 0 && !o.reusesLostKeys() {
+	holdExpired := e.Parked.HoldExpired || withoutHold && isPurchase(e)
+	if e.InheritedSend != 0 {
 		// The lost history may have had the next generations too. Its service's grants have jumped at the restore, and never repeat.
 		e.Leadership = o.peek(e.Service).Grants
 	}
@@ -120,16 +119,14 @@ func (o *Outbox) retry(id, configurationVersion uint64, withoutHold bool) {
 	e.Failing, e.HarmlessSends = nil, 0
 	e.Parked, e.Grants, e.Sends, e.DeadlineWallNs = nil, 0, 0, 0
 	switch {
-	case holdExpired && o.isPurchase(e) && !withoutHold:
+	case holdExpired && isPurchase(e) && !withoutHold:
 		o.tell(e, hold.Retried, nil, nil)
 		return
-	case holdExpired && o.isPurchase(e):
+	case holdExpired && isPurchase(e):
 		o.tell(e, hold.Forced, nil, nil)
 		return
-	case holdExpired && lifetimeMs(e) == 0: // as for an undo that is late
+	case holdExpired: // as for an undo that is late
 		e.HoldExpiresWallMs = 0
-	case holdExpired:
-		waiveHold(e)
 	}
 	o.ready(e)
 }

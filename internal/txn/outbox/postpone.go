@@ -13,9 +13,6 @@ func (o *Outbox) postpone(e *wire.Effect, p *wire.Postponement) {
 	o.recall(e.Id)
 	o.earn(o.service(e.Service)) // so that effects which always fail cannot use up the pace
 	e.Failing = p.Failing
-	if p.HoldUnused && e.Links.HoldWasUnsent {
-		e.Links.HoldUnsent = true
-	}
 	if p.NoEffect && e.Grants == 1 {
 		// A later refusal is then final. But the key's lifetime does not start again: a proxy may have sent the
 		// request twice and passed on only the copy's failure, and the service remembers the key from that time.

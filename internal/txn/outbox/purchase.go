@@ -22,7 +22,7 @@ const (
 	lostHoldRounds = 1 << 20
 )
 
-func (o *Outbox) isPurchase(e *wire.Effect) bool { return lifetimeMs(e) != 0 && !o.renews(e) }
+func isPurchase(e *wire.Effect) bool { return lifetimeMs(e) != 0 }
 
 func isRescue(id uint64) bool { return id&wire.RescueBit != 0 }
 
@@ -42,8 +42,7 @@ func (o *Outbox) firstInLine(service string) uint64 { return o.line.firstDue(ser
 // startHold takes a new effect, and puts the end of its hold in the terms of this log's clock.
 // The orderer has dated that end, and a home's time of day may be behind the orderer's.
 func (o *Outbox) startHold(e *wire.Effect) {
-	if !o.isPurchase(e) {
-		o.watchHold(e)
+	if !isPurchase(e) {
 		return
 	}
 	o.countOnHold(e, min(e.HoldExpiresWallMs, o.owner.WallMs()+cmp.Or(e.Links.HoldEndsInMs, lifetimeMs(e))))
@@ -86,12 +85,8 @@ func (o *Outbox) tell(e *wire.Effect, fact hold.Fact, rescue *wire.Effect, answe
 }
 
 func (o *Outbox) lostHold(s hold.State, answer *wire.Result) *wire.Result {
-	advice := "a retry asks for another, and only with --without-hold is it sent regardless"
-	if o.everyRetryWaivesHold() {
-		advice = "a retry asks for another and sends it with or without"
-	}
 	result := &wire.Result{Kind: wire.Result_REFUSED, HoldExpired: true, Reason: "its hold has expired, and could not be made again; " +
-		advice + ". The last request for one: " + answer.Reason}
+		"a retry asks for another, and only with --without-hold is it sent regardless. The last request for one: " + answer.Reason}
 	if s.Unanswered {
 		result.Kind, result.Reason = wire.Result_IN_DOUBT, "it was not answered, and "+result.Reason
 	}
@@ -101,12 +96,12 @@ func (o *Outbox) lostHold(s hold.State, answer *wire.Result) *wire.Result {
 // believesExpiry takes a relay's report. If a rescue's hold is still young, the relay's clock
 // or clock_error is at fault, and the next hold would fare no better.
 func (o *Outbox) believesExpiry(e *wire.Effect, result *wire.Result) bool {
-	return result.HoldExpired && o.isPurchase(e) && (e.RenewedHold == nil || o.holdLeftUs(e) < lifetimeMs(e)*1000*9/10)
+	return result.HoldExpired && isPurchase(e) && (e.RenewedHold == nil || o.holdLeftUs(e) < lifetimeMs(e)*1000*9/10)
 }
 
 func (o *Outbox) takeExpired(e *wire.Effect, result *wire.Result) {
 	o.recall(e.Id)
-	inherited := result.Kind != wire.Result_REFUSED && e.InheritedSend != 0 && !o.resendsUnproved()
+	inherited := result.Kind != wire.Result_REFUSED && e.InheritedSend != 0
 	if inherited && o.tell(e, hold.ExpiredInherited, nil, nil) == hold.Withhold {
 		o.Park(e, &wire.Result{
 			Kind: wire.Result_IN_DOUBT, RunningUntilWallMs: result.RunningUntilWallMs,
@@ -184,7 +179,7 @@ func (o *Outbox) staysOwed(e *wire.Effect, result *wire.Result) bool {
 	if result.Kind != wire.Result_DONE {
 		fact = hold.GivenUp
 	}
-	if !o.isPurchase(e) || o.tell(e, fact, nil, nil) == hold.Finish {
+	if !isPurchase(e) || o.tell(e, fact, nil, nil) == hold.Finish {
 		return false
 	}
 	if e.Links.Heard {
@@ -215,7 +210,6 @@ func (o *Outbox) describeHold(told, e *wire.Effect) {
 		told.HoldExpiresWallMs, told.RenewableLifetimeMs = e.HoldExpiresWallMs, lifetimeMs(e)
 	}
 	told.Leading = isLeading(e)
-	o.describeForRenewal(told, e)
 }
 
 // lifetimeMs is 0 unless an effect is a purchase whose hold expires.

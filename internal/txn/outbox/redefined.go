@@ -6,9 +6,6 @@ import "sluice/internal/transport/wire"
 //
 //	a host answers 503 with a Retry-After of an hour     an operator gives the service a healthy host's url, and nothing is sent
 func (o *Outbox) EndPauses(before, after *wire.Settings) {
-	if !o.redefinitionEndsPauses() {
-		return
-	}
 	for _, s := range after.Services {
 		if s.Definition != before.LimitsOf(s.Name).GetDefinition() {
 			o.postponed.hasten(s.Name, o.owner.ClockUs())
@@ -22,7 +19,7 @@ const maxOutdatedPauseUs = 2_000_000
 // pauseUs cuts short the pause of a relay that has yet to hear of such a change, and so has asked the old host.
 func (o *Outbox) pauseUs(service string, p *wire.Postponement) int64 {
 	present := o.owner.Limits(service).Definition
-	if o.redefinitionEndsPauses() && present != 0 && p.Definition != 0 && p.Definition != present {
+	if present != 0 && p.Definition != 0 && p.Definition != present {
 		return min(p.PauseUs, maxOutdatedPauseUs)
 	}
 	return p.PauseUs

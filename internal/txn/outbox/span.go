@@ -7,7 +7,7 @@ const spanBits = 20
 
 // CountInSpan keeps count of the effects that are owed in each span. The orderer also counts here those that other homes have.
 func (o *Outbox) CountInSpan(id uint64, n int64) {
-	if isRescue(id) || isRenewal(id) { // its purchase is counted
+	if isRescue(id) { // its purchase is counted
 		return
 	}
 	span := id >> spanBits

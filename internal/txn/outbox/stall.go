@@ -19,13 +19,10 @@ func (o *Outbox) Prefer(e *wire.Effect, earlier uint64) {
 
 // stall marks a reversible call or an undo that is parked or has long been failing, and the undos that must follow it.
 func (o *Outbox) stall(e *wire.Effect) {
-	if isRenewal(e.Id) && !e.Links.Loose {
-		e = o.edit(purchaseID(e)) // which may be a stand-in that an undo must follow
-	}
 	if hasFailedSinceLoss(e) {
 		o.leaveUndoOrder(e)
 	}
-	if e.Links.Attempt == 0 && !e.Links.StandIn || e.Links.Stalled {
+	if e.Links.Attempt == 0 || e.Links.Stalled {
 		return
 	}
 	e.Links.Stalled = true

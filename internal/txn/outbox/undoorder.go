@@ -12,7 +12,7 @@ import (
 
 // keepUndoOrder takes each effect at a restore, before any is parked.
 func (o *Outbox) keepUndoOrder(e *wire.Effect) {
-	if older := e.Links.NextUndo; older != 0 && !o.lossEndsUndoOrder() {
+	if older := e.Links.NextUndo; older != 0 {
 		e.Links.OlderUndo, o.edit(older).Links.NewerUndo = older, e.Id
 	}
 }

@@ -69,9 +69,6 @@ const outageMs = 5000
 //
 //	the cluster is off from 1:00 to 5:00, so the log's clock reaches the tick of 9:00 at 13:00     the ticks of 9:00 to 12:00 seem missed
 func (s *Table) NoteHeartbeat() {
-	if !s.knowsOutages() {
-		return
-	}
 	nowMs := s.log.TimeOfDayMs()
 	if gapMs := nowMs - s.log.HeartbeatMs; gapMs >= outageMs || gapMs <= -outageMs {
 		s.log.HealthySinceMs = nowMs
@@ -92,14 +89,12 @@ func (s *Table) Advance(tick *wire.Tick) *Row {
 	row := s.rows.Edit(tick.Schedule)
 	row.Revision, row.SetMs, row.NextMs = s.log.Next(), tick.Now.GetTimeOfDayMs(), tick.NextMs
 	row.DueMs = tick.Now.GetDueClockMs() + row.NextMs - row.SetMs
-	if s.knowsOutages() && tick.NextOffsetS != nil {
+	if tick.NextOffsetS != nil {
 		row.NextOffsetS = new(*tick.NextOffsetS)
 	}
 	if tick.Run != nil && !HasHad(row, tick.AtMs) {
 		remember(row, tick)
-		if s.knowsOutages() {
-			row.Skipped += uint64(tick.Missed)
-		}
+		row.Skipped += uint64(tick.Missed)
 	}
 	return row
 }

@@ -12,8 +12,8 @@ import (
 // Digest stands for the records that a search finds, in any order. Its zero value is that of no records.
 // It ignores how a value is spelled, since a database may change that.
 type Digest struct {
-	records    []string
-	isOfLevel3 bool
+	records   []string
+	isSpelled bool
 }
 
 // digestLevel follows the hash in a sum. It is the protocol level at which the spelling of values last changed.
@@ -22,8 +22,8 @@ const digestLevel = 4
 // Add includes a record.
 func (d *Digest) Add(key string, document []byte) {
 	normal := jsonvalue.Normal[[]byte]
-	if d.isOfLevel3 {
-		normal = spellAtLevel3
+	if d.isSpelled {
+		normal = spelled
 	}
 	sum := sha256.Sum256(fmt.Appendf(nil, "%+q%s", key, normal(document)))
 	d.records = append(d.records, string(sum[:]))
@@ -33,7 +33,7 @@ func (d *Digest) Add(key string, document []byte) {
 func (d *Digest) Sum() []byte {
 	slices.Sort(d.records)
 	sum := sha256.Sum256([]byte(strings.Join(d.records, "")))
-	if d.isOfLevel3 {
+	if d.isSpelled {
 		return sum[:]
 	}
 	return append(sum[:], digestLevel)

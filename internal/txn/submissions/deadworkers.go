@@ -33,7 +33,7 @@ func (s *Table) EndTake(take *wire.Take) {
 // mustAskAgain reports whether a worker has to show that it lives before it is granted a submission. Its Take is then
 // answered with what else it has been granted, or with nothing, so a live worker sends another.
 func (s *Table) mustAskAgain(r *batch, taker *wire.TakerRow, row *Row) bool {
-	if row.Lost == 0 || s.log.ClockUs-taker.SinceUs <= freshTakeUs || !s.sparesUnheardGrants() {
+	if row.Lost == 0 || s.log.ClockUs-taker.SinceUs <= freshTakeUs {
 		return false
 	}
 	r.answer(taker)

@@ -12,15 +12,12 @@ const recheckTimeMs = 60_000
 
 // nowMs is the time with which due times are compared.
 func (s *Table) nowMs() int64 {
-	if s.goesByTimeOfDay() {
-		return s.log.WallMs
-	}
 	return s.log.DueClockMs()
 }
 
 // earlyByMs is how much longer a due submission must wait for the time of day that its caller named, if that is positive.
 func (s *Table) earlyByMs(row *Row) int64 {
-	if row.Starts > 0 || row.AtMs <= s.log.TimeOfDayMs() || s.goesByTimeOfDay() {
+	if row.Starts > 0 || row.AtMs <= s.log.TimeOfDayMs() {
 		return 0
 	}
 	return min(row.AtMs-s.log.TimeOfDayMs(), recheckTimeMs)
@@ -28,8 +25,5 @@ func (s *Table) earlyByMs(row *Row) int64 {
 
 // dueWallMs is the time of day at which a submission is due, if it is now wallMs and the cluster stays up.
 func (s *Table) dueWallMs(row *Row, wallMs int64) int64 {
-	if s.goesByTimeOfDay() {
-		return row.DueMs
-	}
 	return max(row.AtMs, wallMs+row.DueMs-s.nowMs())
 }

@@ -123,9 +123,7 @@ func (s *Table) Take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {
 	}
 	s.setOffers(taker, r)
 	taker.Lease, taker.TimeoutUs, taker.Take = r.Lease, take.TimeoutUs, 0
-	if s.boundsTakes() {
-		taker.Most = take.Most
-	}
+	taker.Most = take.Most
 	if s.retold[take.Owner] > maxRetold && taker.LastGrant > r.After && len(s.holding(r.Lease).rows) > 0 {
 		if r.Slots == 0 {
 			return cluster.Failure(api.Error_OVERLOADED, "too many of this caller's workers are asking for their grants at once")
@@ -136,9 +134,7 @@ func (s *Table) Take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {
 		return &wire.Reply{Assignments: unheard}
 	}
 	taker.Waiter, taker.Since = waiter, s.log.Next()
-	if s.sparesUnheardGrants() {
-		taker.Take, taker.SinceUs = take.Id, s.log.ClockUs
-	}
+	taker.Take, taker.SinceUs = take.Id, s.log.ClockUs
 	s.joinQueues(taker)
 	return nil
 }
@@ -199,14 +195,12 @@ func (s *Table) makeRoom(owner string, names []string) bool {
 // setOffers counts the new offers before it takes the old away, so a schema that is in both is live throughout.
 func (s *Table) setOffers(taker *wire.TakerRow, r *api.Take) {
 	next := &wire.TakerRow{Names: slices.Compact(slices.Sorted(slices.Values(r.Names))), Slots: r.Slots}
-	if s.keepsOffers() {
-		next.Offers = make([]*api.Offer, len(next.Names))
-		for i, name := range r.Names {
-			place, _ := slices.BinarySearch(next.Names, name)
-			next.Offers[place] = &api.Offer{}
-			if i < len(r.Offers) {
-				next.Offers[place] = wire.Copy(r.Offers[i])
-			}
+	next.Offers = make([]*api.Offer, len(next.Names))
+	for i, name := range r.Names {
+		place, _ := slices.BinarySearch(next.Names, name)
+		next.Offers[place] = &api.Offer{}
+		if i < len(r.Offers) {
+			next.Offers[place] = wire.Copy(r.Offers[i])
 		}
 	}
 	s.wakeUnfit(next)
@@ -246,7 +240,7 @@ func (s *Table) grantsAfter(owner string, taker *wire.TakerRow, after uint64) (u
 // EndEntry must be called at the end of each entry.
 func (s *Table) EndEntry() {
 	clear(s.retold)
-	s.shelveLevel3()
+	s.shelveUnshelved()
 	s.rows.endEntry()
 }
 
@@ -325,11 +319,7 @@ func (s *Table) Dispatch() {
 		return
 	}
 	var r batch
-	if s.takesTurns() {
-		s.grantInTurn(&r)
-	} else {
-		s.grantByName(&r)
-	}
+	s.grantInTurn(&r)
 	for _, taker := range r.takers {
 		s.owner.Tell(s.stopWaiting(taker), &wire.Reply{Assignments: r.grants[taker]})
 	}

@@ -15,7 +15,7 @@ import (
 func TestOneOwnersPausedWorkflowsFitInAReplicasMemory(t *testing.T) {
 	set := table.NewSet(table.Memory{})
 	log := cluster.Load(set)
-	log.Settings.Level = 3
+	log.Settings.Level = wire.Level
 	s := Load(set, log, nil)
 	s.learnName("hog:job")
 	question := &api.Question{Key: make([]byte, KeyBytes), ValueJson: `"` + strings.Repeat("x", 64<<10-2) + `"`} // shared, so that the test needs little
@@ -50,7 +50,7 @@ func TestLargeStepsAndQuestionsLeaveMemory(t *testing.T) {
 	store := table.Memory{}
 	set := table.NewSet(store)
 	s := Load(set, cluster.Load(set), nobody{})
-	s.log.Settings.Level = 3
+	s.log.Settings.Level = wire.Level
 	row := s.started(&wire.Submit{Request: &api.SubmitRequest{Workflow: "w", Name: "job", InputJson: "1"}})
 	result := strings.Repeat("1", 64<<10)
 	s.Record(row, []*api.RecordedStep{{Key: make([]byte, KeyBytes), ResultJson: result}})

@@ -21,7 +21,7 @@ func parkedInDoubt(row *Row) bool {
 //
 //	a restore parks a child that has committed     its refund is given up, which parks it again     `done` is refused
 func (s *Table) keepingDoubt(row *Row, reason string) string {
-	if s.parkingEndsDoubt() || !s.MayHaveCommitted(row) || strings.HasPrefix(reason, restoredReason) {
+	if !s.MayHaveCommitted(row) || strings.HasPrefix(reason, restoredReason) {
 		return reason
 	}
 	return restoredReason + ". If it has not: " + reason
@@ -42,15 +42,14 @@ func (s *Table) ParkDue(takenMs, skippedMs int64) {
 			s.Park(row, restoredReason)
 		}
 	}
-	if last := s.log.Restored; s.shelves() { // whose submissions may not all be parked yet
-		s.log.Restored = &wire.Watermark{
-			Position: s.log.Next(), DueMs: max(last.GetDueMs(), s.nowMs()+s.log.WallMs-takenMs),
-			WallMs: max(last.GetWallMs(), s.log.WallMs), LostMs: max(0, s.log.WallMs-s.log.LastWallMs),
-		}
-		for _, q := range s.queues {
-			q.searchAnew(belowWatermark)
-			q.searchAnew(fitting)
-		}
+	last := s.log.Restored // whose submissions may not all be parked yet
+	s.log.Restored = &wire.Watermark{
+		Position: s.log.Next(), DueMs: max(last.GetDueMs(), s.nowMs()+s.log.WallMs-takenMs),
+		WallMs: max(last.GetWallMs(), s.log.WallMs), LostMs: max(0, s.log.WallMs-s.log.LastWallMs),
+	}
+	for _, q := range s.queues {
+		q.searchAnew(belowWatermark)
+		q.searchAnew(fitting)
 	}
 	s.log.DueOffsetMs -= skippedMs
 }

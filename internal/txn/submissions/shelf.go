@@ -70,7 +70,7 @@ func (s *Table) loadShelf(set *table.Set) {
 
 // rests reports whether a submission belongs on the shelf. One with an open attempt is bounded with those.
 func (s *Table) rests(row *Row) bool {
-	return slices.Contains(restingStates, stateOf(row)) && row.Attempt == 0 && s.shelves()
+	return slices.Contains(restingStates, stateOf(row)) && row.Attempt == 0
 }
 
 func (s *Table) shelve(row *Row) {

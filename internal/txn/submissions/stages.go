@@ -31,7 +31,7 @@ func slotKey(row *Row, slot uint32) string {
 
 // makeStage takes a new submission that is not yet indexed.
 func (s *Table) makeStage(row *Row, r *api.SubmitRequest) {
-	if s.afterOf(r) == api.After_NOTHING {
+	if r.After == api.After_NOTHING {
 		return
 	}
 	row.Stage, row.DueMs = &wire.Stage{After: r.After}, never

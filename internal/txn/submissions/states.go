@@ -20,7 +20,7 @@ func (s *Table) requeue(row *Row, e event, afterMs int64, change func()) {
 		// Without a delay it keeps its place, ahead of all that was submitted since.
 		if afterMs > 0 {
 			row.DueMs = s.nowMs() + afterMs
-			row.DueSetMs, row.DueBeforeMs, row.DueOnceBelievedMs = s.log.WallMs, 0, 0
+			row.DueSetMs = s.log.WallMs
 		}
 		change()
 	})
@@ -57,12 +57,6 @@ func (s *Table) Raise(row *Row, reason string) {
 // jittered returns from half of a pause to all of it. That goes by the submission's position, since every replica must draw the same.
 func jittered(row *Row, pauseMs int64) int64 {
 	return pauseMs/2 + int64(row.Born*2654435761%uint64(pauseMs/2))
-}
-
-// RetryWith is Retry for a running submission whose attempt stays open, so that its next worker adopts that.
-func (s *Table) RetryWith(row *Row, attempt uint32, reason string, afterMs int64) {
-	s.rows.Edit(row.Workflow).Attempt = attempt
-	s.Retry(row, reason, afterMs)
 }
 
 // slowPauseMs is the pause of a submission that keeps making calls which are then undone, or 0.
@@ -189,7 +183,7 @@ func (s *Table) RunNow(row *Row, named bool) {
 			row.Lost, row.Retries, row.Outrun, row.Compensated, row.WastedAnswers, row.Raised = 0, 0, 0, 0, 0, 0
 		})
 	case row.State == waiting && (row.Compensated > slowAfterCompensated || row.Raised > 0),
-		row.State == waiting && row.Starts > 0 && row.DueMs > s.nowMs() && s.retryEndsEveryPause():
+		row.State == waiting && row.Starts > 0 && row.DueMs > s.nowMs():
 		s.requeue(row, rescheduled, 1, func() { row.Retries, row.Compensated, row.Raised = 0, 0, 0 })
 	case row.State == asleep && outlivedRestore(s.log.Restored, row):
 		s.rows.Edit(row.Workflow).ShelvedAt = 0 // so it sleeps on above the watermark

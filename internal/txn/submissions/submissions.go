@@ -80,8 +80,6 @@ type Table struct {
 	unfit    int
 	detached int
 	shares   wire.Shares
-
-	nonePutBack bool // it is known that no row has a DueBeforeMs
 }
 
 // Load opens the tables, whose prefixes are 'B', 'D', 'F', 'G' and '^', and those of the shelf.
@@ -166,13 +164,13 @@ func (s *Table) CheckChild(submit *wire.Submit) *api.Error {
 	switch old := s.Get(r.Workflow); {
 	case old != nil && (wire.InputsDiffer(old, submit) || old.Name != r.Name):
 		return api.Errorf(api.Error_ID_REUSED, "workflow id %q has been submitted with another name or other input", r.Workflow)
-	case old != nil && old.Stage.GetAfter() != s.afterOf(r):
+	case old != nil && old.Stage.GetAfter() != r.After:
 		return api.Errorf(api.Error_ID_REUSED, "workflow id %q has been submitted to wait for %v", r.Workflow, old.Stage.GetAfter())
 	case old != nil:
 		return nil
 	case s.queue(r.Name) == nil:
 		return api.Errorf(api.Error_NOT_FOUND, "no worker has ever offered a workflow named %q: check its spelling, and start such a worker first", r.Name)
-	case s.afterOf(r) == api.After_SIGNAL && !s.hasRoomToEnd(r.Workflow):
+	case r.After == api.After_SIGNAL && !s.hasRoomToEnd(r.Workflow):
 		return api.Errorf(api.Error_OVERLOADED, "the record of which signals counted in the last 30 days has reached its bound of %d GiB: "+
 			"try again when some have expired", s.endedLimit>>30)
 	case s.sleeps(r):
@@ -201,11 +199,9 @@ func (s *Table) Add(submit *wire.Submit, calls ...Call) *Row {
 		State: waiting, DueMs: s.nowMs() + max(max(r.AtMs, 0)-s.log.TimeOfDayMs(), r.DelayMs),
 	}
 	row.DueSetMs, row.AtMs = s.log.WallMs, r.AtMs
-	row.Derived = r.Derived && s.keepsOrigins()
+	row.Derived = r.Derived
 	s.setTurn(row, r)
-	if s.shelves() {
-		row.BlobBytes = uint64(len(r.InputJson))
-	}
+	row.BlobBytes = uint64(len(r.InputJson))
 	if s.sleeps(r) {
 		row.State = asleep
 	}

@@ -67,7 +67,7 @@ func (s *Table) tellEnd(row *Row, outcome *api.Outcome) {
 	case api.Outcome_ABORTED:
 		e.State, e.Reason = api.Ending_FAILED, outcome.Error.GetMessage()
 	}
-	if e.State == api.Ending_FAILED && s.MayHaveCommitted(row) && !s.takesCancelForFailure() {
+	if e.State == api.Ending_FAILED && s.MayHaveCommitted(row) {
 		e.State = api.Ending_PENDING // a cancellation keeps it from running again, and does not show that it has not run
 	}
 	for _, join := range row.Joins {

@@ -28,9 +28,7 @@ type contender struct {
 type contenders [ranks][]contender
 
 func (s *Table) setTurn(row *Row, r *api.SubmitRequest) {
-	if s.takesTurns() {
-		row.Key, row.Priority = strings.Clone(r.Key), r.Priority
-	}
+	row.Key, row.Priority = strings.Clone(r.Key), r.Priority
 }
 
 func (s *Table) grantInTurn(r *batch) {

@@ -10,7 +10,7 @@ import (
 
 // sleeps reports whether a new submission starts asleep.
 func (s *Table) sleeps(r *api.SubmitRequest) bool {
-	return (r.DelayMs > 0 || r.AtMs > s.log.TimeOfDayMs() || r.After != api.After_NOTHING) && s.shelves()
+	return r.DelayMs > 0 || r.AtMs > s.log.TimeOfDayMs() || r.After != api.After_NOTHING
 }
 
 // Wake ends the waits that a waker has found to be over. It may have read them long ago, so each is checked again (W16). Otherwise:

@@ -21,7 +21,7 @@ func (tr *Table) CheckCall(workflow string, c *wire.PendingCall) *api.Error {
 			return err
 		}
 	}
-	return tr.checkAgainstLevel4(workflow, c)
+	return tr.checkAgainstUntargeted(workflow, c)
 }
 
 // mayBeSame takes an id that is not known for any id. On the same resources, an argument

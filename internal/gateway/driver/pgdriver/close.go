@@ -67,9 +67,7 @@ func (d *Driver) closeLane(ctx context.Context, conn *pgconn.PgConn, lane string
 		}},
 		{sql: durableSQL}, // a pipeline is one transaction
 	}, others...)
-	if d.primary.provesHistories() { // 0.3.0 knows only the row
-		queries = append(queries, query{sql: noteClosedSQL, params: texts(lane)})
-	}
+	queries = append(queries, query{sql: noteClosedSQL, params: texts(lane)})
 	for {
 		if _, err = exchange(ctx, conn, queries...); !hasCode(err, lockNotAvailable) {
 			return at, err

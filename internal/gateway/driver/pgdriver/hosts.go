@@ -190,7 +190,7 @@ func (p *primary) tendHost(ctx context.Context, h *host) {
 	dialed := time.Now()
 	for noted := ""; pause(ctx, lookInterval); {
 		present := p.present()
-		if present.started == "" || !p.waitsForHosts() && !(p.provesHistories() && p.seesStandbys()) {
+		if present.started == "" || !p.waitsForHosts() && !p.seesStandbys() {
 			continue
 		}
 		if time.Since(dialed) >= lookTimeout {

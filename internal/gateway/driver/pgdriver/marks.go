@@ -16,10 +16,10 @@ import (
 // witness hears of it. Whatever succeeds that server inherits the mark, and a rival or an old primary lacks it.
 
 const (
-	// markSQL makes the mark a note (notes.go) if $3 says so. 0.3.0 knows only the plain key. Gateways that come together must agree on one mark,
+	// markSQL makes the mark a note (notes.go). Gateways that come together must agree on one mark,
 	// so the key has the server's start and the table's file instead of the time. A table that awaits a dump has a new file.
-	markSQL = `INSERT INTO sluice_progress (lane, intent_id) SELECT $1::text || CASE WHEN $3::bool
-			THEN concat(' #', extract(epoch FROM pg_postmaster_start_time()), ' ', pg_relation_filenode('sluice_progress')) ELSE '' END, $2::numeric
+	markSQL = `INSERT INTO sluice_progress (lane, intent_id) SELECT $1::text ||
+			concat(' #', extract(epoch FROM pg_postmaster_start_time()), ' ', pg_relation_filenode('sluice_progress')), $2::numeric
 		WHERE NOT EXISTS (SELECT FROM sluice_progress WHERE ` + noteNameSQL + ` = $1) ON CONFLICT DO NOTHING`
 	marksSQL = `SELECT ` + noteNameSQL + `, intent_id FROM sluice_progress WHERE starts_with(lane, 'mark ') ORDER BY lane COLLATE "C" DESC`
 	// correctMarkSQL replaces the mark of a gateway that has come after a restore.
@@ -76,7 +76,7 @@ func (p *primary) storeMark(ctx context.Context, conn *pgconn.PgConn, timeline *
 	}}
 	err := createOwnTables(ctx, conn)
 	if err == nil {
-		write := query{sql: markSQL, params: texts(name, number(proposed), fmt.Sprint(p.provesHistories())), parseAgain: true}
+		write := query{sql: markSQL, params: texts(name, number(proposed)), parseAgain: true}
 		_, err = exchange(ctx, conn, write, read, query{sql: flushOnlySQL, parseAgain: true})
 	}
 	if err != nil && causeOf(err) != causeIntent {

@@ -58,7 +58,6 @@ type primary struct {
 	startWatch  func()
 	hosts       []*host                     // if the url has several (hosts.go)
 	waits       atomic.Pointer[func() bool] // whether commits wait for standbys
-	proves      atomic.Pointer[func() bool] // see driver.Replicator
 	sharedMarks sync.Map                    // a server's start to the name of the mark that it shares with other starts (marks.go)
 
 	mu        sync.Mutex

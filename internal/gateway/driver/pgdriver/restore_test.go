@@ -95,13 +95,6 @@ func TestAGatewayLeavesNoKeyOfADumpInAnEmptyDatabase(t *testing.T) {
 	p.must(p.db.Psql(t, strings.NewReader(dump)))
 }
 
-func (r *jointRelay) provingHistories() *jointRelay {
-	for _, d := range r.drivers {
-		d.ProveHistoriesIf(func() bool { return true })
-	}
-	return r
-}
-
 func TestAJointCommitLeavesNoKeyOfADumpInAnEmptyDatabase(t *testing.T) {
 	foldedAndNot(t, func(t *testing.T) {
 		server := pgtest.Start(t)
@@ -126,7 +119,7 @@ func TestAJointCommitLeavesNoKeyOfADumpInAnEmptyDatabase(t *testing.T) {
 				all[name].Run(t, "DELETE FROM sluice_progress")
 			}
 
-			r = all.relay(t, 2, nil).provingHistories()
+			r = all.relay(t, 2, nil)
 			r.after = 1
 			batch := r.batch(order())
 			batch.Floors = map[string]driver.Floor{"p": c.floor}
@@ -148,7 +141,7 @@ func TestAJointCommitLeavesNoKeyOfADumpInAnEmptyDatabase(t *testing.T) {
 func TestALaneOrAVoteThatIsClosedBeforeItHasARowTakesNoIntent(t *testing.T) {
 	foldedAndNot(t, func(t *testing.T) {
 		server := pgtest.Start(t)
-		r := newDatabases(t, server, server).relay(t, 1, nil).provingHistories()
+		r := newDatabases(t, server, server).relay(t, 1, nil)
 		batch := r.batch(steps{r.add("s/a", -1), r.add("p/a", -1)})
 		r.drivers["p"].CloseVote(t.Context(), soon(), jointLane)
 		r.wantAnswer(batch, driver.Refused, "later grant")

@@ -47,7 +47,7 @@ func missedTrigger(l *lab) {
 
 func searchOfLevel3(l *lab) {
 	l.start(ordersSchema+trigger("idle", "AFTER INSERT ON records_orders", "NULL"), ordersConfig)
-	intent, told := l.setAndSearch("a"), search.DigestAtLevel3()
+	intent, told := l.setAndSearch("a"), search.DigestLike(make([]byte, 32))
 	told.Add("a", []byte("1"))
 	intent[2].Result.Value = told.Sum()
 	l.one("accepted", intent...)

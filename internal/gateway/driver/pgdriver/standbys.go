@@ -25,14 +25,6 @@ var _ driver.Replicator = (*Driver)(nil)
 // AwaitStandbysIf implements driver.Replicator.
 func (d *Driver) AwaitStandbysIf(required func() bool) { d.primary.waits.Store(&required) }
 
-// ProveHistoriesIf implements driver.Replicator.
-func (d *Driver) ProveHistoriesIf(inForce func() bool) { d.primary.proves.Store(&inForce) }
-
-func (p *primary) provesHistories() bool {
-	inForce := p.proves.Load()
-	return inForce != nil && (*inForce)()
-}
-
 // SeesStandbys implements driver.Replicator.
 func (d *Driver) SeesStandbys() bool { return d.primary.seesStandbys() }
 

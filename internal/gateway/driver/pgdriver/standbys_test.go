@@ -20,7 +20,6 @@ import (
 func (l *lab) awaitHosts(addresses ...string) {
 	l.useHosts(addresses...)
 	l.driver.AwaitStandbysIf(func() bool { return true })
-	l.driver.ProveHistoriesIf(func() bool { return true })
 }
 
 func (l *lab) wantConfirmed() {

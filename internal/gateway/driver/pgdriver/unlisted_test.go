@@ -59,7 +59,7 @@ func TestAStandbyThatIsNotListedMustBeSynchronous(t *testing.T) {
 }
 
 func (r *jointRelay) awaitingStandbys() *jointRelay {
-	for _, d := range r.provingHistories().drivers {
+	for _, d := range r.drivers {
 		d.AwaitStandbysIf(func() bool { return true })
 	}
 	return r
