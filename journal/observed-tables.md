@@ -54,8 +54,8 @@ A table that the role may neither read nor lock has only the first proof. Such a
 
 ## A collection's table
 
-A reversible statement has a transaction to itself, so its locks alone show whether it has used a collection's table. It is then refused before it commits.
-They do not show a read in a block whose error was caught, or tell a locking read from a foreign key's check.
+A reversible statement has a transaction to itself, so its locks show whether it has used a collection's table. It is then refused before it commits.
+Locks alone were built first. They missed a read in a block whose error was caught, and took a locking read for a foreign key's check. Now a table may be scanned once for each row that is written at the other end of a foreign key.
 An irreversible statement is owed by then. It goes by its text, in which `EXECUTE` may write any table.
 
 ## What still goes by the text
@@ -65,7 +65,8 @@ Three guesses have left them: that an `EXECUTE` trigger only keeps a history, th
 
 - A function that is declared `IMMUTABLE`, or one in C that is not `VOLATILE`, is taken to write nothing.
 - What a text shows is believed for up to 5 s, and so is the absence of deferred triggers.
-- A write is not proved in a block that is then rolled back.
+- A miss whose error is caught leaves no write's lock. That is allowed for if the table has no lock at all, or if the code's text has such a block, but not if only a function that `EXECUTE` calls has one.
+- An undo is owed, so what its unread code does to a collection's table counts as another program's write.
 - `dblink` is another session, and so another program.
 
 ## Cost

@@ -28,8 +28,9 @@ const (
 		'Indexed', ARRAY(SELECT attname FROM pg_index JOIN pg_attribute ON (attrelid, attnum) = (indrelid, indkey[0]) WHERE indrelid = c.oid AND indpred IS NULL))
 		FROM pg_class c, LATERAL (SELECT c.oid || ARRAY` + partitionsSQL + `) parts (family) WHERE oid = $1`
 
-	// defersCodeSQL is true if the check of the deferred constraints may run a trigger of the user's.
-	defersCodeSQL = `SELECT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgdeferrable AND NOT tgisinternal AND NOT ` + ownTriggerSQL + `)`
+	// defersCodeSQL says whether the check of the deferred constraints may run a trigger of the user's, and whether one catches errors.
+	defersCodeSQL = `SELECT pg_catalog.count(*) > 0, pg_catalog.bool_or(prosrc ~ $p$` + handlerPattern + `$p$)
+		FROM pg_catalog.pg_trigger JOIN pg_catalog.pg_proc p ON p.oid = tgfoid WHERE tgdeferrable AND NOT tgisinternal AND NOT ` + ownTriggerSQL
 
 	// maxScanBytes bounds a table whose rows are all listed.
 	maxScanBytes = 8 << 20
@@ -99,7 +100,7 @@ func (s *sources) hiddenTargets(statement code, types []uint32, sites []site) (*
 			found.parents = own[0].table.Parents
 		}
 	}
-	found.alters = slices.ContainsFunc(s.bodies, mayAlter)
+	found.alters, found.catches = slices.ContainsFunc(s.bodies, mayAlter), slices.ContainsFunc(s.bodies, handlingErrors.MatchString)
 	for _, w := range searches {
 		table, err := describeHidden(s.ctx, s.send, w.table.OID)
 		if err != nil {
@@ -194,13 +195,13 @@ func (d *Driver) deferredTargets(ctx context.Context, send sender) (*hiddenTarge
 	if known := d.knownTargets(checkConstraintsSQL); known != nil {
 		return known.hidden, nil
 	}
-	var defers string
-	if _, err := send(ctx, query{sql: defersCodeSQL, onRow: scan(&defers)}); err != nil {
+	var defers, catches string
+	if _, err := send(ctx, query{sql: defersCodeSQL, onRow: scan(&defers, &catches)}); err != nil {
 		return nil, err
 	}
 	known := &targets{described: time.Now()}
 	if defers == "t" {
-		known.hidden = &hiddenTargets{unread: true}
+		known.hidden = &hiddenTargets{unread: true, catches: catches == "t"}
 	}
 	d.targets.Store(checkConstraintsSQL, known)
 	return known.hidden, nil

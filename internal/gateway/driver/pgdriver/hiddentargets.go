@@ -46,8 +46,9 @@ type hiddenRows struct {
 
 // hiddenTargets are those of one write. It is nil if the write has none.
 type hiddenTargets struct {
-	rows   []hiddenRows
-	alters bool // its code may do what no open cursor allows
+	rows    []hiddenRows
+	catches bool // its code has a block that catches errors
+	alters  bool // its code may do what no open cursor allows
 
 	// unread says that the server must report the tables, and rows is then empty. Two kinds of scan need no proof:
 	unread  bool
@@ -150,7 +151,7 @@ func (t *try) observedRows(ctx context.Context, observed *observation) (found []
 			harmless[parent] += *count
 		}
 	}
-	for _, oid := range observed.searched(harmless) {
+	for _, oid := range observed.searched(harmless, t.catches) {
 		if i := slices.IndexFunc(t.covered, func(rows hiddenRows) bool { return rows.oid == oid }); i >= 0 {
 			found = append(found, t.covered[i])
 			continue

@@ -20,18 +20,18 @@ import (
 const (
 	// rootOfSQL gives the table `id` the one that stands for it: itself, or the table of which it is a partition.
 	// It leaves out what no other session can use, and the guard's own tables.
-	rootOfSQL = `LATERAL (SELECT oid, relname FROM pg_catalog.pg_class WHERE oid = coalesce(pg_catalog.pg_partition_root(id)::oid, id)
+	rootOfSQL = `LATERAL (SELECT oid, relname, relkind FROM pg_catalog.pg_class WHERE oid = coalesce(pg_catalog.pg_partition_root(id)::oid, id)
 		AND relkind IN ('r', 'p', 'm', 'f') AND relpersistence <> 't' AND relnamespace IS DISTINCT FROM pg_catalog.to_regnamespace('sluice_guard') OFFSET 0) root`
 
 	// countersSQL has what the session has yet to report to the server's statistics, which it never does inside a transaction.
-	countersSQL = `SELECT root.oid, root.relname, scans, inserted, overwritten FROM (
+	countersSQL = `SELECT root.oid, root.relname, root.relkind, scans, inserted, overwritten FROM (
 			SELECT oid, relkind, pg_catalog.pg_stat_get_xact_numscans(oid) AS scans, pg_catalog.pg_stat_get_xact_tuples_inserted(oid) AS inserted,
 				pg_catalog.pg_stat_get_xact_tuples_updated(oid) + pg_catalog.pg_stat_get_xact_tuples_deleted(oid) AS overwritten
 			FROM pg_catalog.pg_class WHERE oid >= 16384 AND relkind IN ('r', 'm', 'i')) c,
 		LATERAL (SELECT coalesce((SELECT indrelid FROM pg_catalog.pg_index WHERE indexrelid = c.oid), c.oid) OFFSET 0) part (id), ` + rootOfSQL + `
 		WHERE greatest(scans, inserted, overwritten) > 0`
 
-	ownLocksSQL = `SELECT root.oid, root.relname, mode, (SELECT relkind = 'f' FROM pg_catalog.pg_class WHERE oid = id)
+	ownLocksSQL = `SELECT root.oid, root.relname, root.relkind, mode, (SELECT relkind = 'f' FROM pg_catalog.pg_class WHERE oid = id)
 		FROM (SELECT relation, mode FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND relation >= 16384) l (id, mode), ` + rootOfSQL
 )
 
@@ -43,9 +43,11 @@ type observation struct {
 
 type observedTable struct {
 	name                         string // without its schema
+	isView                       bool   // a materialized one
 	scans, inserted, overwritten int64  // a row is overwritten if it is updated or deleted
 	// These are true if they have held at any time in the transaction.
 	locked, written bool
+	opened          bool // for more than a locking read, such as a foreign key makes
 	replaced        bool // it may have been truncated, altered or made anew
 	foreign         bool
 }
@@ -58,11 +60,12 @@ func (o *observation) begin() query {
 
 func (o *observation) end() []query {
 	locks := query{sql: ownLocksSQL, onRow: func(_ []pgconn.FieldDescription, row [][]byte) {
-		t, mode := o.table(row), string(row[2])
+		t, mode := o.table(row), string(row[3])
 		t.locked = true
+		t.opened = t.opened || mode != "RowShareLock"
 		t.written = t.written || mode == "RowExclusiveLock"
 		t.replaced = t.replaced || mode == "AccessExclusiveLock"
-		t.foreign = t.foreign || string(row[3]) == "t"
+		t.foreign = t.foreign || string(row[4]) == "t"
 	}}
 	return []query{o.count(+1), locks, {sql: "SHOW track_counts", onRow: scan(&o.counted)}}
 }
@@ -79,17 +82,17 @@ func (o *observation) count(sign int64) query {
 	return query{sql: countersSQL, onRow: func(_ []pgconn.FieldDescription, row [][]byte) {
 		t := o.table(row)
 		for i, counter := range []*int64{&t.scans, &t.inserted, &t.overwritten} {
-			n, _ := strconv.ParseInt(string(row[2+i]), 10, 64) // the server's own integers
+			n, _ := strconv.ParseInt(string(row[3+i]), 10, 64) // the server's own integers
 			*counter += sign * n
 		}
 	}}
 }
 
-// table takes a row that starts with a table's OID and name.
+// table takes a row that starts with a table's OID, name and kind.
 func (o *observation) table(row [][]byte) *observedTable {
 	oid, _ := strconv.ParseUint(string(row[0]), 10, 32)
 	if o.tables[uint32(oid)] == nil {
-		o.tables[uint32(oid)] = &observedTable{name: string(row[1])}
+		o.tables[uint32(oid)] = &observedTable{name: string(row[1]), isView: string(row[2]) == "m"}
 	}
 	return o.tables[uint32(oid)]
 }
@@ -135,9 +138,11 @@ func (o *observation) overwritten(own string, ownRows int64) (names []string) {
 
 // searched returns the tables in which a write may have looked for rows to update or delete. An insert makes no scan.
 // harmless has the number of scans in each table that are known to be of another kind.
-func (o *observation) searched(harmless map[uint32]int64) []uint32 {
+// A block whose error is caught loses its locks. So a scan with no lock counts, and so does every scan of code that catches errors.
+func (o *observation) searched(harmless map[uint32]int64, catches bool) []uint32 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(o.tables)), func(oid uint32) bool {
 		t := o.tables[oid]
-		return !t.written || t.foreign || o.isCounted(t) && t.scans <= harmless[oid]
+		mayBeWritten := t.written || !t.locked || catches
+		return !mayBeWritten || t.foreign || t.isView || o.isCounted(t) && t.scans <= harmless[oid]
 	})
 }

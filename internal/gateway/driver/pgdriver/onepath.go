@@ -1,46 +1,55 @@
 package pgdriver
 
 import (
-	"context"
+	"encoding/json"
 
 	"github.com/jackc/pgx/v5"
 
 	"sluice/internal/catalog"
-	"sluice/internal/gateway/driver"
 )
 
 // A collection's table is used only in its lane. The gateway refuses a reversible statement whose text shows such a use.
 // Here the server reports any other, as by a trigger with EXECUTE, before the statement commits.
 
-const (
-	// collectionTablesSQL gives each collection in $1 its table's OID.
-	collectionTablesSQL = `SELECT json_object_agg(key, to_regclass(value)::oid) FROM json_each_text($1::json)`
-	// usedCollectionSQL takes that result. A foreign key may look up its rows, and takes the same lock as a locking read.
-	usedCollectionSQL = `SELECT pg_catalog.min(key) FROM pg_catalog.pg_locks, pg_catalog.json_each_text($1::json)
-		WHERE pid = pg_catalog.pg_backend_pid() AND relation >= 16384
-			AND (value::oid = relation OR value::oid IN (SELECT pg_catalog.pg_partition_ancestors(relation)))
-			AND NOT (mode = 'RowShareLock' AND EXISTS (SELECT FROM pg_catalog.pg_constraint WHERE contype = 'f' AND relation IN (conrelid, confrelid)))`
-)
+// collectionTablesSQL returns a collectionTable for each collection in $1 that has one. A partition goes by its whole table.
+const collectionTablesSQL = `SELECT to_json(ARRAY(SELECT json_build_object('Collection', key, 'OID', root.oid::int8,
+		'Linked', ARRAY(SELECT coalesce(pg_partition_root(other)::oid, other)::int8
+			FROM pg_constraint, LATERAL (VALUES (conrelid, confrelid), (confrelid, conrelid)) ends (own, other)
+			WHERE contype = 'f' AND conparentid = 0 AND own IN (id, root.oid)))
+	FROM json_each_text($1::json), LATERAL (SELECT to_regclass(value)::oid) named (id), ` + rootOfSQL + ` ORDER BY key))`
 
-// sparingCollections makes a call, and fails if that is reversible and has used a collection's table. It needs a transaction that has used none.
-// An undo and an irreversible call are owed, so they cannot be refused any more.
-func (d *Driver) sparingCollections(ctx context.Context, send sender, call *driver.Call, makeCall func() error) error {
-	if call.Tool.Tier != catalog.Reversible || call.Undo || len(d.service.Postgres.Collections) == 0 {
-		return makeCall()
-	}
+type collectionTable struct {
+	Collection string
+	OID        uint32
+	Linked     []uint32 // the table at the other end of each foreign key, which may look here once for each row that is written there
+}
+
+// askCollectionTables must come before the statement, which may set a search path.
+func (d *Driver) askCollectionTables(into *string) query {
 	names := map[string]string{}
 	for _, records := range d.service.Postgres.Collections {
 		names[records.Name] = pgx.Identifier(records.Table.Name).Sanitize()
 	}
-	var tables, used string
-	if _, err := send(ctx, query{sql: collectionTablesSQL, params: texts(jsonText(names)), onRow: scan(&tables)}); err != nil { // before it can set a search path
+	return query{sql: collectionTablesSQL, params: texts(jsonText(names)), onRow: scan(into)}
+}
+
+// checkCollections takes the answer to that query, and fails if a statement with a transaction of its own has used one of those tables.
+func (o *observation) checkCollections(tool *catalog.Tool, described string) error {
+	var tables []collectionTable
+	if err := json.Unmarshal([]byte(described), &tables); err != nil {
 		return err
 	}
-	if err := makeCall(); err != nil {
-		return err
+	for _, table := range tables {
+		var lookups int64
+		for _, oid := range table.Linked {
+			if other := o.tables[oid]; other != nil {
+				lookups += other.inserted + other.overwritten
+			}
+		}
+		if t := o.tables[table.OID]; t != nil && (t.opened || t.scans > lookups) {
+			return misfitf(`%s uses the table of the collection %s outside the commit: use a record tool, or give the statement tier = "bufferable"`,
+				tool.Name, table.Collection)
+		}
 	}
-	if _, err := send(ctx, query{sql: usedCollectionSQL, params: texts(tables), onRow: scan(&used)}); err != nil || used == "" {
-		return err
-	}
-	return misfitf(`%s uses the table of the collection %s outside the commit. Use a record tool, or tier = "bufferable"`, call.Tool.Name, used)
+	return nil
 }

@@ -113,11 +113,10 @@ func (d *Driver) run(ctx context.Context, conn *pgconn.PgConn, call *driver.Call
 	q.parseAgain, q.types, q.onTypes = true, types.oids, nil
 	var tables *wire.TableNames
 	switch {
+	case call.Tool.Tier == catalog.Reversible && !call.Undo: // any other write is owed, and cannot be refused any more
+		tables, err = d.writeReversibly(ctx, sendOn(conn), call, q, result)
 	case call.Tool.Tier != catalog.Read:
-		err = d.sparingCollections(ctx, sendOn(conn), call, func() (err error) {
-			tables, err = d.writeListing(ctx, sendOn(conn), call, q, result)
-			return err
-		})
+		err = d.writeAlone(ctx, sendOn(conn), call, q, result)
 	case call.ListsTables:
 		var observed observation
 		_, err = exchange(ctx, conn, observed.around(q)...)
@@ -134,21 +133,28 @@ func (d *Driver) run(ctx context.Context, conn *pgconn.PgConn, call *driver.Call
 	return driver.Answer{Kind: driver.Done, Value: result.value(), Tables: tables}, nil
 }
 
-// writeListing also returns the tables that the statement has overwritten, if the call asks for them and its text may not show them.
-func (d *Driver) writeListing(ctx context.Context, send sender, call *driver.Call, q query, into *result) (*wire.TableNames, error) {
+// writeReversibly also returns the tables that the statement has overwritten, if the call asks for them.
+func (d *Driver) writeReversibly(ctx context.Context, send sender, call *driver.Call, q query, into *result) (*wire.TableNames, error) {
 	known := d.knownTargets(call.Request().Statement.SQL)
-	if !call.ListsTables || known != nil && (known.hidden == nil || !known.hidden.unread) {
+	lists := call.ListsTables && (known == nil || known.hidden != nil && known.hidden.unread) // or else its text shows them
+	if !lists && len(d.service.Postgres.Collections) == 0 {
 		return nil, d.writeAlone(ctx, send, call, q, into)
 	}
 	var observed observation
-	_, err := send(ctx, observed.begin())
-	if err == nil {
-		err = d.writeAlone(ctx, send, call, q, into)
+	var collections string
+	if _, err := send(ctx, d.askCollectionTables(&collections), observed.begin()); err != nil {
+		return nil, err
 	}
-	if err == nil {
-		_, err = send(ctx, observed.end()...)
+	if err := d.writeAlone(ctx, send, call, q, into); err != nil {
+		return nil, err
 	}
-	return &wire.TableNames{Names: observed.overwritten("", 0)}, err
+	if _, err := send(ctx, observed.end()...); err != nil {
+		return nil, err
+	}
+	if err := observed.checkCollections(call.Tool, collections); err != nil || !lists {
+		return nil, err
+	}
+	return &wire.TableNames{Names: observed.overwritten("", 0)}, nil
 }
 
 // writeAlone makes a statement that has a transaction to itself, and runs the deferred triggers that it fires.
