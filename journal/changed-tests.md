@@ -491,3 +491,14 @@ The new one still catches a lost commit, but is **weaker:** it accepts needless 
 ## The test of a database and a call
 
 A reader who had not written [the change](flaky-tests.md#a-stalled-call-that-was-sent-again) found its checks unchanged, and the test slightly weaker: a call that is sent again too early now gets a 503, where it might have failed the test.
+
+## The tests of writes after a snapshot
+
+Such writes are now [judged by table](observed-tables.md). These tests demanded the finer rule.
+
+| test | change |
+| --- | --- |
+| `TestNoToolOverwritesARowThatOnlyASnapshotHasRead` | 35 stories that committed after a rival must now fail. Every story that fails must also commit once it repeats the read. Two that failed must now commit, since they overwrite no row |
+| `new_key_fails_after_a_grouped_count.py`, `trigger_that_adds_and_notes_fails_an_insert.py`, `upsert_fails_for_another_rows_change.py` | They wanted a commit. Now they take the named refusal, follow its advice, want a commit then, and check the rows |
+| `TestAnInsertWithoutResourcesIsApartFromOtherInserts` | It has lost its `EXECUTE` trigger, which may now use any table |
+| `TestIsTotal`, `TestUsesWholeRowsOf`, and the queries of `TestFixed` | Deleted with their code |

@@ -50,6 +50,9 @@ Otherwise the write is observed. If another transaction has ended meanwhile, eac
 A lane's locks add up over its batch, and a foreign key's check is a scan. So an order's line with an audit trigger would have locked the orders. Two kinds of scan are therefore allowed for:
 the statement's own, and one for each inserted row and foreign key that cannot be null. An allowance that a scan might not use would hide another scan, so branches and cascades get none.
 
+The first version lost a miss whose error was caught, as after `RETURNING ... INTO STRICT`: the block's rollback had taken the write's lock with it.
+`EXECUTE` may call any function. So if any of the user's catches errors, every other scan needs a proof, even that of a foreign key which may be null.
+
 A table that the role may neither read nor lock has only the first proof. Such a write used to pass unproved. It now waits for a quiet moment, and names the grant.
 
 ## A collection's table
@@ -65,7 +68,7 @@ Three guesses have left them: that an `EXECUTE` trigger only keeps a history, th
 
 - A function that is declared `IMMUTABLE`, or one in C that is not `VOLATILE`, is taken to write nothing.
 - What a text shows is believed for up to 5 s, and so is the absence of deferred triggers.
-- A miss whose error is caught leaves no write's lock. That is allowed for if the table has no lock at all, or if the code's text has such a block, but not if only a function that `EXECUTE` calls has one.
+- An extension's function that only `EXECUTE` names is taken to catch no error of a write.
 - An undo is owed, so what its unread code does to a collection's table counts as another program's write.
 - `dblink` is another session, and so another program.
 
@@ -91,4 +94,13 @@ The first four rows run no new query. A script can hold only the first proof, so
 The server has no list of the counters in use, so each reading visits every table and index. An `UPDATE` by `EXECUTE` is made twice on a busy server, since no cursor was open the first time.
 Remembering its tables would spare that, and was not built.
 
-QUERIES
+One observation reads the counters twice and the locks once. These are medians of 500, beside 35 µs for an empty query:
+
+| query | tables, each with an index | PostgreSQL 15 | 18 |
+| --- | --- | --- | --- |
+| the counters | 10 | 193 µs | 167 µs |
+| | 1,000 | 1,809 µs | 2,296 µs |
+| the locks | 10 or 1,000 | 217 to 241 µs | 241 to 245 µs |
+
+So it costs about 0.6 ms in a small database, and 4 to 5 ms in a large one. A snapshot's SQL read pays that, and so does each write after it that is not on a plain table.
+So does a reversible statement, if its database has collections or its code is unread. A first estimate of 16 µs was for one table's counter.

@@ -31,3 +31,5 @@ An update by key was still [not safe](bugs/undo-overwrites-a-rivals-new-key.md),
 ## What is left
 
 - A reversible statement with `resources = []` is still isolated from no other workflow, as the manual says.
+
+An `EXECUTE` trigger is [no longer](observed-tables.md#what-still-goes-by-the-text) taken to keep a history.

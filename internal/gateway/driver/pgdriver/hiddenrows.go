@@ -28,9 +28,14 @@ const (
 		'Indexed', ARRAY(SELECT attname FROM pg_index JOIN pg_attribute ON (attrelid, attnum) = (indrelid, indkey[0]) WHERE indrelid = c.oid AND indpred IS NULL))
 		FROM pg_class c, LATERAL (SELECT c.oid || ARRAY` + partitionsSQL + `) parts (family) WHERE oid = $1`
 
-	// defersCodeSQL says whether the check of the deferred constraints may run a trigger of the user's, and whether one catches errors.
-	defersCodeSQL = `SELECT pg_catalog.count(*) > 0, pg_catalog.bool_or(prosrc ~ $p$` + handlerPattern + `$p$)
-		FROM pg_catalog.pg_trigger JOIN pg_catalog.pg_proc p ON p.oid = tgfoid WHERE tgdeferrable AND NOT tgisinternal AND NOT ` + ownTriggerSQL
+	// defersCodeSQL is true if the check of the deferred constraints may run a trigger of the user's.
+	defersCodeSQL = `SELECT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgdeferrable AND NOT tgisinternal AND NOT ` + ownTriggerSQL + `)`
+
+	// catchesSQL is true if a function of the user's may catch the error of a write. Unread code may call any.
+	catchesSQL = `SELECT EXISTS (SELECT FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang
+		WHERE p.oid >= 16384 AND ` + outsideGuardSQL + ` AND provolatile = 'v' AND lanname NOT IN ('sql', 'c', 'internal')
+			AND (lanname <> 'plpgsql' OR prosrc ~ $p$` + handlerPattern + `$p$)
+			AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e')))`
 
 	// maxScanBytes bounds a table whose rows are all listed.
 	maxScanBytes = 8 << 20
@@ -100,7 +105,7 @@ func (s *sources) hiddenTargets(statement code, types []uint32, sites []site) (*
 			found.parents = own[0].table.Parents
 		}
 	}
-	found.alters, found.catches = slices.ContainsFunc(s.bodies, mayAlter), slices.ContainsFunc(s.bodies, handlingErrors.MatchString)
+	found.alters = slices.ContainsFunc(s.bodies, mayAlter)
 	for _, w := range searches {
 		table, err := describeHidden(s.ctx, s.send, w.table.OID)
 		if err != nil {
@@ -118,12 +123,20 @@ func (s *sources) hiddenTargets(statement code, types []uint32, sites []site) (*
 	}
 	switch {
 	case found.unread:
-		found.rows = nil
+		found.rows, found.catches = nil, slices.ContainsFunc(append(s.bodies, statement.String()), handlingErrors.MatchString)
+		return found, found.askCatches(s.ctx, s.send)
 	case found.rows == nil:
 		return nil, nil
 	}
 	inLockOrder(found.rows)
 	return found, nil
+}
+
+func (h *hiddenTargets) askCatches(ctx context.Context, send sender) error {
+	var catches string
+	_, err := send(ctx, query{sql: catchesSQL, onRow: scan(&catches)})
+	h.catches = h.catches || catches == "t"
+	return err
 }
 
 // rows returns those of the table that have some fixed values. With alters, they get no cursor.
@@ -195,13 +208,16 @@ func (d *Driver) deferredTargets(ctx context.Context, send sender) (*hiddenTarge
 	if known := d.knownTargets(checkConstraintsSQL); known != nil {
 		return known.hidden, nil
 	}
-	var defers, catches string
-	if _, err := send(ctx, query{sql: defersCodeSQL, onRow: scan(&defers, &catches)}); err != nil {
+	var defers string
+	if _, err := send(ctx, query{sql: defersCodeSQL, onRow: scan(&defers)}); err != nil {
 		return nil, err
 	}
 	known := &targets{described: time.Now()}
 	if defers == "t" {
-		known.hidden = &hiddenTargets{unread: true, catches: catches == "t"}
+		known.hidden = &hiddenTargets{unread: true}
+		if err := known.hidden.askCatches(ctx, send); err != nil {
+			return nil, err
+		}
 	}
 	d.targets.Store(checkConstraintsSQL, known)
 	return known.hidden, nil

@@ -47,7 +47,7 @@ type hiddenRows struct {
 // hiddenTargets are those of one write. It is nil if the write has none.
 type hiddenTargets struct {
 	rows    []hiddenRows
-	catches bool // its code has a block that catches errors
+	catches bool // its code may have a block that catches errors
 	alters  bool // its code may do what no open cursor allows
 
 	// unread says that the server must report the tables, and rows is then empty. Two kinds of scan need no proof:

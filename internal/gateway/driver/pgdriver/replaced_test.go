@@ -84,6 +84,7 @@ func replaceDuring(l *lab, tier, sql string, grants ...string) {
 		CREATE FUNCTION take_if_there(int) RETURNS void LANGUAGE plpgsql AS $$ DECLARE taken text := (SELECT min(k) FROM stock); BEGIN
 			BEGIN EXECUTE 'WITH taken AS (UPDATE stock SET n = n - $1 WHERE passes(k) RETURNING k) SELECT k FROM taken LIMIT 1' INTO STRICT taken USING $1;
 			EXCEPTION WHEN no_data_found THEN END; END $$;
+		CREATE FUNCTION take_by_name(int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT take_' || 'if_there($1)' USING $1; END $$;
 		CREATE FUNCTION take_row(takes) RETURNS int LANGUAGE plpgsql AS 'BEGIN PERFORM take($1.n); RETURN 0; END';
 		CREATE FUNCTION take_one() RETURNS int LANGUAGE sql AS 'SELECT take(1); SELECT 0'; CREATE TABLE default_takes (n int, m int DEFAULT take_one());
 		CREATE TABLE dynamic_takes (n int); CREATE TABLE later_takes (n int);`+
@@ -174,7 +175,7 @@ func TestCodeThatCannotBeReadMissesNoRowThatIsDeletedAndInsertedAgain(t *testing
 	for name, story := range map[string]struct{ sql, grant string }{
 		"EXECUTE":                      {sql: "SELECT take_dynamically($1)"},
 		"EXECUTE in a trigger":         {sql: "INSERT INTO dynamic_takes VALUES ($1)"},
-		"EXECUTE whose miss is caught": {sql: "SELECT take_if_there($1)"},
+		"EXECUTE whose miss is caught": {sql: "SELECT take_by_name($1)"},
 		"a deferred trigger":           {sql: "INSERT INTO later_takes VALUES ($1)"},
 		"a default":                    {sql: "INSERT INTO default_takes (n) SELECT $1::int WHERE $1 > 0"},
 		"a function as a field":        {sql: "SELECT (ROW($1::int)::takes).take_row"},
