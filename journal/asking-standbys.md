@@ -78,3 +78,14 @@ The benchmark counts the coordinator's trips, which fell from five to three. The
 
 An earlier prototype had two more steps, which are still open. At 3,000 intents a second, the lane's median was 53 ms, and 43 with the step above. Asking the standbys while the commit is under way gave 35, and a `COMMIT PREPARED` that waits only for the local disk gave 32.
 The last is safe only while Sluice asks the standbys itself, and so not with one that is unlisted.
+
+## Under faults
+
+| run | result |
+| --- | --- |
+| `real-faults.toml` and `postgres-faults.toml`, at a tenth of their rates, on PostgreSQL 18 | No violation in 22,401 and 17,861 workflows. Another run shared their four cores, so their times mean nothing |
+| the outside trials `cases_servers` and `cases_split` | No violation |
+| the outside trial `failover`, seed 416115, on four cores | **Failed twice,** with no wrong answer: workflows passed their deadlines, and a probe did not commit within 30 s after 3 of 3 failovers beside another run, and after 2 of 6 alone |
+| the same, alone, with this change taken out | The probe failed after 2 of 5 |
+
+In the one failover that we traced, other workflows committed in that database again within about 5 s, and throughout the probe's 30 s. So we take the trial to need more than four cores. It has yet to pass on this code.
