@@ -86,6 +86,6 @@ The last is safe only while Sluice asks the standbys itself, and so not with one
 | `real-faults.toml` and `postgres-faults.toml`, at a tenth of their rates, on PostgreSQL 18 | No violation in 22,401 and 17,861 workflows. Another run shared their four cores, so their times mean nothing |
 | the outside trials `cases_servers` and `cases_split` | No violation |
 | the outside trial `failover`, seed 416115, on four cores | **Failed twice,** with no wrong answer: workflows passed their deadlines, and a probe did not commit within 30 s after 3 of 3 failovers beside another run, and after 2 of 6 alone |
-| the same, alone, with this change taken out | The probe failed after 2 of 5 |
+| the same, alone, with this change taken out | Failed too: the probe after 2 of 5. It had 7 violations in all, against 49 |
 
 In the one failover that we traced, other workflows committed in that database again within about 5 s, and throughout the probe's 30 s. So we take the trial to need more than four cores. It has yet to pass on this code.
