@@ -80,7 +80,7 @@ def charge(order: str, cents: int, card: Card | None = None, rate: float = 0):
     dedupe="key", key_lifetime=86400, version=int(os.environ.get("HOST_VERSION", 1)), resources=[], may_refuse=True
 )
 @styled
-def book(order: str, text: int if os.environ.get("HOST_NUMBERED") else str):
+def book(order: str, text: int if os.environ.get("HOST_NUMBERED") else str) -> str:
     return ask("book", order=order, text=text)
 
 

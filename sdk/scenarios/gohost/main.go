@@ -83,6 +83,15 @@ func function[In any](name string) func(context.Context, In) (any, error) {
 	return func(ctx context.Context, in In) (any, error) { return ask(ctx, name, in, nil) }
 }
 
+// booking returns a string, so that a mail may quote it.
+func booking[In any](ctx context.Context, in In) (string, error) {
+	value, err := ask(ctx, "book", in, nil)
+	if text, isText := value.(string); isText {
+		return text, err
+	}
+	return "\xff", err // which JSON cannot hold either
+}
+
 type caller func(context.Context, *client.Tx, object) (any, error)
 
 func untyped[In, Out any](f client.Function[In, Out]) caller {
@@ -111,9 +120,9 @@ func declare(app *client.App) map[string]caller {
 	functions["confirm"] = untyped(client.Irreversible(app, confirm, function[order]("confirm")))
 	version, _ := strconv.Atoi(os.Getenv("HOST_VERSION"))
 	if book := (client.Tool{Name: "book", Keyed: true, KeyLifetime: 24 * time.Hour, Resources: []string{}, MayRefuse: true, Version: version}); os.Getenv("HOST_NUMBERED") == "" {
-		functions["book"] = untyped(client.Irreversible(app, book, function[letter]("book")))
+		functions["book"] = untyped(client.Irreversible(app, book, booking[letter]))
 	} else {
-		functions["book"] = untyped(client.Irreversible(app, book, function[numbered]("book")))
+		functions["book"] = untyped(client.Irreversible(app, book, booking[numbered]))
 	}
 	return functions
 }

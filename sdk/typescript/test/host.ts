@@ -33,6 +33,7 @@ const functions: Record<string, (tx: Tx, input: any) => Promise<unknown>> = {
     resources: [],
     mayRefuse: true,
     dedupe: "key", keyLifetimeMs: 86_400_000,
+    returns: z.string(),
     version: Number(env.HOST_VERSION ?? 1),
   }),
   confirm: app.irreversible("confirm", Order, (input, invocation) => ask("confirm", input, invocation), { decides: true, dedupe: "key", keyLifetimeMs: 86_400_000, remembersRefusals: true, resources: [] }),
