@@ -114,7 +114,7 @@ func TestPromises(t *testing.T) {
 			l.want(shopState, "10/4 0 0 0 1")
 			l.wantFailure("UPDATE stock SET n = n - 7", "23514")
 			for _, sql := range []string{"DELETE FROM stock", "UPDATE stock SET k = k || 'x'", "DELETE FROM revenue", "DELETE FROM customers"} {
-				l.wantFailure(sql, "23503")
+				l.wantFailure(sql, "foreign key constraint \"sluice_pins_")
 			}
 			l.db.Run(l, "UPDATE stock SET n = n - 6; UPDATE revenue SET n = n + 100")
 			l.pass("accepted", wire.Pass_APPLY, 1, l.shipment("o1", 4)...)
@@ -177,8 +177,8 @@ func TestPromises(t *testing.T) {
 			l.startPromising(shopSchema+"INSERT INTO orders VALUES ('o', 'bob', 1)", shopConfig)
 			move := steps{exclusive(l.get("orders/o")), exclusive(l.put("orders/o", `{"customer":"ann","n":1}`))}
 			l.pass("accepted", wire.Pass_PROMISE, 1, move...)
-			l.wantFailure("DELETE FROM customers WHERE k = 'ann'", "23503")
-			l.wantFailure("DELETE FROM customers WHERE k = 'bob'", "23503")
+			l.wantFailure("DELETE FROM customers WHERE k = 'ann'", "foreign key constraint \"sluice_pins_")
+			l.wantFailure("DELETE FROM customers WHERE k = 'bob'", "foreign key constraint \"sluice_pins_")
 			l.db.Run(l, "UPDATE orders SET n = 2") // against sole_writer
 			l.pass("stale", wire.Pass_APPLY, 1, move...)
 			l.want(shopState, "10/0 0 1 0 1")
