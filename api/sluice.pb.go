@@ -1166,7 +1166,7 @@ type Welcome struct {
 	Shortcuts     map[string]*Shortcut   `protobuf:"bytes,4,rep,name=shortcuts,proto3" json:"shortcuts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by tool
 	MaxCalls      uint32                 `protobuf:"varint,5,opt,name=max_calls,json=maxCalls,proto3" json:"max_calls,omitempty"`                                                            // in a run
 	ClaimsAtBegin bool                   `protobuf:"varint,6,opt,name=claims_at_begin,json=claimsAtBegin,proto3" json:"claims_at_begin,omitempty"`                                           // every Begin takes a timestamp, with or without a scope
-	Level         uint32                 `protobuf:"varint,1040,opt,name=level,proto3" json:"level,omitempty"`                                                                               // the newest protocol level that this gateway knows, or 0 from one of 0.2.0: see "Unset fields"
+	Level         uint32                 `protobuf:"varint,1040,opt,name=level,proto3" json:"level,omitempty"`                                                                               // the newest protocol level that this gateway knows
 	// Collections are kept in a database, whose constraints and triggers can tell the order of writes. So a client that
 	// delays writes must not reduce those of a record to one: docs/protocol/sdks.md, "Records in PostgreSQL".
 	RecordsInDatabase bool `protobuf:"varint,9710,opt,name=records_in_database,json=recordsInDatabase,proto3" json:"records_in_database,omitempty"`
@@ -2245,9 +2245,8 @@ type Lease struct {
 	// Other gateways would serve this worker much better. Keep this stream until one of them has confirmed a
 	// heartbeat without saying the same, and from then on send `moved` here.
 	Move         bool `protobuf:"varint,1150,opt,name=move,proto3" json:"move,omitempty"`
-	CarriesUnset bool `protobuf:"varint,6,opt,name=carries_unset,json=carriesUnset,proto3" json:"carries_unset,omitempty"` // always true; for SDKs of 0.2.0
-	// The protocol level in force, or 0 from a gateway of 0.2.0. Until the latest Lease has 4 or more,
-	// run only branch 0 of a submitted workflow, and send no `expect`, `after` or `snapshot`. Nothing else depends on it.
+	CarriesUnset bool `protobuf:"varint,6,opt,name=carries_unset,json=carriesUnset,proto3" json:"carries_unset,omitempty"` // always true, since Python's SDK of 0.4.0 requires that
+	// The protocol level in force. Send nothing to a cluster below 5, which would ignore some fields.
 	Level           uint32 `protobuf:"varint,1040,opt,name=level,proto3" json:"level,omitempty"`
 	Cluster         string `protobuf:"bytes,240,opt,name=cluster,proto3" json:"cluster,omitempty"`                                              // set on a new lease: the cluster's name, in quotes so that it is never empty
 	HasBeenAtLevel3 bool   `protobuf:"varint,7300,opt,name=has_been_at_level3,json=hasBeenAtLevel3,proto3" json:"has_been_at_level3,omitempty"` // as in Status
@@ -2368,7 +2367,7 @@ type Register struct {
 	// workers' calls. Its own workflows' reads and reversible calls are not limited.
 	Slots         uint32 `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`
 	First         bool   `protobuf:"varint,3,opt,name=first,proto3" json:"first,omitempty"`                             // the worker has just started, so its descriptions replace the cluster's
-	Completes     bool   `protobuf:"varint,4,opt,name=completes,proto3" json:"completes,omitempty"`                     // it answers Invocation.complete. From level 4, only such a worker may offer an irreversible function
+	Completes     bool   `protobuf:"varint,4,opt,name=completes,proto3" json:"completes,omitempty"`                     // it answers Invocation.complete. Only such a worker may offer an irreversible function
 	ReadsUnset    bool   `protobuf:"varint,5,opt,name=reads_unset,json=readsUnset,proto3" json:"reads_unset,omitempty"` // it wants lists of unset fields: see "Unset fields"
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3096,7 +3095,7 @@ type BeginRequest struct {
 	Name          string `protobuf:"bytes,402,opt,name=name,proto3" json:"name,omitempty"`      // and Assignment.name, which counts as a part of its input
 	Adopts        bool   `protobuf:"varint,401,opt,name=adopts,proto3" json:"adopts,omitempty"` // the attempt is Assignment.attempt, which was begun under an earlier grant
 	// It may only read, all as of one moment, and conflicts with nobody. Its commit takes no result. The outcome's result lists the
-	// resources that it has covered, which the workflow that uses it passes on in CommitRequest.covered. It needs Lease.level 4.
+	// resources that it has covered, which the workflow that uses it passes on in CommitRequest.covered.
 	Snapshot bool `protobuf:"varint,1300,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The open attempt, if any, that waits for the snapshot. A read then fails if it would have to wait for that one.
 	Caller        string `protobuf:"bytes,1301,opt,name=caller,proto3" json:"caller,omitempty"`
@@ -5483,7 +5482,7 @@ type Take struct {
 	// The highest grant that the worker has heard of. It is told again of those above, so an answer can be lost.
 	After         uint64   `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
 	ReadsUnset    bool     `protobuf:"varint,5,opt,name=reads_unset,json=readsUnset,proto3" json:"reads_unset,omitempty"` // as in Register
-	Offers        []*Offer `protobuf:"bytes,1040,rep,name=offers,proto3" json:"offers,omitempty"`                         // one for each of names, in the same order. From level 4, a Take with slots and without them is INVALID
+	Offers        []*Offer `protobuf:"bytes,1040,rep,name=offers,proto3" json:"offers,omitempty"`                         // one for each of names, in the same order. A Take with slots and without them is INVALID
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5919,7 +5918,6 @@ func (x *RecordSteps) GetSteps() []*RecordedStep {
 
 // Release ends a grant. Send it until it is answered.
 //
-// Send the same at every level. Before level 4, a cluster of either release takes RAISED, PARK and UNFIT for RETRY.
 // The workflow then stays listed with its reason, and is tried again without limit, so none is lost.
 type Release struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -5928,7 +5926,7 @@ type Release struct {
 	Kind         Release_Kind           `protobuf:"varint,3,opt,name=kind,proto3,enum=sluice.v1.Release_Kind" json:"kind,omitempty"`
 	Reason       string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	Question     *Question              `protobuf:"bytes,5,opt,name=question,proto3" json:"question,omitempty"`                                // for PAUSE
-	RetryAfterMs uint32                 `protobuf:"varint,6,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"` // for RETRY. With RAISED and PARK send 10,000, which counts only before level 4
+	RetryAfterMs uint32                 `protobuf:"varint,6,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"` // for RETRY
 	Attempt      uint32                 `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"`                                 // the one that it ran, which the gateway can then forget. Of several branches, the one whose kind this is
 	// For PAUSE, how many questions the run has come to, with this one. It shows whether the last answer got the workflow any further.
 	QuestionNumber uint32 `protobuf:"varint,8,opt,name=question_number,json=questionNumber,proto3" json:"question_number,omitempty"`

@@ -12,7 +12,6 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"sluice/api"
 )
@@ -21,8 +20,6 @@ const (
 	keyBytes = 16
 	// maxRecordedBytes is the largest result of a step that the cluster keeps.
 	maxRecordedBytes = 1 << 20
-	// pauseWithoutTries is how long a cluster that does not count tries yet waits after an error.
-	pauseWithoutTries = 10 * time.Second
 )
 
 // An assignment is a submitted workflow on this worker.
@@ -170,14 +167,12 @@ func Pause[T any](ctx context.Context, tx *Tx, question any) (answer T, err erro
 var errOtherBranchWaits = api.Errorf(api.Error_SUSPENDED, "another of its branches waits for a person")
 
 // branchesToRun lists the branches that run under this grant.
-func (a *assignment) branchesToRun(level uint32) []int {
+func (a *assignment) branchesToRun() []int {
 	switch {
 	case a.Attempt != 0:
 		return []int{int(a.Attempt % a.branches)}
 	case a.Winner != nil:
 		return []int{int(*a.Winner % a.branches)}
-	case level < level4:
-		return []int{0}
 	}
 	return upTo(int(a.branches))
 }
@@ -249,8 +244,6 @@ func (a *assignment) release(failure error) *api.Release {
 		r.Question, r.QuestionNumber = a.question, a.number
 	case api.Release_RETRY:
 		r.RetryAfterMs = milliseconds(after)
-	case api.Release_RAISED, api.Release_PARK, api.Release_UNFIT:
-		r.RetryAfterMs = milliseconds(pauseWithoutTries)
 	}
 	return r
 }

@@ -76,7 +76,6 @@ type Client struct {
 	config        Config
 	tools         atomic.Pointer[map[string]*api.Tool] // replaced, and never changed
 	stepsDeclared uint64                               // in this process, before Dial
-	level         atomic.Uint32                        // the protocol level in force, as in api.Lease
 	inDatabase    atomic.Bool                          // as api.Welcome.RecordsInDatabase
 	ctx           context.Context                      // ends when the client does
 	cancel        context.CancelCauseFunc

@@ -148,7 +148,7 @@ func (tx *Tx) expectation(at address) (d document, found bool) {
 		d, isCurrent = tx.run.known(at)
 		found = d != noRecord && !isCurrent && (tx.layer.parent == nil || tx.layer.acted) && len(tx.layer.keptWrites(anyCollection)) == 0
 	})
-	return d, found && tx.run.attempt.client.level.Load() >= level4
+	return d, found
 }
 
 // putIf reports whether the record was as expected, and has been written. That spares reading it first.

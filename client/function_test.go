@@ -182,7 +182,7 @@ func TestAnUndoIsGivenTheNumbersAndStringsThatJSONLacks(t *testing.T) {
 	}
 }
 
-func TestAnUpdateAfterAToolSaysWhatItExpectsFromLevel4(t *testing.T) {
+func TestAnUpdateAfterAToolSaysWhatItExpects(t *testing.T) {
 	places := client.NewRecords[place](new(client.App), client.Collection{Name: "places"})
 	const (
 		get, ok  = `tool:"places.get" arguments_json:'{"key":"k"}'`, `call{answer{kind:OK}}`
@@ -191,15 +191,12 @@ func TestAnUpdateAfterAToolSaysWhatItExpectsFromLevel4(t *testing.T) {
 		put      = `tool:"places.put" arguments_json:'{"key":"k","value":{"city":"Oslo","pier":2}}'`
 	)
 	for _, test := range []struct {
-		level uint32
 		calls [][2]string
 	}{
-		{4, [][2]string{{guess, ok}}},
-		{4, [][2]string{{guess, `call{answer{kind:REFUSED value_json:'` + now + `'}}`}, {put, ok}}},
-		{0, [][2]string{{get, `call{answer{kind:OK value_json:'` + now + `'}}`}, {put, ok}}},
+		{[][2]string{{guess, ok}}},
+		{[][2]string{{guess, `call{answer{kind:REFUSED value_json:'` + now + `'}}`}, {put, ok}}},
 	} {
 		play(t, func(s *script) {
-			s.locked(func() { s.level = test.level })
 			time.Sleep(time.Second)
 			r := s.start(func(ctx context.Context, tx *client.Tx) (int, error) {
 				_, _, getErr := places.Get(ctx, tx, "k")

@@ -13,10 +13,8 @@ import (
 )
 
 const (
-	// protocolLevel is the one that this SDK is written for. It also works at the two before.
+	// protocolLevel is the one that this SDK is written for. It refuses a cluster below that.
 	protocolLevel = 5
-	// level4 is the first with stages, snapshots, expected values and a submission's branches.
-	level4 = 4
 
 	heartbeatInterval = 250 * time.Millisecond
 	// Silence is counted in heartbeats and not by the clock. A paused worker misses
@@ -153,6 +151,9 @@ func (c *Client) visit(s *stream, maxWait int, away, choosy bool) error {
 			if refusal := beat.resp.GetError(); refusal.GetCode() == api.Error_INVALID {
 				return unwelcome{refusal}
 			}
+			if lease := beat.resp.GetLease(); lease != nil && lease.Level < protocolLevel {
+				return unwelcome{api.Errorf(api.Error_INVALID, "the cluster is older than 0.4.0, or its upgrade is not finished: upgrade it, and run `sluice upgrade finish`")}
+			}
 			move := beat.resp.GetLease().GetMove() && (choosy || stay <= 0)
 			if present := c.link.Load().stream; move && present != s && present.alive() {
 				return errSlow
@@ -238,7 +239,6 @@ func (c *Client) confirm(s *stream, b beat) bool {
 	case b.lease != c.Lease(): // about a lease that is already given up
 	case lease != nil:
 		s.backlogged.Store(lease.Backlogged)
-		c.level.Store(lease.Level)
 		c.inDatabase.Store(s.welcome.RecordsInDatabase)
 		c.clockUs, c.cluster = max(c.clockUs, lease.ClockUs), cmp.Or(c.cluster, lease.Cluster)
 		if b.lease != 0 && c.link.Load().stream != s {

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -144,7 +145,7 @@ func (s *script) receive(r *request) {
 		s.leases++
 		fallthrough
 	case heartbeat.Lease == s.leases:
-		r.send(&api.Response{Body: &api.Response_Lease{Lease: &api.Lease{Id: s.leases, ClockUs: time.Now().UnixMicro(), Backlogged: s.backlogged, Busy: s.busy, Level: s.level, Move: s.slow[r.stream.gateway]}}})
+		r.send(&api.Response{Body: &api.Response_Lease{Lease: &api.Lease{Id: s.leases, ClockUs: time.Now().UnixMicro(), Backlogged: s.backlogged, Busy: s.busy, Level: cmp.Or(s.level, 5), Move: s.slow[r.stream.gateway]}}})
 	default:
 		r.send(&api.Response{Body: &api.Response_Error{Error: api.Errorf(api.Error_LEASE_LOST, "expired")}})
 	}

@@ -265,7 +265,7 @@ func (s *Server) release(a *assignment, failure error) {
 		_, err := s.client.ask(s.releasing, func() *api.Request { return &api.Request{Body: &api.Request_Release{Release: r}} })
 		if _, retryable := Retryable(err); !retryable && err != nil && r.Kind == api.Release_PAUSE {
 			r = &api.Release{Workflow: r.Workflow, Grant: r.Grant, Attempt: r.Attempt, Kind: api.Release_PARK,
-				Reason: "it could not pause: " + err.Error(), RetryAfterMs: milliseconds(pauseWithoutTries)}
+				Reason: "it could not pause: " + err.Error()}
 		} else if err == nil || !sleep(s.releasing, heartbeatInterval) || s.releasing.Err() != nil {
 			return
 		}

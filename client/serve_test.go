@@ -157,22 +157,19 @@ func TestTheBranchesOfASubmittedWorkflowEndInOneRelease(t *testing.T) {
 		return false, api.Errorf(api.Error_DEADLOCK, "it was the youngest")
 	}
 	for name, row := range map[string]struct {
-		level      uint32
 		assignment string
 		branches   []branch
 		begun      int
 		kind       api.Release_Kind
 		of         []uint32 // the branches that it may name
 	}{
-		"an error outweighs a no":   {4, "", []branch{no, bug, no}, 3, api.Release_RAISED, []uint32{1}},
-		"a pause stops the others":  {4, "", []branch{wait, ask, ask}, 3, api.Release_PAUSE, []uint32{1, 2}},
-		"an adopted one runs alone": {4, "attempt:8", []branch{bug, bug, no}, 1, api.Release_FAIL, []uint32{2}},
-		"a winner runs alone":       {4, "winner:8", []branch{bug, bug, no}, 1, api.Release_FAIL, []uint32{2}},
-		"a victim runs again alone": {4, "", []branch{no, victim, no}, 4, api.Release_FAIL, []uint32{0, 1, 2}},
-		"level 3 has only one":      {0, "", []branch{no, bug, bug}, 1, api.Release_FAIL, []uint32{0}},
+		"an error outweighs a no":   {"", []branch{no, bug, no}, 3, api.Release_RAISED, []uint32{1}},
+		"a pause stops the others":  {"", []branch{wait, ask, ask}, 3, api.Release_PAUSE, []uint32{1, 2}},
+		"an adopted one runs alone": {"attempt:8", []branch{bug, bug, no}, 1, api.Release_FAIL, []uint32{2}},
+		"a winner runs alone":       {"winner:8", []branch{bug, bug, no}, 1, api.Release_FAIL, []uint32{2}},
+		"a victim runs again alone": {"", []branch{no, victim, no}, 4, api.Release_FAIL, []uint32{0, 1, 2}},
 	} {
 		play(t, func(s *script) {
-			s.locked(func() { s.level = row.level })
 			time.Sleep(time.Second)
 			h := client.Handle(func(ctx context.Context, tx *client.Tx, _ any) (bool, error) {
 				time.Sleep(time.Second) // by which time all have begun, on this clock

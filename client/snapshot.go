@@ -6,8 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
-
-	"sluice/api"
 )
 
 const snapshotStep = "(snapshot)"
@@ -54,9 +52,6 @@ type snapshot struct {
 }
 
 func takeSnapshot(ctx context.Context, caller *attempt, fn func(context.Context, *Tx) (any, error)) (taken snapshot, err error) {
-	if caller.client.level.Load() < level4 { // a gateway of 0.2.0 would let it write
-		return taken, api.Errorf(api.Error_INVALID, "a snapshot cannot be taken until `sluice upgrade finish` has been run")
-	}
 	spec := Workflow{ID: "snapshot/" + rand.Text(), BeginFirst: true, caller: caller}
 	var last *run
 	w, err := prepare(caller.client, spec, func(ctx context.Context, tx *Tx) (any, error) {

@@ -45,10 +45,7 @@ type Submission struct {
 	Timeout time.Duration
 }
 
-func (s Submission) request(level uint32) (*api.SubmitRequest, error) {
-	if s.After.kind != api.After_NOTHING && level < level4 { // a gateway of 0.2.0 would run it at once
-		return nil, api.Errorf(api.Error_INVALID, "a stage cannot be submitted until `sluice upgrade finish` has been run")
-	}
+func (s Submission) request() (*api.SubmitRequest, error) {
 	r := &api.SubmitRequest{Workflow: s.ID, Name: s.Name, DelayMs: s.Delay.Milliseconds(), AtMs: unixMs(s.At), FirstTriedMs: unixMs(s.FirstTried)}
 	r.Key, r.Priority = s.Key, s.Priority
 	r.After, r.Children = s.After.kind, s.After.children
@@ -80,7 +77,7 @@ func (c *Client) Submit(ctx context.Context, s Submission) (id string, err error
 		return "", err
 	}
 	s.ID = cmp.Or(s.ID, s.Name+"/"+rand.Text())
-	r, err := s.request(c.level.Load())
+	r, err := s.request()
 	if err == nil {
 		_, err = c.ask(ctx, func() *api.Request { return &api.Request{Body: &api.Request_Submit{Submit: r}} })
 	}
@@ -89,7 +86,7 @@ func (c *Client) Submit(ctx context.Context, s Submission) (id string, err error
 
 // Submit submits a workflow if, and only if, this run commits. It returns the id.
 func (tx *Tx) Submit(ctx context.Context, s Submission) (id string, err error) {
-	r, err := s.request(tx.run.attempt.client.level.Load())
+	r, err := s.request()
 	if err != nil {
 		return "", err
 	}

@@ -198,7 +198,7 @@ func (superseded) Error() string { return errCommitted.Error() }
 func (w *workflow) race(ctx context.Context) ending {
 	branches := upTo(max(w.Branches, 1))
 	if w.assignment != nil {
-		branches = w.assignment.branchesToRun(w.client.level.Load())
+		branches = w.assignment.branchesToRun()
 	}
 	if len(branches) == 1 {
 		return w.merge([]ending{w.runBranch(ctx, branches[0])})

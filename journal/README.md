@@ -140,6 +140,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [sdk-contract](sdk-contract.md) | six rules in place of the SDKs' guesses, the 27 bugs that they close, and the Go SDK |
 | [after-a-lost-history](after-a-lost-history.md) | what a recovery may take for sure, and what `resend` may send |
 | [mixed-seeds](mixed-seeds.md) | a range of seeds in which any two features meet, and invariants after each entry |
+| [one-level-back](one-level-back.md) | why a release knows only the level before, and how two levels were deleted |
 | [closed-after-a-restore](closed-after-a-restore.md) | why a restored cluster takes no work until an operator opens it |
 | [ids-and-full-disks](ids-and-full-disks.md) | no bound on the ids that are remembered, and who decides that disks are short |
 | [restoring-at-the-newest-level](restoring-at-the-newest-level.md) | why a restore of an old backup raises the protocol level first |

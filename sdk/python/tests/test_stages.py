@@ -29,18 +29,11 @@ def test_a_handler_must_be_a_workflow_that_takes_the_input_and_has_no_handler():
 def test_options_are_checked():
     for options in [{"after": "SIGNAL"}, {"after": 5}, {"afterwards": sluice.SIGNAL}]:
         with pytest.raises(TypeError, match="after"):
-            submit_request("job", None, options, 4)
-
-
-def test_no_stage_is_sent_while_a_gateway_may_run_it_without_waiting():
-    assert submit_request("job", None, {"delay": 1}, 0).delay_ms == 1000
-    for level, after in [(0, sluice.SIGNAL), (3, sluice.EFFECTS), (3, [])]:
-        with pytest.raises(sluice.SluiceError, match="upgrade finish"):
-            submit_request("job", None, {"after": after}, level)
+            submit_request("job", None, options)
 
 
 def test_a_timeout_that_is_over_already_is_not_taken_for_none():
-    assert [submit_request("job", None, {"timeout": seconds}, 4).timeout_ms for seconds in (None, 0, -5)] == [0, 1, 1]
+    assert [submit_request("job", None, {"timeout": seconds}).timeout_ms for seconds in (None, 0, -5)] == [0, 1, 1]
 
 
 def test_an_answer_that_is_not_known_is_an_error():

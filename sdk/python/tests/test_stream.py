@@ -31,7 +31,7 @@ class Gateway:
                 self.heartbeats += 1
                 self.pongs.append(connection.ping())
                 answer = pb.WorkResponse(
-                    responses=[pb.Response(id=request.id, lease=pb.Lease(id=7, clock_us=1, carries_unset=True))]
+                    responses=[pb.Response(id=request.id, lease=pb.Lease(id=7, clock_us=1, level=5))]
                 )
                 connection.send([bytes([byte]) for byte in answer.SerializeToString()])
 
@@ -64,7 +64,7 @@ def test_workflows_fail_while_every_gateway_refuses_the_token(committing, caplog
         for message in connection:
             for request in pb.WorkRequest.FromString(message).requests:
                 if request.HasField("heartbeat"):
-                    body = {"lease": {"id": 7, "clock_us": 1, "carries_unset": True}}
+                    body = {"lease": {"id": 7, "clock_us": 1, "level": 5}}
                 elif request.HasField("begin"):
                     body = {"begin": {"outcome": {"state": "OPEN"}}}
                 elif request.HasField("commit") and commits.is_set():
@@ -226,7 +226,7 @@ def test_a_request_does_not_move_to_a_gateway_that_is_older_than_its_cluster(lea
                 elif lease_is_lost and number == 2 and request.heartbeat.lease:
                     body = {"error": {"code": "LEASE_LOST"}}
                 else:
-                    body = {"lease": {"id": 7, "clock_us": 1, "carries_unset": number != 2}}
+                    body = {"lease": {"id": 7, "clock_us": 1, "level": 4 if number == 2 else 5}}
                 connection.send(pb.WorkResponse(responses=[{"id": request.id, **body}]).SerializeToString())
 
     with serve(answer, "127.0.0.1", 0) as server:

@@ -1,4 +1,4 @@
-"""A program for 0.2.0 fails at its first run with the line that it needs. Its data and gateways still work."""
+"""A program for 0.2.0 fails at its first run with the line that it needs. Its data still works."""
 
 import hashlib
 import json
@@ -12,7 +12,7 @@ from support import app, unique  # noqa: F401
 import sluice
 from sluice import sluice_pb2 as pb
 from sluice._runs.assignment import digest
-from sluice._wire import level3
+from sluice._wire import link
 
 # ruff: noqa: F811
 
@@ -73,31 +73,10 @@ def test_the_key_of_an_answer_is_as_it_was():
     assert digest(*parts) == hashlib.sha256(json.dumps(parts).encode()).digest()[:16]
 
 
-def test_a_gateway_of_the_last_release_has_the_unset_fields_in_the_json():
-    bare, unset = '{"patch":{"n":0.33333333333333333333}}', '[[[["patch"]],["n"]]]'
-    both = '{"$unset":' + unset + "," + bare[1:]
-
-    def requests(text, unset):
-        call, input = dict(arguments_json=text, unset_json=unset), dict(input_json=text, unset_json=unset)
-        bodies = {"call": dict(call, made=[call]), "note": dict(made=[call]), "submit": input}
-        bodies |= {"commit": dict(made=[call], submissions=[input]), "return": dict(value_json=text, unset_json=unset)}
-        return [pb.Request(**{kind: body}) for kind, body in bodies.items()]
-
-    def responses(text, unset):
-        assignments = dict(assignments=[dict(input_json=text, unset_json=unset), dict(input_json='{"$unset":7}')])
-        return [pb.Response(invoke=dict(arguments_json=text, unset_json=unset)), pb.Response(assignments=assignments)]
-
-    sent, received = requests(bare, unset), responses(both, "")
-    assert list(map(level3.embed_unset, sent)) == requests(both, "") and sent == requests(bare, unset)
-    for response in received:
-        level3.extract_unset(response)
-    assert received == responses(bare, unset)
-
-
 @pytest.mark.parametrize("declared", [False, True])
 def test_stored_bytes_are_read_only_if_they_cannot_be_text(monkeypatch, declared):
-    assert level3.may_hold_text_bytes(pb.Lease(level=5, has_been_at_level3=True))
-    monkeypatch.setattr(level3, "may_hold_text_bytes", lambda lease: True)
+    assert link.may_hold_text_bytes(pb.Lease(level=5, has_been_at_level3=True))
+    monkeypatch.setattr(link, "may_hold_text_bytes", lambda lease: True)
     app = sluice.App(os.environ["FUNCTIONS_GATEWAYS"], connect_timeout=120, bytes_are_base64=declared)
     seals = app.records("old_seals", bytes)
 

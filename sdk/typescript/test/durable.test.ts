@@ -4,9 +4,8 @@ import { AsyncLocalStorage } from "node:async_hooks";
 import { test, type TestContext } from "node:test";
 import { z } from "zod";
 import { Release_Kind } from "../src/gen/sluice_pb.js";
-import { type App, Fail, FailedError, Refused, SIGNAL, SluiceError, type Tx } from "../src/index.js";
+import { type App, Fail, FailedError, Refused, SluiceError, type Tx } from "../src/index.js";
 import { Link } from "../src/link/link.js";
-import { submitRequest } from "../src/link/submissions.js";
 import { makeApp, maxWaitMs, paused, post, unique, until } from "./shop.js";
 
 const ask: Link["ask"] = Reflect.get(Link.prototype, "ask");
@@ -206,11 +205,6 @@ test("a request during which the SDK is loaded leaves it no context", async () =
   const user = new AsyncLocalStorage<string>();
   const { detached } = await user.run("ada", () => import(`../src/worker/detached.js?${unique()}`));
   assert.equal(user.run("bob", detached, () => user.getStore()), undefined);
-});
-
-test("no stage is sent while a gateway may run it without waiting", () => {
-  assert.equal(submitRequest(0, "job", 1, { delayMs: 5 }).name, "job");
-  for (const level of [0, 3]) assert.throws(() => submitRequest(level, "job", 1, { after: SIGNAL }), /upgrade finish/);
 });
 
 test("renamed-field-of-a-step-is-zero: a release whose step has another shape runs it again", async (t) => {

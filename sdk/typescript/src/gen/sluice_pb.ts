@@ -53,7 +53,7 @@ export type Welcome = Message<"sluice.v1.Welcome"> & {
   claimsAtBegin: boolean;
 
   /**
-   * the newest protocol level that this gateway knows, or 0 from one of 0.2.0: see "Unset fields"
+   * the newest protocol level that this gateway knows
    *
    * @generated from field: uint32 level = 1040;
    */
@@ -589,15 +589,14 @@ export type Lease = Message<"sluice.v1.Lease"> & {
   move: boolean;
 
   /**
-   * always true; for SDKs of 0.2.0
+   * always true, since Python's SDK of 0.4.0 requires that
    *
    * @generated from field: bool carries_unset = 6;
    */
   carriesUnset: boolean;
 
   /**
-   * The protocol level in force, or 0 from a gateway of 0.2.0. Until the latest Lease has 4 or more,
-   * run only branch 0 of a submitted workflow, and send no `expect`, `after` or `snapshot`. Nothing else depends on it.
+   * The protocol level in force. Send nothing to a cluster below 5, which would ignore some fields.
    *
    * @generated from field: uint32 level = 1040;
    */
@@ -657,7 +656,7 @@ export type Register = Message<"sluice.v1.Register"> & {
   first: boolean;
 
   /**
-   * it answers Invocation.complete. From level 4, only such a worker may offer an irreversible function
+   * it answers Invocation.complete. Only such a worker may offer an irreversible function
    *
    * @generated from field: bool completes = 4;
    */
@@ -1211,7 +1210,7 @@ export type BeginRequest = Message<"sluice.v1.BeginRequest"> & {
 
   /**
    * It may only read, all as of one moment, and conflicts with nobody. Its commit takes no result. The outcome's result lists the
-   * resources that it has covered, which the workflow that uses it passes on in CommitRequest.covered. It needs Lease.level 4.
+   * resources that it has covered, which the workflow that uses it passes on in CommitRequest.covered.
    *
    * @generated from field: bool snapshot = 1300;
    */
@@ -2928,7 +2927,7 @@ export type Take = Message<"sluice.v1.Take"> & {
   readsUnset: boolean;
 
   /**
-   * one for each of names, in the same order. From level 4, a Take with slots and without them is INVALID
+   * one for each of names, in the same order. A Take with slots and without them is INVALID
    *
    * @generated from field: repeated sluice.v1.Offer offers = 1040;
    */
@@ -3145,7 +3144,6 @@ export const RecordStepsSchema: GenMessage<RecordSteps> = /*@__PURE__*/
 /**
  * Release ends a grant. Send it until it is answered.
  *
- * Send the same at every level. Before level 4, a cluster of either release takes RAISED, PARK and UNFIT for RETRY.
  * The workflow then stays listed with its reason, and is tried again without limit, so none is lost.
  *
  * @generated from message sluice.v1.Release
@@ -3179,7 +3177,7 @@ export type Release = Message<"sluice.v1.Release"> & {
   question?: Question | undefined;
 
   /**
-   * for RETRY. With RAISED and PARK send 10,000, which counts only before level 4
+   * for RETRY
    *
    * @generated from field: uint32 retry_after_ms = 6;
    */

@@ -43,9 +43,9 @@ export class Documents {
     return known && known.call.index > changedAt ? known.document : undefined;
   }
 
-  /** Returns a record that may have changed since it was known, if the cluster takes a put with `expect`. */
+  /** Returns a record that may have changed since it was known, for a put with `expect`. */
   expectation(collection: string, key: string): unknown {
-    const isOfUse = this.run.owner.job.link.level >= 4 && this.peek(collection, key) === undefined;
+    const isOfUse = this.peek(collection, key) === undefined;
     return isOfUse ? this.#known.get(`${collection}/${key}`)?.document : undefined;
   }
 

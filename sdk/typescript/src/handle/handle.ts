@@ -285,7 +285,7 @@ export class TxHandle implements Tx {
 
   addSubmission(name: string, input?: unknown, schedule?: Schedule): string {
     const { owner, submissions } = this.state;
-    const request = submitRequest(owner.job.link.level, name, input, schedule);
+    const request = submitRequest(name, input, schedule);
     this.state.check();
     request.derived = !request.workflow;
     request.workflow ||= `${name}/${digest(owner.job.id, request.inputJson, String(submissions.length))}`;

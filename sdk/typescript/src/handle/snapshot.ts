@@ -2,7 +2,7 @@
 //
 // A closure has no name and no input, so only its place finds the record, and a later run may put Bob's snapshot in the place of Ada's.
 // So no result is reused. The function runs again, and is given the recorded answers.
-import { AbortedError, SluiceError, UnknownOutcomeError } from "../errors.js";
+import { AbortedError, UnknownOutcomeError } from "../errors.js";
 import { snapshotStep as name } from "../link/assignment.js";
 import { Replay } from "../run/replay.js";
 import { Run } from "../run/run.js";
@@ -20,8 +20,6 @@ interface Taken {
 }
 
 async function takeAnew({ owner }: Run, place: Place, fn: Body): Promise<Taken> {
-  // A gateway of 0.2.0 would let it write.
-  if (owner.job.link.level < 4) throw new SluiceError("INVALID", "a snapshot cannot be taken until `sluice upgrade finish` has been run");
   const [value, covered, reads] = await owner.job.snapshot!(owner.info.id, owner.life.signal, fn);
   place.store(JSON.stringify([covered, reads]));
   return { covered, value };

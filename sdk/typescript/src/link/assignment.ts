@@ -34,11 +34,10 @@ export class Assignment {
   constructor(
     readonly given: pb.Assignment,
     private readonly branches: number,
-    level: number,
   ) {
     if (given.attempt) this.attempts.set(given.attempt % branches, given.attempt);
     else if (given.winner !== undefined) this.renew(given.winner % branches);
-    else for (let branch = 0; branch < (level >= 4 ? branches : 1); branch++) this.renew(branch);
+    else for (let branch = 0; branch < branches; branch++) this.renew(branch);
     this.recorded = new Map(given.steps.map((step) => [Buffer.from(step.key).toString("hex"), step.resultJson]));
   }
 

@@ -45,7 +45,6 @@ export class Link {
    */
   stream?: Stream;
   lease = 0n; // 0 while there is none
-  level = 0; // of the protocol, as the latest lease has said
   recordsInDatabase = false; // as the Welcome of that lease's stream says
   opened = 0; // how many Begins in a row have opened an attempt
   beginsUnawaited = false; // the last of those was answered before its function needed that
@@ -248,6 +247,7 @@ export class Link {
     const worker = lease === 0n ? (this.config.name ?? `${hostname()}/${process.pid}`) : "";
     stream.sendHeartbeat({ lease, worker, clockUs: this.#clockUs, cluster: this.#cluster, level: ownLevel }, (answer) => {
       if (answer.case === "error" && answer.value.code === pb.Error_Code.INVALID) return stream.life.cancel(new Unwelcome(answer.value.message));
+      if (answer.case === "lease" && answer.value.level < ownLevel) return stream.life.cancel(new Unwelcome(`it is below protocol level ${ownLevel}: run \`sluice upgrade finish\` of 0.4.0`));
       const lost = answer.case === "error" && answer.value.code === pb.Error_Code.LEASE_LOST;
       if ((answer.case !== "lease" && !lost) || this.#retiring.has(stream)) return;
       this.#refusing.clear();
@@ -266,7 +266,6 @@ export class Link {
       this.#mustMove = true;
     }
     if (lease.clockUs > this.#clockUs) this.#clockUs = lease.clockUs;
-    this.level = lease.level;
     this.recordsInDatabase = !!stream.welcome?.recordsInDatabase;
     this.#cluster ||= lease.cluster;
     stream.backlogged = lease.backlogged;

@@ -65,7 +65,7 @@ export interface Status {
 }
 
 /** The request has no id unless the schedule does. */
-export function submitRequest(level: number, name: string, input: unknown, { id, delayMs, at, key = "", priority, after, timeoutMs }: Schedule = {}): pb.SubmitRequest {
+export function submitRequest(name: string, input: unknown, { id, delayMs, at, key = "", priority, after, timeoutMs }: Schedule = {}): pb.SubmitRequest {
   if (typeof key !== "string") throw new SluiceError("INVALID", `key must be a string, and not ${String(key)}`);
   if (!priorities.has(priority)) throw new SluiceError("INVALID", `priority must be "high", "normal" or "low", and not ${String(priority)}`);
   const inputJson = input === undefined ? "" : encodeMarked(input, `the input of ${name}`);
@@ -78,8 +78,6 @@ export function submitRequest(level: number, name: string, input: unknown, { id,
     request.children = after.map((child) => (typeof child === "string" ? child : child?.id));
   }
   if ((after !== undefined && !request.after) || !request.children.every(Boolean)) throw new TypeError("after must be SIGNAL, EFFECTS or an array of children, each of them awaited");
-  // A gateway of 0.2.0 would run it at once.
-  if (request.after && level < 4) throw new SluiceError("INVALID", "a stage cannot be submitted until `sluice upgrade finish` has been run");
   return request;
 }
 
@@ -94,7 +92,7 @@ function milliseconds(time: Date | number = 0): bigint {
 }
 
 export async function submit(link: Link, name: string, input: unknown, options: SubmitOptions = {}): Promise<string> {
-  const value = submitRequest(link.level, name, input, options);
+  const value = submitRequest(name, input, options);
   value.workflow ||= wellFormed(`${name}/${randomUUID()}`);
   value.firstTriedMs = milliseconds(options.firstTried);
   await link.ask("Submit", () => ({ case: "submit", value }), options.signal);

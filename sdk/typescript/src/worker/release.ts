@@ -5,7 +5,6 @@ import type { Assignment } from "../link/assignment.js";
 import { BranchesFailed } from "./workflow.js";
 
 const maxReasonLength = 2000;
-const waitBeforeLevel4Ms = 10_000; // such a cluster takes RAISED, PARK and UNFIT for RETRY
 /** Of several branches' kinds the first here counts, so a workflow fails only if every branch says no. */
 const precedence = [Kind.PARK, Kind.RETRY, Kind.HUNG, Kind.RAISED, Kind.FAIL];
 
@@ -23,13 +22,13 @@ export function releaseFor({ pause, attempts }: Assignment, failure: unknown): R
   const releases = errors.map((error, i) => {
     const kind = kindOf(error);
     const reason = reasonOf(error).slice(0, maxReasonLength);
-    return { attempt: ids[i], kind, reason, retryAfterMs: kind === Kind.RETRY || kind === Kind.HUNG ? causeOf(error)?.retryAfterMs : waitBeforeLevel4Ms };
+    return { attempt: ids[i], kind, reason, retryAfterMs: kind === Kind.RETRY || kind === Kind.HUNG ? causeOf(error)?.retryAfterMs : undefined };
   });
   return releases.sort((a, b) => precedence.indexOf(a.kind) - precedence.indexOf(b.kind))[0];
 }
 
 export function refusedPause(attempt: number, error: unknown): Release {
-  return { attempt, kind: Kind.PARK, reason: `it could not pause: ${describe(error)}`, retryAfterMs: waitBeforeLevel4Ms };
+  return { attempt, kind: Kind.PARK, reason: `it could not pause: ${describe(error)}` };
 }
 
 /** Leaves out the words of an AbortedError, since the caller's error names the workflow itself. */

@@ -136,7 +136,7 @@ export class Server {
       for (const given of assignments) {
         if (given.grant <= this.#heard) continue; // a Take that has been replaced told of it too
         this.#heard = given.grant;
-        void detached(() => this.#run(new Assignment(given, this.#offers.get(given.name)?.branches ?? 1, this.#link.level)));
+        void detached(() => this.#run(new Assignment(given, this.#offers.get(given.name)?.branches ?? 1)));
       }
     } catch (error) {
       if (causeOf(error)?.code !== "LEASE_LOST" || !(await this.#link.life.sleep(heartbeatMs / 5))) throw error;

@@ -29,7 +29,6 @@ MAX_RECORDED_BYTES = 1 << 20
 MAX_PARTED_BYTES = 3 * MAX_RECORDED_BYTES  # which leaves a quarter of a workflow's room to its other steps
 PARTS_PREFIX, SNAPSHOT_STEP = "parts ", "(snapshot)"
 MAX_REASON_BYTES = 2000
-PAUSE_BEFORE_LEVEL_4_MS = 10_000
 
 # Of its branches' kinds, a workflow is released with the last in this list. So it fails only if every branch says no.
 RELEASE_ORDER = [pb.Release.FAIL, pb.Release.RAISED, pb.Release.HUNG, pb.Release.RETRY, pb.Release.PARK]
@@ -142,8 +141,6 @@ class Assignment:
             release.question.CopyFrom(self.question)
         elif release.kind == pb.Release.RETRY:
             release.retry_after_ms = int((retry_after(failure) or 0) * 1000)
-        elif release.kind in (pb.Release.RAISED, pb.Release.PARK):
-            release.retry_after_ms = PAUSE_BEFORE_LEVEL_4_MS
         return release
 
     def save_on(self, stream: Stream) -> None:

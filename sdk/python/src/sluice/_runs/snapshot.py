@@ -4,9 +4,8 @@ import secrets
 from collections.abc import Callable
 from typing import Any
 
-from .._errors import AbortedError, Code, SluiceError, UnknownOutcomeError
+from .._errors import AbortedError, SluiceError, UnknownOutcomeError
 from .._values.json import decode
-from .._wire import level3
 from .._wire.style import Style
 from .attempt import AttemptState
 from .run import Entry
@@ -17,8 +16,6 @@ class Snapshot(Workflow):
     """It may only read, and ends when its caller's attempt does. The cluster keeps no result of it."""
 
     def __init__(self, caller: AttemptState, style: Style, enter: Callable[[AttemptState], Any]):
-        if not level3.has_snapshots(caller.link.level):
-            raise SluiceError("a snapshot cannot be taken until `sluice upgrade finish` has been run", Code.INVALID)
         super().__init__(caller.link, style, enter, f"snapshot/{secrets.token_hex(16)}", None, {"begin_first": True})
         self._begin.snapshot, self._begin.caller, self._begin.caller_attempt = True, caller.workflow, caller.info.id
         self._caller = caller

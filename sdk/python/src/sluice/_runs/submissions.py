@@ -14,7 +14,6 @@ from .._errors import Code, FailedError, ParkedError, SluiceError, from_wire
 from .._values.json import decode, encode
 from .._values.signature import Sent
 from .._values.unset import list_unset
-from .._wire import level3
 from .._wire.event import Event
 from .._wire.link import Link
 from .._wire.request import ask
@@ -89,7 +88,7 @@ class Status:
     question_key: bytes = field(repr=False)
 
 
-def submit_request(name: str, input: Any, options: SubmitOptions, level: int) -> pb.SubmitRequest:
+def submit_request(name: str, input: Any, options: SubmitOptions) -> pb.SubmitRequest:
     """The request has no id unless the options do."""
     check_options(options)
     is_typed = isinstance(input, Sent)
@@ -113,8 +112,6 @@ def submit_request(name: str, input: Any, options: SubmitOptions, level: int) ->
             request.children.extend(child if isinstance(child, str) else child.id for child in children)
         case other:
             raise TypeError(f"after must be sluice.SIGNAL, sluice.EFFECTS or a list of children, not {other!r:.80}")
-    if request.after and not level3.has_stages(level):
-        raise SluiceError("a stage cannot be submitted until `sluice upgrade finish` has been run", Code.INVALID)
     return request
 
 
@@ -142,7 +139,7 @@ class Submissions:
         self._link, self._style = link, style
 
     async def submit(self, name: str, input: Any, options: SubmitOptions) -> str:
-        request = submit_request(name, input, options, self._link.level)
+        request = submit_request(name, input, options)
         request.workflow = request.workflow or f"{name}/{uuid.uuid4().hex}"
         await ask(self._link, self._style, pb.Request(submit=request))
         return request.workflow

@@ -22,7 +22,6 @@ from .._errors import (
 )
 from .._types import Attempt, Observer, Options, Result, outcome_from_wire
 from .._values.json import decode, encode, encode_input
-from .._wire import level3
 from .._wire.event import Event
 from .._wire.link import Link, jitter, log
 from .._wire.stream import MAX_BATCH_BYTES
@@ -91,8 +90,6 @@ class Workflow:
         self._begin.input_json, self._begin.grant = given.input_json, given.grant
         self._begin.name, self._begin.adopts = given.name, given.attempt != 0
         self._branches = assignment.attempts(len(self._branches))
-        if not level3.has_submitted_branches(self._link.level):
-            self._branches = {0: next(iter(self._branches.values()))}
 
     async def run(self) -> Result[Any]:
         branches = [self._run_branch(branch) for branch in self._branches]

@@ -15,7 +15,6 @@ from .. import sluice_pb2 as pb
 from .._errors import Code, SluiceError
 from .._runs.run import RecordId, Seen
 from .._values.json import decode_stored, encode, same_value
-from .._wire import level3
 from .._wire.style import Style
 from .calls import answer_to, call_for_records, confirm_writes, in_order, send_writes, value_of
 from .frame import Frame, Reading
@@ -156,7 +155,7 @@ async def _update_unless_changed(
     Such a write cannot be dropped, so it is only for code whose error would end the workflow anyway.
     """
     seen, layer = frame.run.documents.get(record), frame.layer
-    if seen is None or known(frame, record) is not UNKNOWN or not level3.has_expect(frame.state.link.level):
+    if seen is None or known(frame, record) is not UNKNOWN:
         return False
     if layer.parent and not any(entry.answer and entry.may_change(listed) for entry, listed in layer.calls):
         return False

@@ -20,7 +20,6 @@ from .._types import Attempt, Change
 from .._values.codec import Codec, plain
 from .._values.json import decode, encode, encode_input, is_plain
 from .._values.unset import list_unset
-from .._wire import level3
 from .._wire.link import log
 from .._wire.style import AWAITING, BLOCKING, Job, Style, finish, on_own_thread
 from .calls import Asked, ToolCall
@@ -232,7 +231,7 @@ class BaseTx:
     def _unset_for(self, tool: str, arguments: Arguments) -> str:
         if listed := self._frame.listed(tool):
             return list_unset(arguments) if listed.hosted else ""
-        may_be_hosted = not tool.endswith(COLLECTION_TOOLS) and level3.drops_needless_unset(self._state.link.level)
+        may_be_hosted = not tool.endswith(COLLECTION_TOOLS)
         return list_unset(arguments) if may_be_hosted else ""
 
     def _call(self, asked: Asked, load: Callable[[str], Any] = decode) -> Any:
@@ -240,7 +239,7 @@ class BaseTx:
         return self._do(f"a call of {asked.tool}", partial(call.result, self._style, load), call.only_reads)
 
     def _submit(self, name: str, input: Any, options: SubmitOptions, wrap: Callable[[str], Any] = str) -> Any:
-        request = submit_request(name, input, options, self._state.link.level)
+        request = submit_request(name, input, options)
 
         async def submit() -> Any:
             with self._frame.lock:

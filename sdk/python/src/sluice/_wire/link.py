@@ -18,7 +18,6 @@ from typing import Protocol
 from .. import sluice_pb2 as pb
 from .._errors import ClosedError, Code, SluiceError
 from .._types import TLS
-from . import level3
 from .stream import Stream
 from .websocket import HandshakeError, tls_context
 
@@ -36,6 +35,11 @@ LEAST_TRIES = 4
 
 log = logging.getLogger("sluice")
 log.addHandler(logging.NullHandler())
+
+
+def may_hold_text_bytes(lease: pb.Lease) -> bool:
+    """Python's SDK of 0.2.0 stored bytes as text, and b"PAID" is base64 too. Nothing tells the two apart."""
+    return lease.has_been_at_level3
 
 
 class Visit(enum.Enum):
@@ -73,8 +77,7 @@ class Link:
         # resumes, and none uses up an incarnation on a gateway that has no leader.
         self.stream: Stream | None = None
         self.lease = 0
-        self.level = 0  # the protocol level in force, as the last heartbeat was told
-        self.may_hold_text_bytes = True  # likewise
+        self.may_hold_text_bytes = True  # as the last heartbeat was told
         self.records_in_database = False  # as the Welcome of that heartbeat's stream says
         self.opened = 0  # how many Begins in a row have opened an attempt
         self.details = False  # the cluster has recorded some attempt's details
@@ -268,17 +271,16 @@ class Link:
             self._relink(stream if stream is self.stream else None, 0)  # a new gateway has yet to show its level
             self._heartbeat(stream)
             return
-        if not response.lease.carries_unset:
-            return stream.fail(SluiceError("it is at a protocol level below 3: run `sluice upgrade finish`"))
+        if response.lease.level < LEVEL:
+            return stream.fail(SluiceError(f"it is below protocol level {LEVEL}: run `sluice upgrade finish` of 0.4.0"))
         if response.lease.move and time.monotonic() >= self._moves_from:
             if self.stream and self.stream is not stream and not self.stream.failed.is_set():
                 return stream.fail(SluiceError("the gateway is much slower than the others"))
             self._must_move = True
         self._clock_us = max(self._clock_us, response.lease.clock_us)
         stream.backlogged = response.lease.backlogged
-        self.level = response.lease.level
         self.records_in_database = stream.welcome.records_in_database
-        self.may_hold_text_bytes = level3.may_hold_text_bytes(response.lease)
+        self.may_hold_text_bytes = may_hold_text_bytes(response.lease)
         self._cluster = self._cluster or response.lease.cluster
         if renewed and self.stream is not stream:
             self._heartbeat(stream)  # the one just answered was dated before the outage

@@ -10,7 +10,6 @@ from collections.abc import Callable
 
 from .. import sluice_pb2 as pb
 from .._errors import Code, SluiceError, from_wire
-from . import level3
 from .shortcut import Shortcut, shortcuts_of
 from .websocket import DONT_WAIT, MAX_MESSAGE_BYTES, WebSocket
 
@@ -95,7 +94,7 @@ class Stream:
     def enqueue(self, request: pb.Request, handle: Handler) -> None:
         """Is `send` for a request that can go with the next, which is a heartbeat at the latest."""
         self._last_id = request.id = self._last_id + 1
-        encoded = self._encode(request)
+        encoded = _encode(request)
         if (size := len(encoded)) > MAX_REQUEST_BYTES:
             raise SluiceError(f"a request of {size} bytes is over the limit of {MAX_REQUEST_BYTES}", Code.TOO_LARGE)
         self._handlers[self._last_id] = handle
@@ -103,10 +102,7 @@ class Stream:
 
     def note(self, request: pb.Request) -> None:
         """Queues a request that has no response. It goes with the next that has, which is a heartbeat at the latest."""
-        self._queue.append(self._encode(request))
-
-    def _encode(self, request: pb.Request) -> bytes:
-        return _encode(level3.embed_unset(request) if level3.embeds_unset(self.welcome) else request)
+        self._queue.append(_encode(request))
 
     def send_heartbeat(self, heartbeat: pb.Heartbeat, handle: Handler) -> None:
         """Replaces any heartbeat that is still unsent."""
@@ -182,12 +178,9 @@ class Stream:
                 socket.write(output)
 
     def _dispatch(self, batch: pb.WorkResponse) -> None:
-        embeds_unset = level3.embeds_unset(self.welcome)
         for response in batch.responses[:]:  # a list, since a message's own iterator ends by raising an IndexError
             if response.HasField("error") and response.error.code == pb.Error.UNAVAILABLE:
                 raise from_wire(response.error)
-            if embeds_unset:
-                level3.extract_unset(response)
             if not self.failed.is_set() and (handle := self._handlers.pop(response.id, None)):
                 handle(response)
             elif not response.id and self.on_invocation and response.HasField("invoke"):

@@ -12,7 +12,7 @@ from typing import Any, Self
 
 from .. import sluice_pb2 as pb
 from .._errors import ClosedError, Code, CommittedError, SluiceError, from_wire
-from .._runs.assignment import PAUSE_BEFORE_LEVEL_4_MS, Assignment, Unfit
+from .._runs.assignment import Assignment, Unfit
 from .._tx.handle import AsyncTx, BaseTx, Tx
 from .._types import Observer, Options, Result
 from .._values.json import decode
@@ -260,7 +260,7 @@ class Server:
             self._changed.notify_all()
             if isinstance(response, SluiceError) and release.kind == pb.Release.PAUSE and not self._link.closed:
                 park = pb.Release(workflow=release.workflow, grant=release.grant, attempt=release.attempt, kind="PARK")
-                park.reason, park.retry_after_ms = f"it could not pause: {response}", PAUSE_BEFORE_LEVEL_4_MS
+                park.reason = f"it could not pause: {response}"
                 self._send_release(park)
 
         self._releasing += 1
