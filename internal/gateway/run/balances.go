@@ -100,6 +100,8 @@ func (t *Attempt) watchedFor(c *Call) (all []*wire.Watched) {
 			resources = append(resources, v.reads()...)
 		}
 	case c.Op == nil:
+	case addsOnlyToItsOwnValue(t.opsOn(c.Resources[0])):
+		return nil
 	default:
 		if ops := t.opsOn(c.Resources[0]); record.Commutes(ops) {
 			bounds := &wire.Access{Base: &wire.Base{Resource: c.Resources[0]}, Ops: ops, Decided: c.Tool.Decider() != ""}
@@ -110,6 +112,15 @@ func (t *Attempt) watchedFor(c *Call) (all []*wire.Watched) {
 		all = append(all, &wire.Watched{Resource: resource})
 	}
 	return all
+}
+
+// addsOnlyToItsOwnValue reports whether a run has replaced a record before all else, and has not read it back.
+// No commit can then change its answers, and no repair claims the record. So it must not be watched. Otherwise:
+//
+//	A puts a busy record, takes from it, and is refused a debit     each rival's add has A load the balance again, for ever
+func addsOnlyToItsOwnValue(ops []*wire.Op) bool {
+	reads := func(op *wire.Op) bool { return op.Kind == wire.Op_GET }
+	return len(ops) > 0 && (ops[0].Kind == wire.Op_PUT || ops[0].Kind == wire.Op_DELETE) && !slices.ContainsFunc(ops, reads)
 }
 
 // askForBalance loads the balance of c's account from its service.
