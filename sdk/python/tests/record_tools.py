@@ -278,11 +278,14 @@ def test_a_read_in_sql_does_not_miss_its_functions_write():
     assert stored(key) == Product(2)
 
 
-@pytest.mark.parametrize(("between", "stock"), [("note", 9), ("put_back", None)])
-def test_a_models_repeat_is_compared_with_what_its_own_tool_has_left(sku, between, stock):
+@pytest.mark.parametrize(("between", "stock"), [("look", 9), ("note", None), ("put_back", None)])
+def test_a_models_repeat_is_not_put_in_doubt_by_its_own_tool(sku, between, stock):
     def sell(tx) -> None:
         products.get(tx, sku)
         reserve(tx, sku, 1)
+
+    def look(tx) -> None:
+        products.get(tx, sku)
 
     def note(tx) -> None:
         products.update(tx, f"other-{sku}", buyer="ada")
@@ -291,7 +294,7 @@ def test_a_models_repeat_is_compared_with_what_its_own_tool_has_left(sku, betwee
         products.update(tx, sku, stock=products.get(tx, sku).stock + 1)
 
     model = pydantic_model([[("sell", {})], [(between, {})], [("sell", {})], "Done."])
-    agent = Agent(model, tools=pydantic_ai.tools(sell, note, put_back))
+    agent = Agent(model, tools=pydantic_ai.tools(sell, look, note, put_back))
     with contextlib.nullcontext() if stock else pytest.raises(sluice.AbortedError, match="a repeat or a new call"):
         app.run(lambda tx: pydantic_ai.run_sync(tx, agent, "Go.").output)
     assert stored(sku).stock == (stock or 10)
