@@ -17,12 +17,10 @@ test:
 test-%:
 	@go run ./internal/lab/ci $* $(ARGS)
 
-# Fills Go's cache for the scripts that build an earlier release, so that compiling does not use up their time.
+# Fills Go's cache for the checks that build the last release, so that compiling does not use up their time.
 compile-releases:
-	for release in 7b7186fe ae0300e5 30ebb663; do \
-		source=$$(mktemp -d); git archive $$release | tar -x -C $$source && go -C $$source build -trimpath -buildvcs=false ./cmd/sluice; \
-		status=$$?; rm -rf $$source; [ $$status = 0 ] || exit $$status; \
-	done
+	source=$$(mktemp -d); git archive 30ebb663 | tar -x -C $$source && go -C $$source build -trimpath -buildvcs=false ./cmd/sluice; \
+	status=$$?; rm -rf $$source; exit $$status
 
 # Judges a change to the protocol within a minute, and needs only Go.
 quick:

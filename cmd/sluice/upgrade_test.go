@@ -39,12 +39,18 @@ func execute(t *testing.T, command ...string) {
 	}
 }
 
-func TestALoadedClusterIsUpgradedNodeByNode(t *testing.T) {
+func TestALoadedClusterIsUpgradedNodeByNode(t *testing.T) { upgradeUnderLoad(t, "stub") }
+
+func TestALoadedClusterWithADatabaseIsUpgradedNodeByNode(t *testing.T) {
+	upgradeUnderLoad(t, "postgres")
+}
+
+func upgradeUnderLoad(t *testing.T, inventory string) {
 	const from = wire.Level - 1
 	older, _ := buildRelease(t, releaseAt[from])
 	out := filepath.Join(t.TempDir(), "run")
 	execute(t, testbuild.Sluice(t), "bench", "testdata/upgrade.toml", "--upgrade-from", older,
-		"--homes", "1", "--gateways", "2", "--out", out)
+		"--homes", "1", "--gateways", "2", "--inventory", inventory, "--out", out)
 
 	report, err := figures.Read(out)
 	if err != nil {

@@ -12,19 +12,6 @@ import (
 
 const firstHold = "result-of-e1"
 
-func isUndoOrMail(e *wire.Effect) bool { return e.Undo || isMail(e) }
-
-// replaceLate has the first hold replaced when less than the clock_error of 1 s is left of it.
-func (v *venue) replaceLate() {
-	v.holds[firstHold] += 10 * venueLifetimeMs
-	v.pass(39*time.Second, only(isMail, turnedAway))
-	for range 20 { // the request for the second hold is under way
-		v.w.step("tick 1s")
-	}
-	v.pass(5*time.Second, only(isMail, turnedAway))
-	v.pass(30*time.Second, allAnswered)
-}
-
 // Each of these holds has run out by the time of its undo, and a neighbour has its seat.
 func TestNoUndoOfAHoldIsSentLateUnlessItsToolSaysSo(t *testing.T) {
 	undosFail := only(func(e *wire.Effect) bool { return e.Undo }, turnedAway)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"sluice/api"
 	"sluice/internal/gateway/driver"
 )
 
@@ -66,10 +65,6 @@ func TestAFunctionWithTwoReadsIsNotRefusedBecauseOfItsDeclinesCheck(t *testing.T
 
 func TestAFunctionWithAReadAndARecordIsNotRefusedBecauseOfItsDeclinesCheck(t *testing.T) {
 	declineOnOneFee(t, "paid", "get")
-}
-
-func (a *agent) declineOtherwise() string {
-	return a.startEnd(&api.CommitRequest{Decline: "there is a fee already"}).result()
 }
 
 // The customer's refusal has a request id, so the pass undoes nothing. It is the next run's fee that replaces the first.
@@ -134,12 +129,6 @@ func TestADeclineDoesNotJoinABalanceThatHasMovedToALaterCommit(t *testing.T) {
 		}
 		r.want("the balance that it declined on", told, 101)
 	})
-}
-
-func (r *rig) wantFailedForItsCheck() {
-	status, err := r.gateway.Submission(r.Context(), &api.GetSubmissionRequest{Workflow: "a"})
-	r.must(err)
-	r.want("its error says what to do", strings.Contains(status.GetOutcome().GetError().GetMessage(), "return its reason as a result"), true)
 }
 
 // The call's arguments differ in each run, as by a time, but the service knows it for a duplicate.

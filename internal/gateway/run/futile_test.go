@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tidwall/gjson"
-
 	"sluice/api"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/run"
@@ -66,21 +64,6 @@ func TestRepairsThatOtherWorkflowsCauseAreNotCounted(t *testing.T) {
 	})
 }
 
-// wordy is a service whose refusals each have another id.
-type wordy struct {
-	*company
-	refusals int
-}
-
-func (w *wordy) Send(ctx context.Context, deadline time.Time, c *driver.Call) driver.Answer {
-	answer := w.company.Send(ctx, deadline, c)
-	if answer.Kind == driver.Refused {
-		w.refusals++
-		answer.Value = fmt.Appendf(nil, `{"id":%d}`, w.refusals)
-	}
-	return answer
-}
-
 func TestWhatADeciderStoredIsRememberedThoughThePutHasAFreshRequestID(t *testing.T) {
 	onRig(t, "", func(r *rig) {
 		r.gateway.Catalog().Services["company"].Decides = true
@@ -128,25 +111,4 @@ func TestADeclineEndsThoughItsReadLiesUnderACallWithAFreshRequestID(t *testing.T
 			r.want("the runs", a.run, 1)
 		})
 	}
-}
-
-// strict is an order book that refuses a line for an order that is not open.
-type strict struct {
-	*company
-	open map[string]bool
-}
-
-func (s strict) Send(ctx context.Context, deadline time.Time, c *driver.Call) driver.Answer {
-	if c.Tool.Name == "add_line" && !c.Undo && !s.open[gjson.GetBytes(c.Arguments, "key").String()] {
-		return driver.Answer{Kind: driver.Refused, Reason: "there is no such order"}
-	}
-	answer := s.company.Send(ctx, deadline, c)
-	if c.Tool.Name == "open_order" && c.Undo {
-		delete(s.open, string(c.Result))
-	} else if c.Tool.Name == "open_order" {
-		s.open[string(answer.Value)] = true
-	} else if c.Tool.Name == "profile" {
-		answer.Value = fmt.Appendf(nil, "[%d,%d]", s.profile, len(s.open))
-	}
-	return answer
 }

@@ -38,7 +38,7 @@ var stages = []stage{
 
 	{name: "sdk", needs: installed, cores: 3, shards: 6, long: "TestPythonSuite", packages: "sdk/.*"},
 	{name: "node", needs: installed, cores: 3, shards: 4, packages: "internal/node"},
-	{name: "stories", needs: append([]string{"build-old"}, installed...), cores: 4, shards: 3, parallel: 5, packages: "internal/lab/repro/stories"},
+	{name: "stories", needs: installed, cores: 4, shards: 3, parallel: 5, packages: "internal/lab/repro/stories"},
 	{name: "fuzz", cores: 3, command: "make -s fuzz-fixed"},
 	{name: "lint-go", cores: 4, command: "make -s -k lint-go vulnerabilities"},
 	{name: "sim", cores: 4, packages: "internal/lab/sim|internal/txn", instrument: checkptr},
