@@ -92,7 +92,7 @@ def email(order: str, text: str):
 
 @app.irreversible(decides=True, dedupe="key", key_lifetime=86400, remembers_refusals=True, resources=[])
 @styled
-def confirm(order: str):
+def confirm(order: str) -> str:
     return ask("confirm", order=order)
 
 

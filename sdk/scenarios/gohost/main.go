@@ -83,13 +83,15 @@ func function[In any](name string) func(context.Context, In) (any, error) {
 	return func(ctx context.Context, in In) (any, error) { return ask(ctx, name, in, nil) }
 }
 
-// booking returns a string, so that a mail may quote it.
-func booking[In any](ctx context.Context, in In) (string, error) {
-	value, err := ask(ctx, "book", in, nil)
-	if text, isText := value.(string); isText {
-		return text, err
+// quotable returns a string, so that a mail may quote it.
+func quotable[In any](name string) func(context.Context, In) (string, error) {
+	return func(ctx context.Context, in In) (string, error) {
+		value, err := ask(ctx, name, in, nil)
+		if text, isText := value.(string); isText {
+			return text, err
+		}
+		return "\xff", err // which JSON cannot hold either
 	}
-	return "\xff", err // which JSON cannot hold either
 }
 
 type caller func(context.Context, *client.Tx, object) (any, error)
@@ -117,12 +119,12 @@ func declare(app *client.App) map[string]caller {
 		"email":  untyped(client.Irreversible(app, client.Tool{Name: "email", Unkeyed: true, Resources: []string{}, MayRefuse: true}, function[letter]("email"))),
 	}
 	confirm := client.Tool{Name: "confirm", Decides: true, Keyed: true, KeyLifetime: 24 * time.Hour, RemembersRefusals: true, Resources: []string{}}
-	functions["confirm"] = untyped(client.Irreversible(app, confirm, function[order]("confirm")))
+	functions["confirm"] = untyped(client.Irreversible(app, confirm, quotable[order]("confirm")))
 	version, _ := strconv.Atoi(os.Getenv("HOST_VERSION"))
 	if book := (client.Tool{Name: "book", Keyed: true, KeyLifetime: 24 * time.Hour, Resources: []string{}, MayRefuse: true, Version: version}); os.Getenv("HOST_NUMBERED") == "" {
-		functions["book"] = untyped(client.Irreversible(app, book, booking[letter]))
+		functions["book"] = untyped(client.Irreversible(app, book, quotable[letter]("book")))
 	} else {
-		functions["book"] = untyped(client.Irreversible(app, book, booking[numbered]))
+		functions["book"] = untyped(client.Irreversible(app, book, quotable[numbered]("book")))
 	}
 	return functions
 }

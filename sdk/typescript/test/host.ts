@@ -36,7 +36,7 @@ const functions: Record<string, (tx: Tx, input: any) => Promise<unknown>> = {
     returns: z.string(),
     version: Number(env.HOST_VERSION ?? 1),
   }),
-  confirm: app.irreversible("confirm", Order, (input, invocation) => ask("confirm", input, invocation), { decides: true, dedupe: "key", keyLifetimeMs: 86_400_000, remembersRefusals: true, resources: [] }),
+  confirm: app.irreversible("confirm", Order, (input, invocation) => ask("confirm", input, invocation), { decides: true, dedupe: "key", keyLifetimeMs: 86_400_000, remembersRefusals: true, resources: [], returns: z.string() }),
   email: app.irreversible("email", Letter, (input, invocation) => ask("email", input, invocation), { dedupe: "none", resources: [], mayRefuse: true }),
 };
 

@@ -50,7 +50,7 @@ func (d *Database) Standby(t testing.TB) *Database {
 // Copy is Start for a base backup of this server, which takes writes on the same timeline.
 func (d *Database) Copy(t testing.TB) *Database {
 	t.Helper()
-	return start(t, d.URL, "FOLLOW=")
+	return start(t, d.URL, "COPY=1")
 }
 
 func start(t testing.TB, primary string, env ...string) *Database {

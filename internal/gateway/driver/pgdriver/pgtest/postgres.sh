@@ -4,7 +4,7 @@
 #   postgres.sh install      installs PostgreSQL and PgBouncer, unless they are there already
 #   postgres.sh serve PORT   serves postgres://postgres@127.0.0.1:PORT/postgres, prints that URL
 #                            once it is ready, and removes it all when its standard input closes
-#   postgres.sh serve PORT URL   does the same for a standby of the server at URL, or with FOLLOW= for a copy
+#   postgres.sh serve PORT URL   does the same for a standby of the server at URL, or with COPY=1 for a copy
 #   postgres.sh run PROGRAM ARGS...   runs one of PostgreSQL's own programs
 set -eu
 
@@ -42,7 +42,8 @@ serve() {
 	[ "$(id -u)" != 0 ] || chown 65534:65534 "$data"
 	cd "$data"
 	if [ -n "$2" ]; then
-		owner "$bin/pg_basebackup" -D db -d "$2" ${FOLLOW---write-recovery-conf} --checkpoint fast --no-sync >/dev/null
+		owner "$bin/pg_basebackup" -D db -d "$2" --write-recovery-conf --checkpoint fast --no-sync >/dev/null
+		[ -z "${COPY-}" ] || rm db/standby.signal
 	else
 		owner "$bin/initdb" -D db -U postgres -A trust -E UTF8 --no-locale --no-sync >/dev/null
 		echo "max_prepared_transactions = ${MAX_PREPARED_TRANSACTIONS:-64}" >>db/postgresql.conf
