@@ -502,3 +502,8 @@ Such writes are now [judged by table](observed-tables.md). These tests demanded 
 | `new_key_fails_after_a_grouped_count.py`, `trigger_that_adds_and_notes_fails_an_insert.py`, `upsert_fails_for_another_rows_change.py` | They wanted a commit. Now they take the named refusal, follow its advice, want a commit then, and check the rows |
 | `TestAnInsertWithoutResourcesIsApartFromOtherInserts` | It has lost its `EXECUTE` trigger, which may now use any table |
 | `TestIsTotal`, `TestUsesWholeRowsOf`, and the queries of `TestFixed` | Deleted with their code |
+
+## The tests of standbys
+
+A reader who had not written [the change](asking-standbys.md) found `TestAStandbyIsAwaitedOnceAnAddressHasMovedToIt` as strict as before. Its first commit now has a synchronous standby, since no address leads to that one yet.
+The setting is emptied before the address moves, and the wait must still name host 2, so neither PostgreSQL's wait nor the check for unlisted standbys can pass it.

@@ -114,14 +114,34 @@ func TestAStandbyThatFollowsACopyOfThisRunConfirmsNothing(t *testing.T) {
 	p := startPair(t)
 	p.awaitHosts(p.db.Address, p.standby.Address)
 	p.wantConfirmed()
+	p.db.Run(t, "SELECT pg_create_physical_replication_slot('keeps_the_log', true)")
 	p.follow(p.standby, nil, "")
 	p.awaitSenders(p.db, 0)
 	copied := p.db.Copy(t)
 	for range 3 {
 		copied.Run(t, "UPDATE counter SET n = n; SELECT pg_switch_wal()")
 	}
-	p.awaitHosts(p.db.Address, copied.Standby(t).Address)
-	p.wantWait("do not stream from its primary")
+	astray := copied.Standby(t)
+	p.awaitHosts(p.db.Address, astray.Address)
+	p.wantWait("does not stream from its primary")
+
+	p.openReplication("true", "pg_receivewal")
+	p.wantIn(p.driver.StoreAnswer(t.Context(), soon(), "beside a backup", nil).Reason, "does not stream from its primary")
+	p.follow(p.standby, p.db, "sound")
+	p.awaitHosts(p.db.Address, p.standby.Address, astray.Address)
+	p.wantIn(p.driver.StoreAnswer(t.Context(), soon(), "beside a standby", nil).Reason, "does not stream from its primary")
+}
+
+// pg_upgrade keeps each row with its xmin, and starts again at timeline 1.
+func TestAFailoverFollowsAMajorUpgrade(t *testing.T) {
+	p := startPair(t)
+	old := p.lineTo(p.db)
+	p.db.Run(t, "INSERT INTO sluice_progress (lane, intent_id) VALUES ($1, txid_current())", "primary at "+old.address+" #1799557200.25 2 0")
+	p.awaitHosts(old.address, p.standby.Address)
+	p.wantConfirmed()
+	old.frozen.Store(p.db)
+	p.promote()
+	p.await(func() bool { return p.commitBriefly().Kind == driver.Done })
 }
 
 // PostgreSQL's synchronous replication would confirm this commit.
@@ -165,4 +185,14 @@ func TestAnOldPrimaryThatAnEarlierReleaseHasNotedStaysExempt(t *testing.T) {
 	p.standby.Run(t, "INSERT INTO sluice_progress (lane, intent_id) VALUES ($1, txid_current())", "primary at "+old.address+" #1799557200.25")
 	p.awaitHosts(p.standby.Address, old.address)
 	p.wantConfirmed()
+}
+
+func TestARoleThatCannotWriteNotesMayRead(t *testing.T) {
+	p := startPair(t)
+	p.db.Run(t, "CREATE ROLE app LOGIN IN ROLE pg_read_all_data")
+	p.db.URL = strings.Replace(p.db.URL, "postgres@", "app@", 1)
+	p.awaitHosts(p.db.Address, p.standby.Address)
+	if answer := p.driver.Prove(t.Context(), soon(), driver.Floor{}); answer.Kind != driver.Done {
+		t.Fatal(answer.Reason)
+	}
 }

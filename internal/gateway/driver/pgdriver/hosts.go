@@ -41,8 +41,9 @@ type host struct {
 	config *pgconn.Config
 	turn   chan *hostState // holds its state while nobody asks the host
 
-	role  atomic.Value             // as which it has last answered (roles.go)
-	noted atomic.Pointer[sighting] // of its original row, or nil
+	role    atomic.Value             // as which it has last answered (roles.go)
+	noted   atomic.Pointer[sighting] // of its original row, or nil
+	standby atomic.Pointer[standby]  // that it has last led to, or nil
 }
 
 // hostState is a connection to a host, and what it last said.
@@ -141,6 +142,15 @@ func (p *primary) askHost(ctx context.Context, h *host, present server, flushed 
 	return found
 }
 
+// addStandby follows the host's answer as a standby.
+func (h *host) addStandby(to []standby) []standby {
+	found := *h.standby.Load()
+	if slices.ContainsFunc(to, func(other standby) bool { return other.started == found.started }) {
+		return to
+	}
+	return append(to, found)
+}
+
 func (s *hostState) drop() {
 	if s.conn != nil {
 		closeConnection(s.conn)
@@ -155,7 +165,12 @@ func (p *primary) examine(ctx context.Context, h *host, s *hostState, present se
 		}
 	}
 	var started, received string
-	if _, err := exchange(ctx, s.conn, query{sql: receivedSQL, onRow: scan(&started, &received)}); err != nil {
+	var fed senders
+	queries := []query{{sql: receivedSQL, onRow: scan(&started, &received)}}
+	if !p.acceptsLoss {
+		queries = append(queries, fed.read())
+	}
+	if _, err := exchange(ctx, s.conn, queries...); err != nil {
 		return silent, err
 	}
 	switch {
@@ -173,6 +188,7 @@ func (p *primary) examine(ctx context.Context, h *host, s *hostState, present se
 		return rival, nil
 	}
 	h.role.Store(role{following, present.started})
+	h.standby.Store(&standby{started, len(fed.standbys)})
 	if s.follows != present.started {
 		var has string
 		if _, err := exchange(ctx, s.conn, query{sql: hasNoteSQL, params: texts(runNote + present.started), onRow: scan(&has)}); err != nil || has != "t" {

@@ -62,7 +62,7 @@ func (d *Driver) lagAdvice() string {
 	if d.service.Postgres.AcceptsLostCommits {
 		return "It may lack as many commits as Sluice can remember. Mend that host, or take it out of the url"
 	}
-	return "Mend that host, take it out of the url, or set accept_lost_commits = true"
+	return "Mend that host, or take it out of the url and end its stream from the primary, or set accept_lost_commits = true"
 }
 
 // checkStandbys fails if commits would wait for a reason that time does not mend. It writes nothing, so it cannot tell whom a standby follows.
@@ -75,16 +75,19 @@ func (d *Driver) checkStandbys(ctx context.Context, conn *pgconn.PgConn) error {
 	if _, err := exchange(ctx, conn, streaming.read()); err != nil {
 		return err
 	}
-	present, listed := p.present(), 0
+	var listed []standby
+	present, unknown := p.present(), 0
 	for i, h := range p.hosts {
 		switch p.askHost(ctx, h, present, 0) {
 		case writable:
 			return laggingHost{i + 1, writable}
-		case silent, astray, following:
-			listed++
+		case silent:
+			unknown++
+		case astray, following:
+			listed = h.addStandby(listed)
 		}
 	}
-	return streaming.checkUnlisted(listed)
+	return streaming.checkUnlisted(len(listed) + unknown)
 }
 
 // awaitStandbys returns once every standby that needs it has all that a session's server has committed or prepared. The session must be idle.
@@ -153,17 +156,17 @@ func (p *primary) updateNotes(ctx context.Context, conn *pgconn.PgConn, end *log
 	return err
 }
 
-// awaitHosts returns how many of the url's hosts are standbys, once each of those has the log up to an end.
-func (p *primary) awaitHosts(ctx context.Context, end *logEnd) (standbys int, _ error) {
+// awaitHosts returns the standbys that the url's hosts lead to, once each of those has the log up to an end.
+func (p *primary) awaitHosts(ctx context.Context, end *logEnd) (standbys []standby, _ error) {
 	for i, h := range p.hosts {
 		if h.leadsTo(end.server) || end.exempts(h) {
 			continue
 		}
 		switch found := p.awaitHost(ctx, h, end.server, end.flushed); {
 		case !found.isSettled():
-			return 0, laggingHost{i + 1, found}
+			return nil, laggingHost{i + 1, found}
 		case found == following:
-			standbys++
+			standbys = h.addStandby(standbys)
 		}
 	}
 	return standbys, nil

@@ -23,9 +23,13 @@ import (
 const (
 	primaryNote = "primary at "
 
-	isOriginalSQL  = `intent_id::text = sluice_progress.xmin::text`
-	ownXminSQL     = `pg_catalog.txid_current() % 4294967296`
-	notePrimarySQL = `INSERT INTO sluice_progress (lane, intent_id) SELECT $1::text || ` + noteEndSQL + ` || ending, ` + ownXminSQL + `
+	isOriginalSQL = `intent_id::text = sluice_progress.xmin::text`
+	ownXminSQL    = `pg_catalog.txid_current() % 4294967296`
+	// notePrimarySQL also deletes the host's notes of later timelines, which pg_upgrade leaves as it starts again at the first.
+	// A successor that came to one of those would pass for a copy (copies.go).
+	notePrimarySQL = `WITH later AS (DELETE FROM sluice_progress WHERE CASE WHEN ` + noteNameSQL + ` = $1::text
+			THEN nullif(split_part(split_part(lane, ' #', 2), ' ', 2), '')::int8 > ` + timelineSQL + ` END)
+		INSERT INTO sluice_progress (lane, intent_id) SELECT $1::text || ` + noteEndSQL + ` || ending, ` + ownXminSQL + `
 		FROM concat(' ', ` + timelineSQL + `, ' ', $2::text) ending WHERE NOT EXISTS (SELECT FROM sluice_progress
 			WHERE ` + noteNameSQL + ` = $1 AND right(lane, length(ending)) = ending AND ` + isOriginalSQL + `) ON CONFLICT DO NOTHING`
 	renewPrimarySQL = `UPDATE sluice_progress SET intent_id = ` + ownXminSQL + ` WHERE ` + noteNameSQL + ` = $1`
@@ -126,8 +130,11 @@ func (p *primary) keepPrimaries(ctx context.Context, conn *pgconn.PgConn) error 
 			renewals = append(renewals, query{sql: renewPrimarySQL, params: texts(h.row)})
 		}
 	}
-	if len(renewals) > 0 {
-		_, err = exchange(ctx, conn, append(renewals, query{sql: flushOnlySQL})...)
+	if len(renewals) == 0 {
+		return nil
 	}
-	return err
+	if _, err := exchange(ctx, conn, append(renewals, query{sql: flushOnlySQL})...); err != nil && causeOf(err) != causeIntent {
+		return err // a role that cannot write may still read, and a commit writes the notes that it needs
+	}
+	return nil
 }

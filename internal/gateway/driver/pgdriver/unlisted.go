@@ -15,14 +15,14 @@ import (
 //
 //	a primary commits A, and A's mail goes out     its name moves to an asynchronous standby that lacks A
 
-// sendersSQL lists the clients that stream the primary's log, and says which are physical and which are standbys.
+// sendersSQL lists the clients that stream the primary's log, and says which are standbys, and whether that is a guess.
 // A role without pg_read_all_stats sees only their names and databases, and so knows a backup by its name.
 const sendersSQL = `SELECT pg_catalog.current_setting('synchronous_standby_names'), pg_catalog.current_setting('synchronous_commit'),
-		a.application_name, a.datid IS NULL, a.datid IS NULL AND CASE WHEN w.state IS NOT NULL THEN w.replay_lsn IS NOT NULL
-			ELSE a.application_name !~ '^(pg_basebackup|pg_receivewal|barman_)' END
+		a.application_name, w.state IS NULL, a.datid IS NULL AND CASE WHEN w.state IS NOT NULL THEN w.replay_lsn IS NOT NULL
+			ELSE a.application_name !~ '^(pg_basebackup|pg_receivewal|barman_receive_wal|barman_streaming_backup)$' END
 	FROM pg_catalog.pg_stat_get_wal_senders() w, pg_catalog.pg_stat_get_activity(w.pid) a`
 
-var errNoStream = errors.New("commits wait, since the standbys in its url do not stream from its primary; see their primary_conninfo")
+var errNoStream = errors.New("commits wait, since a standby in its url does not stream from its primary, nor from another standby in the url; see its primary_conninfo")
 
 // senders is those clients, and the settings that say which of them a commit waits for.
 type senders struct {
@@ -30,33 +30,52 @@ type senders struct {
 
 	all      []string // their names
 	standbys []string
-	physical bool // any is
+	guessed  bool // from their names
 }
 
 func (s *senders) read() query {
 	return query{sql: sendersSQL, onRow: func(_ []pgconn.FieldDescription, c [][]byte) {
 		s.standbyNames, s.synchronousCommit = string(c[0]), string(c[1])
-		s.all, s.physical = append(s.all, string(c[2])), s.physical || string(c[3]) == "t"
+		s.all, s.guessed = append(s.all, string(c[2])), string(c[3]) == "t"
 		if string(c[4]) == "t" {
 			s.standbys = append(s.standbys, string(c[2]))
 		}
 	}}
 }
 
-// unlistedStandby says why the primary may not wait for such a standby.
-type unlistedStandby string
-
-func (u unlistedStandby) Error() string {
-	return "commits wait, since its primary has a standby that its url does not list, and " + string(u) + ". List every standby in the url, " +
-		"or have synchronous_standby_names wait for each by name, as 'FIRST 2 (a, b)' does, or set accept_lost_commits = true"
+// unlistedStandby is one that the primary may not wait for.
+type unlistedStandby struct {
+	why         string
+	mayBeBackup bool
 }
 
-// check is told how many of the url's hosts are standbys that have the commit.
-func (s *senders) check(listed int) error {
-	if listed > 0 && !s.physical { // they follow a copy of this run
+func (u unlistedStandby) Error() string {
+	text := "commits wait, since its primary has a standby that its url does not list, and " + u.why + ". List every standby in the url, " +
+		"or have synchronous_standby_names wait for each by name, as 'FIRST 2 (a, b)' does, or set accept_lost_commits = true"
+	if u.mayBeBackup {
+		text += ". If that client is a backup, grant pg_read_all_stats to Sluice's role, which can then tell"
+	}
+	return text
+}
+
+// standby is a server that a host of the url leads to. Several hosts may lead to one.
+type standby struct {
+	started string
+	feeds   int // how many standbys stream from it
+}
+
+// check is given the listed standbys that have the commit. Each must stream from the primary or from another of them. Otherwise:
+//
+//	a standby follows a copy that was made during this run     it has the run's note, and the copy's positions
+func (s *senders) check(listed []standby) error {
+	streams := len(s.standbys)
+	for _, each := range listed {
+		streams += each.feeds
+	}
+	if len(listed) > 0 && len(s.standbys) == 0 || streams < len(listed) {
 		return errNoStream
 	}
-	return s.checkUnlisted(listed)
+	return s.checkUnlisted(len(listed))
 }
 
 func (s *senders) checkUnlisted(listed int) error {
@@ -68,17 +87,20 @@ func (s *senders) checkUnlisted(listed int) error {
 		return !slices.Contains(names, "*") && !slices.Contains(names, strings.ToLower(client))
 	}
 	candidates := max(len(names), len(slices.DeleteFunc(slices.Clone(s.all), isPassedOver)))
+	refusal := unlistedStandby{mayBeBackup: s.guessed}
 	switch i := slices.IndexFunc(s.standbys, isPassedOver); {
 	case len(names) == 0:
-		return unlistedStandby("synchronous_standby_names is empty")
+		refusal.why = "synchronous_standby_names is empty"
 	case i >= 0:
-		return unlistedStandby(fmt.Sprintf("synchronous_standby_names leaves out %q", s.standbys[i]))
+		refusal.why = fmt.Sprintf("synchronous_standby_names leaves out %q", s.standbys[i])
 	case candidates > awaited:
-		return unlistedStandby(fmt.Sprintf("synchronous_standby_names waits for only %d of %d clients, which may include backups and subscribers", awaited, candidates))
+		refusal.why = fmt.Sprintf("synchronous_standby_names waits for only %d of %d clients, which may include backups and subscribers", awaited, candidates)
 	case s.synchronousCommit == "local", s.synchronousCommit == "remote_write": // off counts as on, because of durableSQL
-		return unlistedStandby("synchronous_commit is " + s.synchronousCommit + ", and not on")
+		refusal.why = "synchronous_commit is " + s.synchronousCommit + ", and not on"
+	default:
+		return nil
 	}
-	return nil
+	return refusal
 }
 
 // The server has checked the setting's syntax: [[FIRST | ANY] count (] name, ... [)].

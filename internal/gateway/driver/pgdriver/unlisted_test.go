@@ -3,11 +3,14 @@
 package pgdriver_test
 
 import (
+	"context"
 	"fmt"
 	"net/url"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
@@ -149,4 +152,49 @@ func TestWhatACommitWaitsForIsReadInItsOwnRoundTrip(t *testing.T) {
 	if got := trips(); got != alone {
 		t.Fatalf("a batch takes %d round trips to its primary, and %d without standbys", got, alone)
 	}
+}
+
+func TestAStandbyWithTwoNamesCountsOnce(t *testing.T) {
+	p := startPair(t)
+	p.awaitHosts(p.db.Address, p.standby.Address, p.lineTo(p.standby).address)
+	p.wantConfirmed()
+	p.db.Standby(t)
+	p.awaitSenders(p.db, 2)
+	p.wantMistake("a standby that its url does not list")
+	p.wantIn(p.driver.StoreAnswer(t.Context(), soon(), "key", nil).Reason, "a standby that its url does not list")
+}
+
+func TestAStandbyMayStreamFromAnother(t *testing.T) {
+	p := startPair(t)
+	second := p.standby.Standby(t)
+	p.awaitHosts(p.db.Address, p.standby.Address, second.Address)
+	p.wantConfirmed()
+	p.awaitHosts(p.db.Address, p.standby.Address)
+	p.wantConfirmed()
+}
+
+// openReplication connects as a backup does with "true", and as a subscriber does with "database".
+func (l *lab) openReplication(kind, name string) {
+	conn, err := pgconn.Connect(l.Context(), "postgres://postgres@"+l.db.Address+"/postgres?sslmode=disable&replication="+kind+"&application_name="+name)
+	l.must(err)
+	l.Cleanup(func() { conn.Close(context.Background()) })
+}
+
+func TestBackupsAndSubscribersAreNoStandbys(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, pgtest.Start(t))
+	l.start(gateSchema, gateConfig)
+	l.wantConfirmed()
+	l.db.Run(t, "CREATE ROLE app LOGIN; GRANT ALL ON ALL TABLES IN SCHEMA public TO app")
+	l.db.URL = strings.Replace(l.db.URL, "postgres@", "app@", 1)
+	l.awaitHosts(l.db.Address)
+	l.openReplication("database", "debezium")
+	l.openReplication("true", "pg_receivewal")
+	l.openReplication("true", "barman_streaming_backup")
+	l.wantConfirmed()
+
+	l.openReplication("true", "nightly")
+	l.wantWait("grant pg_read_all_stats")
+	l.db.Run(t, "GRANT pg_read_all_stats TO app")
+	l.wantConfirmed()
 }
