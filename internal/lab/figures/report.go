@@ -29,6 +29,7 @@ type Report struct {
 	Group
 	ReleaseLag Waits             `json:"release_lag_ms"`
 	EndToEnd   Waits             `json:"end_to_end_ms"`
+	Parts      []Part            `json:"added_wait_parts_ms"`
 	Shapes     map[string]*Group `json:"shapes"`
 	Phases     []Phase           `json:"phases"`
 	Held       *Held             `json:"held,omitempty"`     // of a ramp
@@ -93,6 +94,8 @@ type Group struct {
 	RoundTrips         float64 `json:"round_trips,omitempty"`
 	Rethinks           int     `json:"rethinks"`
 	RepairsPerWorkflow float64 `json:"repairs_per_workflow"`
+	// InTail is how many of a shape's workflows are among the slowest 1% of all that committed.
+	InTail int `json:"-"`
 
 	waits, strictWaits []Millis
 	repairs            int

@@ -28,7 +28,7 @@ func (r *Report) String() string {
 		fmt.Fprintf(&b, ", round trip %v ms", r.RTT)
 	}
 	b.WriteString("\n\n")
-	for _, table := range []func(io.Writer){r.writeWaits, r.writeShapes, r.writeRamp, r.writeMachines, r.PerCommit.write, r.writeRun} {
+	for _, table := range []func(io.Writer){r.writeWaits, r.writeParts, r.writeShapes, r.writeRamp, r.writeMachines, r.PerCommit.write, r.writeRun} {
 		w := tabwriter.NewWriter(&b, 0, 0, 2, ' ', 0)
 		before := b.Len()
 		table(w)

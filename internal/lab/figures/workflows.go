@@ -23,6 +23,7 @@ type tally struct {
 
 	releaseLags, endToEnds []Millis
 	calmWaits              []Millis
+	splits                 []split
 	opened, closed         []history.Time
 	commits                []history.Time // every acknowledgement of one to a worker
 	lastOutcome            history.Time
@@ -108,6 +109,7 @@ func (t *tally) add(w *history.Workflow, delivery check.Delivery) {
 	}
 	if committed && !faulted {
 		t.addDelivery(w, delivery)
+		t.addParts(w, wait.plain)
 	}
 }
 
@@ -256,6 +258,7 @@ func (t *tally) second(at history.Time) *Second {
 
 func (t *tally) finishWorkflows() {
 	t.Group.finish()
+	t.finishParts()
 	for i := range t.Phases {
 		t.Phases[i].finish()
 	}
