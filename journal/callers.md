@@ -31,7 +31,7 @@ A caller that lists two clusters' gateways [could commit an id in both](bugs/two
 | **a header, the first heartbeat, or a name inside the token** | the hash covers the name, so no copy can change it. A worker of 0.4.0 already sends `SLUICE_CLUSTER` in its heartbeat, so it keeps working |
 
 The refusal does not wait for level 6. An operator who has skipped the step then finds out at the first restarted gateway, while the others still serve and it can be put back. At `upgrade finish` it would cut off every worker at once, with no way back.
-Only `Begin`, `Submit`, `Signal` and streams need the name, since all else follows one of those or changes nothing. It costs one comparison for each request.
+Only `Begin`, `Submit`, `Signal`, `Abort` and streams need the name, since all else follows one of those or changes nothing. It costs one comparison for each request.
 
 `sluice dev` asks for no name, so the first example stays as short. It tells its gateways so in their environment and not by a flag, because the same code starts earlier releases in the tests of upgrades. The scripts of other bugs run their clusters in that way too.
 
@@ -48,3 +48,13 @@ Level 5 remembered the host and the path of each file that had a token, and remo
 
 The sweep does nothing while no gateway is live, or while a live one has not sent its list. So neither an outage nor a rolling restart aborts anything. It looks through the open attempts once a second, and only in a cluster with tokens.
 A removed token's workflow can outlive its last gateway by `relay_lease` and a second. The log cannot tell sooner that a silent gateway is dead.
+
+## The attempt to break it
+
+A reader who had not written these rules found four faults.
+
+- [A gateway that was refused aborted every token's workflows](bugs/refused-gateway-ends-all-tokens.md), if it started during an outage.
+- [A bar on an id was confirmed, and the workflow committed](bugs/barred-id-commits.md), in three ways: a race with the attempt, an id without its token's name, and another cluster's gateway.
+
+These held: a gateway with another file ends nothing, and `Call` and `Commit` start nothing in a cluster that has not seen the `Begin`.
+By reading, a yes without a token and a monitor's other requests are refused before the log hears of them.

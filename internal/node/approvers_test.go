@@ -66,3 +66,28 @@ func TestAnOperatorAbortsAnAttemptThatOnlyItsGatewayKnows(t *testing.T) {
 	done.commit().has("outcome.state", "COMMITTED")
 	c.curl("Abort", "{'workflow':'done','for_good':true}").has("state", "COMMITTED")
 }
+
+// The attempt reaches the log between the command's listing and its bar.
+func TestAnIDIsNotBarredWhileTheLogHasAnAttemptOfIt(t *testing.T) {
+	t.Parallel()
+	c := start(t)
+	open := c.begin("w")
+	open.call("sit", "{'key':'1'}")
+	c.curl("Abort", "{'workflow':'w','for_good':true}").fails(409, "SEALED", "nothing was aborted")
+	c.curl("GetOutcome", "{'workflow':'w'}").has("state", "OPEN")
+}
+
+func TestAnIDThatLacksItsTokensNameIsNotBarred(t *testing.T) {
+	t.Parallel()
+	file := newTokenFile(t)
+	operator, err := auth.AddToken(file.path, auth.Caller{Name: "ann", Role: auth.Operator})
+	must(t, err)
+	c := prepare(t).with(file, file.addWorker("agent"))
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	open, worker := c.begin("w"), c.token
+	c.token = operator
+	c.curl("Abort", "{'workflow':'w','for_good':true}").fails(400, "INVALID", "its token's name")
+	c.curl("Abort", "{'workflow':'agent:w','for_good':true}").has("state", "ABORTED")
+	c.token = worker
+	open.commit().has("outcome.error.code", "DENIED")
+}

@@ -19,6 +19,11 @@ func TestANewCallerThatNamesItsClusterIsServedByNoOther(t *testing.T) {
 	c.config.Cluster, c.config.Dev = "staging", false
 	c.launch(replica.Config{Found: true, Cluster: "staging"}, vfs.NewMem())
 	c.status()
+	for _, method := range []string{"Abort", "Call", "Commit"} { // the id may have committed in the cluster that is meant
+		if r := c.curl(method, "{'workflow':'elsewhere','attempt':1}"); strings.Contains(r.Raw, "ABORTED") {
+			t.Errorf("%s that names no cluster gets %s", method, r.Raw)
+		}
+	}
 	for name, served := range map[string]bool{"staging": true, "prod": false, "": false} {
 		request, err := http.NewRequest(http.MethodPost, "http://"+c.gateways[0]+"/v1/Begin", strings.NewReader(`{"workflow":"w","attempt":1}`))
 		must(t, err)

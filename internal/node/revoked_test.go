@@ -3,6 +3,7 @@ package node_test
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -107,4 +108,23 @@ func TestAGatewayWithAnotherFileEndsNoWorkflow(t *testing.T) {
 	defer stopAll(other.stops[len(c.stops):])
 	other.named("x").send("Begin", "").has("outcome.state", "OPEN")
 	open.commit().has("outcome.state", "COMMITTED")
+}
+
+func TestAGatewayThatIsRefusedDuringAnOutageEndsNoWorkflow(t *testing.T) {
+	t.Parallel()
+	file := newTokenFile(t)
+	c := prepare(t).with(file, file.addWorker("agent"))
+	c.configure("relay_lease = '5s'", "relay_lease = '500ms'")
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	open := c.named("w")
+	open.send("Begin", "'timeout_ms':3000000").has("outcome.state", "OPEN")
+	open.call("sit", "{'key':'1'}")
+	stopAll(c.stops)
+	time.Sleep(time.Second) // so that their leases end
+
+	mistaken := *c
+	mistaken.config.Tokens = nil
+	mistaken.wantGatewayRefused("--tokens")
+	c.restartGateways()
+	c.curl("GetOutcome", "{'workflow':'w'}").has("state", "OPEN")
 }

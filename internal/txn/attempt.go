@@ -30,6 +30,9 @@ func (m *Machine) serve(gateway uint64, command *wire.Command) *wire.Reply {
 		m.abandon(gateway, command)
 		return ended
 	}
+	if err := m.checkBar(command); err != nil {
+		return &wire.Reply{Error: err}
+	}
 	var reason *api.Error
 	if t == nil {
 		t = m.attempts.Open(command.Attempt)

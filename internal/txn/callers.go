@@ -28,9 +28,7 @@ func (m *Machine) admitCallers(gateway uint64, callers *wire.Callers) *wire.Repl
 		return cluster.Failure(api.Error_INVALID, "no gateway has joined yet")
 	}
 	if err := m.checkCallers(callers); err != nil {
-		if !m.outbox.HasVouched(gateway) { // otherwise it goes on with the tokens that it had
-			m.vouch(gateway, nil)
-		}
+		m.disregard(gateway)
 		return &wire.Reply{Error: err}
 	}
 	row, announced := m.configurations.Edit(0), ownersByToken(callers)

@@ -30,8 +30,19 @@ func (m *Machine) vouch(gateway uint64, owners []*wire.TokenOwner) {
 		}
 	}
 	m.renewRelay(gateway)
-	m.outbox.Vouch(gateway, tokens)
+	m.outbox.Vouch(gateway, &wire.Vouched{Tokens: tokens})
 	m.dropUnvouchedTokens()
+}
+
+// disregard takes a gateway whose callers were refused. One that has vouched goes on with the tokens that it had.
+// Any other neither holds up the sweep nor counts as live. Otherwise:
+//
+//	every gateway stops     one is started without --tokens by mistake, and is refused     every token's workflows abort
+func (m *Machine) disregard(gateway uint64) {
+	if m.gatewaysVouch() && !m.outbox.HasVouched(gateway) {
+		m.renewRelay(gateway)
+		m.outbox.Vouch(gateway, &wire.Vouched{Refused: true})
+	}
 }
 
 // wantsCallers is true of a gateway that has lost its relay's lease since it vouched, or that started at level 5.

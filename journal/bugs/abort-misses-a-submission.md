@@ -9,7 +9,7 @@
 **Fix.** It goes on to the cancellation, and shows what came of it. It fails only if the id is neither open nor submitted.
 
 **What that left, and its fix.** An attempt that is run directly, and has only read or held calls, is known only to its gateway, so the command could not name it and it could still commit.
-The command now logs a denial of the id, under an attempt number that no caller has. A denial is final for every attempt, so the replicas needed no new rule. The price is that a mistyped id is barred for `outcome_memory`. `TestAnOperatorAbortsAnAttemptThatOnlyItsGatewayKnows` is the test.
+The command now logs a denial of the id, under an attempt number that no caller has. A denial is final for every attempt that opens later, and [the log refuses it if one is open](barred-id-commits.md). The price is that a mistyped id is barred for `outcome_memory`. `TestAnOperatorAbortsAnAttemptThatOnlyItsGatewayKnows` is the test.
 
 **Tests.** `abort_misses_a_submission.py` fails without the fix. `TestCommands` has the two answers.
 

@@ -22,3 +22,6 @@ Otherwise they count as unsteady, as a row does: the commit asks again, and then
 **What remains** is out of reach. Two servers that both lack versions never show their states at one instant, so reads of two databases are each proved true beside the balance, and beside each other at the commit, but not all three at once.
 
 **Tests.** `TestNoRunCommitsOnMoneyThatItSawBothInAQueryAndInAnAccount`, `TestARunIsRepairedToTheQueryThatWasTrueWithItsBalance` and `TestNoRunCommitsOnABalanceAndOnTheLackOfItsDebt`.
+
+**The attempt to break it,** by a reader who had not written it, found nothing. Eleven runs mixed queries and missing rows with the run's own statements and puts. Each ended alike with no balance, with one first and with one last.
+Eight workflows then kept debiting an account whose ledger took 50 to 250 ms. A query with a `get` of that account committed after 3.8 s and three repairs, against 0.4 s without the query. With a `check` it took 2.3 s, and with a debit too 3.8 s. Each was run once.

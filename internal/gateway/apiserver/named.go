@@ -20,7 +20,7 @@ import (
 const clusterHeader = "Sluice-Cluster"
 
 // startsWork has the methods that give an id its first command in a cluster, streams aside.
-var startsWork = map[string]bool{"Begin": true, "Submit": true, "Signal": true}
+var startsWork = map[string]bool{"Begin": true, "Submit": true, "Signal": true, "Abort": true}
 
 // checkCluster reports whether a request names this cluster, or need not. It is an error to name another.
 func (s *server) checkCluster(header, authorization string) (named bool, _ error) {

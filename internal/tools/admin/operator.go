@@ -121,8 +121,8 @@ func (o *Operator) openAttempts(ctx context.Context, id string) (*api.ListWorkfl
 	return o.admin.ListWorkflows(ctx, &api.ListWorkflowsRequest{Workflow: id, Limit: maxPage})
 }
 
-// Abort aborts every open attempt of a workflow, and fails its submission if it has one. It is an error if there is
-// neither, or if the workflow commits first.
+// Abort aborts every open attempt of a workflow, and fails its submission if it has one. It bars an id that has
+// neither. It is an error if the workflow commits first.
 func (o *Operator) Abort(ctx context.Context, id, reason string) error {
 	list, err := o.openAttempts(ctx, id)
 	if err != nil {
@@ -165,15 +165,15 @@ func (o *Operator) abortForGood(ctx context.Context, id, reason string) error {
 	if err != nil {
 		return err
 	}
-	if err := o.show(outcome, func(p *page) { p.outcome(id, outcome) }); err != nil {
-		return err
-	}
-	if outcome.State == api.Outcome_COMMITTED {
+	err = o.show(outcome, func(p *page) {
+		if outcome.Attempt != math.MaxUint32 {
+			p.outcome(id, outcome)
+			return
+		}
+		p.line("%s is barred, so no attempt of it can commit. The log had none open: if you expected one, check the id and the cluster.", id)
+	})
+	if err == nil && outcome.State == api.Outcome_COMMITTED {
 		return fmt.Errorf("%q committed before it could be aborted", id)
-	}
-	list, err := o.openAttempts(ctx, id)
-	if err == nil && len(list.Workflows) > 0 {
-		err = fmt.Errorf("an attempt of %q has reached the log meanwhile: repeat this command", id)
 	}
 	return err
 }

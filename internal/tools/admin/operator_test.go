@@ -173,9 +173,9 @@ w aborted (attempt 0, LEASE_LOST): it is lost
 			false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
 w has failed: cancelled: r
 [] <nil>`},
-		{"abort bars an id that has neither an attempt nor a submission", map[string]string{"Steer": "NOT_FOUND", "Abort": `state:ABORTED error{code:DENIED message:"r"}`},
+		{"abort bars an id that has neither an attempt nor a submission", map[string]string{"Steer": "NOT_FOUND", "Abort": `state:ABORTED attempt:4294967295 error{code:DENIED message:"r"}`},
 			false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
-w aborted (attempt 0, DENIED): r
+w is barred, so no attempt of it can commit. The log had none open: if you expected one, check the id and the cluster.
 [{"workflow":"w","attempt":0,"reason":"r","stepless":false,"for_good":true}] <nil>`},
 		{"abort needs an id", map[string]string{"ListWorkflows": twoAttempts}, false, func(o op) error { return o.Abort(ctx, "", "") }, `
 [] the workflow id is empty`},

@@ -6225,6 +6225,7 @@ func (x *RelayRow) GetVouched() *Vouched {
 type Vouched struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tokens        []uint64               `protobuf:"fixed64,1,rep,packed,name=tokens,proto3" json:"tokens,omitempty"`
+	Refused       bool                   `protobuf:"varint,11400,opt,name=refused,proto3" json:"refused,omitempty"` // the log has refused its callers, so it has no say
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6264,6 +6265,13 @@ func (x *Vouched) GetTokens() []uint64 {
 		return x.Tokens
 	}
 	return nil
+}
+
+func (x *Vouched) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
 }
 
 // Detour says that a relay has handed back a job of a service, and has delivered none since.
@@ -7690,9 +7698,10 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\adetours\x18\x04 \x03(\v2\x13.sluice.wire.DetourR\adetours\x12\x13\n" +
 	"\x04sick\x18\xfe\b \x01(\bR\x04sick\x12!\n" +
 	"\vunreachable\x18\xec@ \x03(\tR\vunreachable\x12/\n" +
-	"\avouched\x18\x90N \x01(\v2\x14.sluice.wire.VouchedR\avouched\"!\n" +
+	"\avouched\x18\x90N \x01(\v2\x14.sluice.wire.VouchedR\avouched\"<\n" +
 	"\aVouched\x12\x16\n" +
-	"\x06tokens\x18\x01 \x03(\x06R\x06tokens\"8\n" +
+	"\x06tokens\x18\x01 \x03(\x06R\x06tokens\x12\x19\n" +
+	"\arefused\x18\x88Y \x01(\bR\arefused\"8\n" +
 	"\x06Detour\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12\x14\n" +
 	"\x05probe\x18\x02 \x01(\x04R\x05probe\"z\n" +
