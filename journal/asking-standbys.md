@@ -89,3 +89,35 @@ The last is safe only while Sluice asks the standbys itself, and so not with one
 | the same, alone, with this change taken out | Failed too: the probe after 2 of 5. It had 7 violations in all, against 49 |
 
 In the one failover that we traced, other workflows committed in that database again within about 5 s, and throughout the probe's 30 s. So we take the trial to need more than four cores. It has yet to pass on this code.
+
+## The attempt to break it
+
+A reader who had not written this found [five gaps](bugs/standbys-are-miscounted.md), of which two confirmed a commit too early.
+
+**Failovers are no slower.** In the three records above, the first workflow to write the promoted database committed 1.1 to 2.7 s after the promotion (9 failovers), against 1.1 to 2.0 s without the change (5).
+Every failed probe ran beside such commits. The trial offers about 70 workflows a second, and those cores ended half as many, so workflows took longer than the probe's 5 s. The one workflow that had not drained committed 4 s after the check.
+Release 0.4.0 fails the same seed on four crowded cores too, after 3 of 3 failovers and with 150 violations. So the count of violations measures the cores.
+
+**An old primary's return did cost time.** It streams before a gateway has asked it again, and so seems to be unlisted. A commit that meets such a standby now has the exempt hosts asked at once.
+These are ms at one driver, in five runs each, on a crowded machine:
+
+| | 0.4.0 | as first written | asked at once |
+| --- | --- | --- | --- |
+| from a promotion to a confirmed commit | 119 to 140 | 50 to 143 | 103 to 130 |
+| the longest commit while a host returns that had refused connections | not run | 156 to 822 | 105 to 107 |
+| the same, if it had swallowed them until then | 12 to 17 | 2,554 to 2,755 | not run; a question that hangs still takes its 2 s |
+
+0.4.0 was quick there because it confirmed commits without that standby until it noticed.
+
+What held:
+
+- A real `pg_basebackup`, `pg_receivewal --synchronous` and `pg_recvlogical` are not taken for standbys, with or without privileges.
+- By reading, no path uses a log's end that was read before its own commit, and a failure behind a `COMMIT` is not taken for the commit's.
+- By reading, 0.4.0 takes the new rows for its own, and the lane's longer patience waits for level 6.
+
+What stays, and costs only time:
+
+- A replica that is never promoted makes commits wait, unless it is listed, synchronous, or behind a standby. Nothing on the primary tells it from one that a name may move to.
+- After a participant has been down for a minute, a relay that alone cannot reach it keeps the lane for up to a minute, and no longer for one `relay_lease`.
+
+We tried no rule against an unlisted standby that a cascade hides. The streams are the same as for a replica behind one of two listed standbys, and an ordinary role may not ask a standby whom it follows. It is among [the conditions](../docs/conditions.md).

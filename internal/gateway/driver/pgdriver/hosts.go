@@ -40,6 +40,7 @@ type host struct {
 	row    string // of sluice_progress, if the host has been the primary
 	config *pgconn.Config
 	turn   chan *hostState // holds its state while nobody asks the host
+	hurry  chan struct{}   // ends tendHost's pause
 
 	role    atomic.Value             // as which it has last answered (roles.go)
 	noted   atomic.Pointer[sighting] // of its original row, or nil
@@ -90,7 +91,7 @@ func (p *primary) listHosts() (hosts []*host) {
 	}
 	for _, listed := range hostsOf(p.config) {
 		_, name := pgconn.NetworkAddress(listed.Host, listed.Port)
-		h := &host{row: primaryNote + name, config: p.config.Copy(), turn: make(chan *hostState, 1)}
+		h := &host{row: primaryNote + name, config: p.config.Copy(), turn: make(chan *hostState, 1), hurry: make(chan struct{}, 1)}
 		if slices.ContainsFunc(hosts, func(other *host) bool { return other.row == h.row }) {
 			continue
 		}
@@ -204,7 +205,8 @@ func (p *primary) examine(ctx context.Context, h *host, s *hostState, present se
 // tendHost notices what no commit does: that an address has begun to lead to a standby, or to the primary. It runs until ctx ends.
 func (p *primary) tendHost(ctx context.Context, h *host) {
 	dialed := time.Now()
-	for noted := ""; pause(ctx, lookInterval); {
+	for noted, wait := "", lookInterval; h.pause(ctx, wait); {
+		wait = lookInterval
 		present := p.present()
 		if present.started == "" || !p.waitsForHosts() && !p.seesStandbys() {
 			continue
@@ -221,12 +223,34 @@ func (p *primary) tendHost(ctx context.Context, h *host) {
 			noted = roles
 		}
 		if found != following {
-			pause(ctx, lookTimeout-lookInterval)
+			wait = lookTimeout
 		}
 	}
 	s := <-h.turn
 	s.drop()
 	h.turn <- s
+}
+
+// pause reports whether ctx has outlasted it.
+func (h *host) pause(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-h.hurry:
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}
+
+// lookForReturns has the exempt hosts asked now, since a standby that seems to be unlisted may be one of them.
+func (p *primary) lookForReturns(end *logEnd) {
+	for _, h := range p.hosts {
+		if end.exempts(h) {
+			select {
+			case h.hurry <- struct{}{}:
+			default:
+			}
+		}
+	}
 }
 
 func (p *primary) rowsOfStandbys(present server) (rows []string) {

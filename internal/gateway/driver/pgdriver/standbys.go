@@ -114,6 +114,7 @@ func (p *primary) awaitStandbys(ctx context.Context, conn *pgconn.PgConn) error 
 		if doubted.IsZero() {
 			doubted = time.Now()
 		}
+		p.lookForReturns(end)
 		if time.Since(doubted) > sendersPatience || !pause(ctx, longestHostPause) {
 			return err
 		}
