@@ -15,6 +15,7 @@ type call struct {
 	listed    *api.Tool // nil if the run's list lacks it
 	normal    string    // see normalArguments
 	index     uint32
+	keptBack  uint32 // the run's count, as it began
 	answer    *api.Answer
 	answered  chan struct{} // nil if the SDK answered
 	recalled  bool          // from the transcript
@@ -180,7 +181,7 @@ func (r *run) hasChanged(c *call) bool {
 
 // start adds a call to the run, and answers or sends it. It is called with the attempt's lock held.
 func (r *run) start(c *call) {
-	c.index = uint32(len(r.calls))
+	c.index, c.keptBack = uint32(len(r.calls)), r.keptBack
 	r.calls = append(withRoom(r.calls), c)
 	switch {
 	case r.replayed != nil:

@@ -130,6 +130,7 @@ func (l *layer) keptDocument(at address) (_ document, found bool) {
 func (tx *Tx) keep(ctx context.Context, writes ...write) error {
 	if tx.layer.parent != nil {
 		tx.locked(func() {
+			tx.run.keptBack += uint32(len(writes))
 			for _, w := range writes {
 				tx.layer.writes = withWrite(tx.layer.writes, w, tx.run.attempt.client.inDatabase.Load())
 			}

@@ -66,6 +66,8 @@ func (r *run) skip(first, again *call) {
 	repeat := &api.SkippedRepeat{Tool: first.tool, FromCall: first.index + 1, AfterCalls: uint32(len(r.calls))}
 	if !sameArguments(first, again) {
 		repeat.UnseenChanges = []string{"which of its members are null"}
+	} else if r.keptBack != first.keptBack {
+		repeat.UnseenChanges = []string{"a record or a submission"}
 	}
 	if repeat.FromCall < repeat.AfterCalls || repeat.UnseenChanges != nil {
 		r.skipped = append(r.skipped, repeat)

@@ -36,6 +36,7 @@ type run struct {
 	usesRecords  bool
 	unseen       []string             // as in api.CommitRequest
 	skipped      []*api.SkippedRepeat // likewise
+	keptBack     uint32               // counts the writes and submissions that were no calls when they were made
 	moments      int                  // counts its readings
 	documents    map[address]knownDocument
 	changedAfter map[string]int // by collection, the number of calls up to the last tool that may have changed it

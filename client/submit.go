@@ -99,6 +99,7 @@ func (tx *Tx) Submit(ctx context.Context, s Submission) (id string, err error) {
 		r.Workflow = cmp.Or(s.ID, s.Name+"/"+hex.EncodeToString(digestOf(tx.run.attempt.workflow.ID, r.InputJson, place)))
 		r.Derived = s.ID == ""
 		tx.layer.submissions = append(tx.layer.submissions, r)
+		tx.run.keptBack++
 	})
 	return r.Workflow, nil
 }
