@@ -104,6 +104,8 @@ func parseHTTP(t *table, service *Service) {
 	service.Dedupe, service.RemembersRefusals = parseDedupe(t, service), t.flag("remembers_refusals")
 }
 
+func (r *Request) isGET() bool { return r != nil && r.Method == http.MethodGet }
+
 // explains429 reports whether the file says what a 429 with no sign in its body means, for a tool's request and for its undo.
 func (t *Tool) explains429() bool {
 	const status = http.StatusTooManyRequests

@@ -163,6 +163,10 @@ func (t *Tool) unstated() (missing []string) {
 	if err := t.CheckKeys(); err != nil {
 		add(tool, "%v", err)
 	}
+	if t.Service.HTTP.MayBeCached && (t.Request.isGET() || t.Undo.isGET()) { // which cannot be asked both ways, as a read is
+		add(service, `makes a change with a GET, which a cache may answer without passing it on. `+
+			`Say cache_buster = "_" if the service ignores that parameter, or cache_buster = "" if no cache stands in front of it`)
+	}
 	if t.Tier == Reversible && !t.statesTrace {
 		add(tool, statesTrace)
 	}

@@ -134,6 +134,25 @@ func TestAKeylessServiceMustSayWhatA429Means(t *testing.T) {
 	}
 }
 
+func TestAnEffectThatIsAGETNeedsAWordOnCaches(t *testing.T) {
+	for _, c := range []struct {
+		settings, tool string
+		refused        bool
+	}{
+		{"", heldTool, false},
+		{"", heldTool + "request.method = 'GET'", true},
+		{"", holdTool + "undo.method = 'GET'", true},
+		{"", heldTool + "tier = 'read'", false},
+		{"cache_buster = '_'", heldTool + "request.method = 'GET'", false},
+		{"cache_buster = ''", heldTool + "request.method = 'GET'", false},
+	} {
+		err := parseStated(t, keyedService+c.settings, c.tool).CheckStated("f")
+		if strings.Contains(fmt.Sprint(err), "cache_buster") != c.refused {
+			t.Errorf("%s\n%s: %v", c.settings, c.tool, err)
+		}
+	}
+}
+
 func TestAnAddMayNotMakeAListOfItsRecord(t *testing.T) {
 	for field, refused := range map[string]bool{
 		"stars.5": true, "2027": true, "5.stars": true, "all.-1": true, "a*": true, "lines.#": true, "": false, "stars.s5": false, "größe": false, `a\.b`: false,

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidwall/gjson"
+
 	"sluice/internal/catalog"
 	"sluice/internal/catalog/template"
 	"sluice/internal/gateway/driver"
@@ -64,7 +66,7 @@ func (d *Driver) read(ctx context.Context, deadline time.Time, pattern *catalog.
 	}
 	plain, other := d.exchangeAs(ctx, deadline, pattern, values, how)
 	switch {
-	case plain.Kind == fresh.Kind && got.status == other.status && (fresh.Kind != driver.Done || bytes.Equal(got.body, other.body)):
+	case plain.Kind == fresh.Kind && got.status == other.status && saysTheSame(fresh.Kind, got.body, other.body, how.versionPath):
 		return fresh, got
 	case plain.Kind == driver.Done && pattern == d.service.HTTP.Lookup: // a call that was once found stays so
 		return plain, other
@@ -73,6 +75,14 @@ func (d *Driver) read(ctx context.Context, deadline time.Time, pattern *catalog.
 	}
 	return driver.Answer{Particular: true, Reason: fmt.Sprintf(`service %s gave two answers to a GET with and without a new parameter. If it ignores one, `+
 		`say cache_buster = "_". If no cache stands in front of it, say cache_buster = ""`, d.service.Name)}, response{}
+}
+
+// saysTheSame passes over the words of an error, which often quote the request. A deleted record's version counts, since its next write names that.
+func saysTheSame(kind driver.Kind, a, b []byte, versionPath string) bool {
+	if kind == driver.Done {
+		return bytes.Equal(a, b)
+	}
+	return versionPath == "" || gjson.GetBytes(a, versionPath).Uint() == gjson.GetBytes(b, versionPath).Uint()
 }
 
 // mayDependOnBuster is false for a failure that is tried again anyway, such as a time-out, a 429 or a 503.

@@ -119,6 +119,7 @@ func TestWithNoCacheBusterOnlyWhatIsFoundOrSaidBothWaysIsBelieved(t *testing.T) 
 			{"an old absence", one, absent, driver.NoAnswer, driver.Done, driver.Done},
 			{"it routes on its whole target", absent, one, driver.NoAnswer, driver.NoAnswer, driver.Done},
 			{"it takes the query for a part of the key", `200 {"value":0,"version":0}`, one, driver.NoAnswer, driver.NoAnswer, driver.NoAnswer},
+			{"only one way shows a deleted record's version", absent, `404 {"version":7,"why":"never"}`, driver.NoAnswer, driver.NoAnswer, driver.NotSeen},
 			{"it rejects the parameter", "400 {}", absent, driver.NoAnswer, driver.NoAnswer, driver.NoAnswer},
 			{"the second request fails", absent, "503 {}", driver.Retry, driver.Retry, driver.Retry},
 		} {

@@ -87,9 +87,10 @@ func (d *Driver) Check(ctx context.Context, _ *catalog.Catalog) []string {
 
 // Load implements driver.Driver.
 func (d *Driver) Load(ctx context.Context, deadline time.Time, records *catalog.Records, key string) driver.Answer {
-	answer, response := d.read(ctx, deadline, records.Load, &template.Values{Record: key}, handling{finds: func(body []byte) bool {
-		return showsRecord(records, body, key)
-	}})
+	answer, response := d.read(ctx, deadline, records.Load, &template.Values{Record: key}, handling{
+		versionPath: records.VersionPath,
+		finds:       func(body []byte) bool { return showsRecord(records, body, key) },
+	})
 	switch {
 	case answer.Kind == driver.NotSeen && records.Account:
 		answer.Kind = driver.Refused
@@ -245,6 +246,7 @@ type handling struct {
 	unrepeatable bool
 	maxBody      int                    // if more than max_answer
 	finds        func(body []byte) bool // of a load or a lookup: whether a success shows what was asked for
+	versionPath  string                 // of a load
 	triesBuster  bool                   // it gets a cache buster that the file does not have
 }
 
