@@ -114,7 +114,7 @@ type Answer struct {
 	Value   []byte // compact JSON, within the service's MaxAnswer
 	Long    []byte // in place of Value, an effect's result that is longer than that
 	Reason  string // unless Done
-	Status  int    // over HTTP, of a call's refusal or of one of the retry_statuses
+	Status  int    // over HTTP, of a call's refusal, or of a failure that shows no sign
 	Key     string
 	Version uint64
 	Balance *int64 // of an account, also in a refusal

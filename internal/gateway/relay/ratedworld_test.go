@@ -127,12 +127,17 @@ func (w *ratedWorld) tick() {
 func (w *ratedWorld) owe(count int, key string) {
 	w.locked(func() {
 		for range count {
-			w.lastID++
-			e := w.outbox.New(w.lastID, "s")
-			e.Payload, e.Links.Gateway = payload("act", fmt.Sprintf(`{"carrier":%q}`, key)), max(w.lastID%4, 1)
-			w.outbox.Add(e, 0)
+			w.add(key, max((w.lastID+1)%4, 1))
 		}
 	})
+}
+
+// add is called with the lock held.
+func (w *ratedWorld) add(key string, gateway uint64) {
+	w.lastID++
+	e := w.outbox.New(w.lastID, "s")
+	e.Payload, e.Links.Gateway = payload("act", fmt.Sprintf(`{"carrier":%q}`, key)), gateway
+	w.outbox.Add(e, 0)
 }
 
 func (w *ratedWorld) read(gateway int, key string) *api.Error {

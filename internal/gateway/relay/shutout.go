@@ -41,7 +41,17 @@ func (s *shutouts) edit(change func()) {
 	s.any.Store(len(s.turnedAway)+len(s.logged) > 0)
 }
 
-func (s *shutouts) hear(logged []uint64) { s.edit(func() { s.logged = slices.Clone(logged) }) }
+// hear takes the log's list. If a shutout has left that, another gateway has had an answer, so the count starts again.
+func (s *shutouts) hear(logged []uint64) {
+	s.edit(func() {
+		for _, kind := range s.logged {
+			if !slices.Contains(logged, kind) {
+				delete(s.turnedAway, kind)
+			}
+		}
+		s.logged = slices.Clone(logged)
+	})
+}
 
 func (s *shutouts) isLogged(kind uint64) (logged bool) {
 	s.edit(func() { logged = slices.Contains(s.logged, kind) })
@@ -71,7 +81,8 @@ func (s *shutouts) noteAnswered(kind uint64, now time.Time, after time.Duration)
 }
 
 func isTurnedAway(answer driver.Answer) bool {
-	isLockedOut := answer.Status == http.StatusUnauthorized || answer.Status == http.StatusForbidden
+	// A 403 often concerns one request, so it counts only among the retry_statuses.
+	isLockedOut := answer.Status == http.StatusUnauthorized || answer.Status == http.StatusForbidden && answer.Kind == driver.Retry
 	return !answered(answer) && !answer.NotSent && (answer.Throttled || isLockedOut)
 }
 
@@ -86,6 +97,8 @@ func (e *retryLoop) shutoutKind() uint64 {
 	return hash.Sum64()
 }
 
+func (e *retryLoop) shutoutBeginsAfter() time.Duration { return min(shutoutAfter, e.keyLifetime()/8) }
+
 func (e *retryLoop) shutoutCommand(news *wire.ShutoutNews) *wire.Command {
 	return &wire.Command{Body: &wire.Command_AskPermit{AskPermit: &wire.AskPermit{Service: e.service.Name, Shutout: news}}}
 }
@@ -96,7 +109,7 @@ func (e *retryLoop) noteShutout(answer driver.Answer, now time.Time) {
 	if !turnedAway && !(s.any.Load() && answered(answer)) || !e.hasKey() || !e.logKeepsShutouts() {
 		return
 	}
-	kind, after := e.shutoutKind(), min(shutoutAfter, e.keyLifetime()/8)
+	kind, after := e.shutoutKind(), e.shutoutBeginsAfter()
 	if !turnedAway {
 		if s.noteAnswered(kind, now, after) {
 			e.config.Log.Send(e.shutoutCommand(&wire.ShutoutNews{Event: wire.ShutoutNews_ANSWERED, Kind: kind}))
@@ -106,9 +119,14 @@ func (e *retryLoop) noteShutout(answer driver.Answer, now time.Time) {
 	}
 }
 
-// isShutOut reports whether the log has a shutout of the next request's kind.
+// isShutOut reports whether the log has a shutout of the next request's kind, which this gateway's own answers do not refute. Otherwise:
+//
+//	a mail to a full mailbox goes round the gateways     one that sends nothing else reports a shutout     the others' mails wait a minute
 func (e *retryLoop) isShutOut() bool {
-	return e.health.shutouts.any.Load() && e.hasKey() && e.health.shutouts.isLogged(e.shutoutKind())
+	if !e.health.shutouts.any.Load() || !e.hasKey() || !e.health.shutouts.isLogged(e.shutoutKind()) {
+		return false
+	}
+	return e.rateKey() != 0 || !e.health.answeredSince(e.kind, e.now().Add(-e.shutoutBeginsAfter()))
 }
 
 // spareKey hands back an effect that has never left, unless there is no shutout or it is to be the probe.

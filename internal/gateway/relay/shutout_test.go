@@ -87,3 +87,29 @@ func TestEffectsThatAreBadByThemselvesDoNotShutOutSoundOnesForLong(t *testing.T)
 		}
 	})
 }
+
+// The bad effect goes round the gateways, and one that has sent nothing else reports a shutout.
+func TestOneBadEffectKeepsNoEffectOfAnotherGatewayWaiting(t *testing.T) {
+	inRatedWorld(t, "", func(t *testing.T, w *ratedWorld) {
+		w.locked(func() {
+			w.limit = func(key string) (bool, time.Duration) { return key != "full mailbox", 0 }
+			w.add("full mailbox", 3)
+		})
+		committedAt := map[string]time.Duration{}
+		for w.now() < 15*time.Minute {
+			w.locked(func() {
+				for i := range 3 {
+					key := fmt.Sprint(w.now(), i)
+					committedAt[key] = w.now()
+					w.add(key, 1)
+				}
+			})
+			time.Sleep(20 * time.Second)
+		}
+		time.Sleep(2 * time.Minute)
+		prompt := w.count(func(r ratedRequest) bool { return r.taken && r.at-committedAt[r.key] < 5*time.Second })
+		if prompt != len(committedAt) {
+			t.Errorf("%d of %d sound effects have waited", len(committedAt)-prompt, len(committedAt))
+		}
+	})
+}

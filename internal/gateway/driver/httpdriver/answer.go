@@ -61,7 +61,7 @@ func (d *Driver) classify(evidence *catalog.Evidence, r response) driver.Answer 
 	case evidence.Refused == nil && slices.Contains(d.service.HTTP.Refuse, r.status):
 		answer.Kind, answer.StatusOnly = driver.Refused, true
 	default:
-		answer.Particular = isFromService(r)
+		answer.Particular, answer.Status = isFromService(r), r.status
 	}
 	answer.RetryAfter = driver.RetryAfter(r.retryAfter, r.date)
 	answer.Throttled = throttled || r.status == http.StatusTooManyRequests && answer.Kind != driver.Refused
