@@ -507,3 +507,17 @@ Such writes are now [judged by table](observed-tables.md). These tests demanded 
 
 A reader who had not written [the change](asking-standbys.md) found `TestAStandbyIsAwaitedOnceAnAddressHasMovedToIt` as strict as before. Its first commit now has a synchronous standby, since no address leads to that one yet.
 The setting is emptied before the address moves, and the wait must still name host 2, so neither PostgreSQL's wait nor the check for unlisted standbys can pass it.
+
+## The tests of repeats and of unproven answers
+
+A reader who had written neither [the rule of repeats](one-rule-for-repeats.md) nor [those of answers](unproven-answers.md) checked these. The breaks in `internal/lab/mutants/answers.go` show that the new tests can fail.
+
+| test | verdict |
+| --- | --- |
+| `repeats.json`, `record_tools.py`, the contract tests, the MCP test and the outside check's models | Sound. Each case that committed after a change now demands an abort with its refunds. New cases demand a commit after a read or a refusal |
+| the conversations side by side | Sound. With repeats it now aborts, but still demands one charge for each conversation |
+| `own_change_aborts_a_repeat.py` | Deleted. `record_tools.py` and two rows of `repeats.json` keep what is still promised |
+| `TestAKeyDoesNotAgeOn401sThatBeganBeforeItsFirstRequest` | Deleted with its guess. The tests of shutouts had no unlisted 401, and no reads beside a 429 for everything. Both are added |
+| the tests of a rejected token and of a key's lifetime | Each now demands doubt, with the proof in the conditions |
+| `renewed_token_parks_a_refusal.py` | **Weaker,** by need: its file now describes the refusal. D11d now marks that as withdrawn |
+| `unlisted_429_doubles_a_keyless_call.py` | Sound. Its file makes the new statement, and its checks are the same |

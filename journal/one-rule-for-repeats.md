@@ -43,3 +43,9 @@ So the first call's own indexes have moved to a new field. An old gateway refuse
 - A model goes on until the commit after a repeat that has doomed it. Other nulls and another context used to abort at once.
 
 A call no longer reads up to 16 records again when it ends, and a commit no longer asks PostgreSQL for the tables of its repeats.
+
+## The attempt to break it
+
+A reader who had not written the rule found that [the Go client named no unseen write or submission](bugs/kept-write-hides-a-new-call.md). That is fixed. Unlike Python and TypeScript, Go also counts a write that was dropped, or was sent ahead, between the two calls.
+
+What held, by reading: the MCP server forgets its skipped repeats in a repair, but a run with a doubtful one is refused before it can be repaired. Python and TypeScript note every write that they excuse, and a nested agent's changes are its tool's own.

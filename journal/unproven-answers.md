@@ -56,3 +56,19 @@ The ranges are of 40 runs. Those keys are short, so the first 90 s and the probe
 - After a recovery, a waiting effect can take a minute to notice. If all that have left are bad, a sound one can wait for as long as the shutout has lasted, and an hour at most.
 - A gateway must see two refusals of a tool, 90 s apart. If reads take nearly all permits of a paused service, commits went on for over ten minutes in one run of 25. Hardly any key aged meanwhile.
 - A request that is answered costs one atomic load, and a held effect's seal one lookup in a map.
+
+## The attempt to break it
+
+A reader who had not written these rules found four faults, all now fixed.
+
+- [An effect that is a GET](bugs/cache-swallows-an-effect.md) could still be lost to a cache.
+- [A 401 outside `retry_statuses` began no shutout, and one bad effect began false ones.](bugs/shutout-misses-or-invents-an-outage.md) The first guess, steady sound traffic, showed nothing: a failed job moves to another gateway, so it takes gaps in the traffic.
+- Two answers of "absent" counted as the same though only one had the deleted record's version. A write would then have named version 0, and been parked after its commit.
+
+What held, by reading: no path takes a bare refusal after a sent request for a verdict, an effect that is kept back gets a new key lifetime, and no gateway reports a shutout at level 5.
+
+What is left:
+
+- With reads and a 429 for everything, commits were refused late in 5 of 80 runs (93 to 177 were taken, against 75). At most 12 keys aged, against 31 with 401s. So only the refusal is late.
+- Two refusals of a read agree if their statuses do, and the workflow gets the words of the first. Comparing the words would fail every service whose errors quote the request.
+- After 429s for one tool, the learned rate can take over five minutes to drain the backlog. `TestAShutoutAgesOnlyItsProbesKeysAndRefusesCommits` waits for five, and so fails in about one run of 150. That was so before these fixes too.

@@ -34,6 +34,9 @@ func TestAShutoutAgesOnlyItsProbesKeysAndRefusesCommits(t *testing.T) {
 		"429": func(w *ratedWorld, on bool) {
 			w.limit = func(key string) (bool, time.Duration) { return !on, 0 }
 		},
+		"429, also for reads": func(w *ratedWorld, on bool) {
+			w.limit = func(key string) (bool, time.Duration) { return !on, 0 }
+		},
 		"429 for one tool": func(w *ratedWorld, on bool) {
 			w.limit = func(key string) (bool, time.Duration) { return !on || key == "", 0 }
 		},
@@ -46,7 +49,7 @@ func TestAShutoutAgesOnlyItsProbesKeysAndRefusesCommits(t *testing.T) {
 					if w.commit(fmt.Sprint(offered)) {
 						committed++
 					}
-					if name != "429" { // or the reads would take all of the paused service's permits
+					if name != "429" {
 						go w.read(offered%3, "")
 					}
 					time.Sleep(5 * time.Second)
@@ -57,7 +60,8 @@ func TestAShutoutAgesOnlyItsProbesKeysAndRefusesCommits(t *testing.T) {
 				aged, made := w.keysSentBetween(0, span), w.count(func(r ratedRequest) bool { return r.tool == "act" && r.taken })
 				w.locked(func() {
 					t.Logf("of %d offered, %d committed, %d were sent into the shutout, and %d parked", offered, committed, aged, w.parked)
-					if made+w.parked != committed || w.parked > aged || committed > offered/4 {
+					// Reads may take all of a paused service's permits for minutes. No key ages then, and no shutout begins.
+					if made+w.parked != committed || w.parked > aged || committed > offered/4 && name != "429, also for reads" {
 						t.Errorf("%d were made", made)
 					}
 				})

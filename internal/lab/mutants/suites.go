@@ -37,6 +37,8 @@ var suites = []suite{
 	{"outbox", goTest("./internal/txn/outbox")},
 	{"catalog", goTest("./internal/catalog")},
 	{"workerdriver", goTest("./internal/gateway/driver/workerdriver")},
+	{"httpdriver", goTest("./internal/gateway/driver/httpdriver")},
+	{"go client", goTest("./client", "-run=Repeat")},
 	{"gateway", goTest("./internal/gateway")},
 	{"router", goTest("./internal/gateway/router")},
 	{"apiserver", goTest("./internal/gateway/apiserver")},
