@@ -96,13 +96,15 @@ SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off 
     RETURN sluice_guard.is_kept(hash) OR sluice_guard.is_kept(~hash) AND sluice_guard.in_lane();
 END $$;
 
--- A subscriber that was made from a dump of this database may be sent its entries and pins too. They keep nothing from its workers.
+-- A subscriber that was made from a dump of this database may be sent its entries and pins too. They keep nothing from that subscription's workers.
 CREATE OR REPLACE FUNCTION sluice_guard.follows_publisher() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
-    RETURN current_setting('session_replication_role') = 'replica' AND EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = 'sluice_guard.kept'::regclass);
+    RETURN current_setting('session_replication_role') = 'replica' AND EXISTS (SELECT FROM pg_subscription_rel JOIN pg_stat_subscription ON subid = srsubid
+        WHERE srrelid = 'sluice_guard.kept'::regclass AND pid = pg_backend_pid());
 END $$;
 
 -- Does the work of the pins' foreign keys in a session that has turned those off. Such a session may be a table's owner's, with no right to read the pins.
 -- So this has its owner's rights, and compares by hashes and texts, which run none of the user's operators or casts. An older snapshot could miss a pin.
+-- Equal values of unlike columns, such as a date and a timestamp, may differ in both. So there every pin counts.
 CREATE OR REPLACE FUNCTION sluice_guard.keep_pinned(written regclass, before anyelement, after anyelement) RETURNS void LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -115,13 +117,17 @@ BEGIN
             (SELECT string_agg(format('($2).%I', attname), ', ' ORDER BY n) FROM unnest(confkey) WITH ORDINALITY u (attnum, n)
                 JOIN pg_attribute USING (attnum) WHERE attrelid = confrelid) AS stays,
             (SELECT string_agg(format('pin.%I', attname), ', ' ORDER BY n) FROM unnest(conkey) WITH ORDINALITY u (attnum, n)
-                JOIN pg_attribute USING (attnum) WHERE attrelid = conrelid) AS refers
+                JOIN pg_attribute USING (attnum) WHERE attrelid = conrelid) AS refers,
+            EXISTS (SELECT FROM unnest(conkey, confkey) WITH ORDINALITY u (pin, key, n)
+                JOIN pg_attribute ON (attrelid, attnum) IN ((conrelid, pin), (confrelid, key)) JOIN pg_type t ON t.oid = atttypid
+                LEFT JOIN pg_collation o ON o.oid = attcollation AND NOT collisdeterministic, coalesce(nullif(typbasetype, 0), atttypid) base
+                GROUP BY n HAVING count(DISTINCT (o.oid, CASE WHEN base = ANY ('{int2, int4, int8, text, varchar}'::regtype[]) THEN 0 ELSE base END)) > 1) AS unlike
         FROM pg_constraint JOIN pg_class c ON c.oid = conrelid WHERE contype = 'f' AND confrelid = written AND starts_with(relname, 'sluice_pins_')
     LOOP
         EXECUTE format('SELECT CASE WHEN record_out(ROW(%1$s))::text = record_out(ROW(%2$s))::text THEN false '
             || 'WHEN $3 <> ''read committed'' THEN sluice_guard.is_kept(0) ELSE EXISTS (SELECT FROM %4$s pin '
-            || 'WHERE record_out(ROW(%3$s))::text = record_out(ROW(%1$s))::text OR hash_record_extended(ROW(%3$s), 0) = hash_record_extended(ROW(%1$s), 0)) END',
-            k.was, k.stays, k.refers, k.pins) INTO pinned USING before, after, current_setting('transaction_isolation');
+            || 'WHERE $4 OR record_out(ROW(%3$s))::text = record_out(ROW(%1$s))::text OR hash_record_extended(ROW(%3$s), 0) = hash_record_extended(ROW(%1$s), 0)) END',
+            k.was, k.stays, k.refers, k.pins) INTO pinned USING before, after, current_setting('transaction_isolation'), k.unlike;
         IF pinned AND NOT sluice_guard.follows_publisher() THEN
             RAISE restrict_violation USING TABLE = k.relname, MESSAGE = 'a Sluice workflow has pinned a row of ' || written || ', and awaits the answer to its deciding call',
                 HINT = 'Try again, or start the transaction with SELECT sluice_guard.drain_promises().';
@@ -322,9 +328,9 @@ CREATE OR REPLACE FUNCTION sluice_guard.guarded_facts() RETURNS text[] LANGUAGE 
         UNION ALL SELECT p::text FROM pg_publication p
         UNION ALL SELECT concat('+pins ', oid, ' ', xmin) FROM pg_trigger WHERE tgname = 'sluice_room_pinned'
         -- A promise may have read through any view or function, so none may be replaced.
-        UNION ALL SELECT concat('+view ', (r.oid, r.xmin, relname, relnamespace, relowner, reloptions)) FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class
+        UNION ALL SELECT concat('+view ', (r.oid, r.xmin, relname, relnamespace::regnamespace, relowner, reloptions)) FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class
             WHERE r.oid >= 16384 AND relkind = 'v' AND relpersistence <> 't'
-        UNION ALL SELECT concat('+function ', oid, ' ', xmin) FROM pg_proc WHERE oid >= 16384 AND proname <> 'sluice_unexpected'
+        UNION ALL SELECT concat('+function ', (oid, xmin, pronamespace::regnamespace)) FROM pg_proc WHERE oid >= 16384 AND proname <> 'sluice_unexpected'
             AND pronamespace NOT IN ('sluice_guard'::regnamespace, pg_my_temp_schema()) AND NOT pg_is_other_temp_schema(pronamespace));
 END $$;
 

@@ -5,6 +5,7 @@ package pgdriver_test
 import (
 	"testing"
 
+	"sluice/internal/gateway/driver/pgdriver/pgtest"
 	"sluice/internal/transport/wire"
 )
 
@@ -42,18 +43,25 @@ func TestNothingGetsRoundTheGuard(t *testing.T) {
 			l.wantFailure(asReplica+"DELETE FROM first WHERE id = 1", "23001")
 			l.db.Run(l, asReplica+"DELETE FROM first WHERE id = 2")
 		},
-		"but a subscriber that is sent the guard's entries takes every change": func(l *lab) {
+		"a replica's session, in a database that subscribes to the guard's entries, unless it is that subscription's": func(l *lab) {
 			l.startPromising(shopSchema, shopConfig)
 			l.pass("accepted", wire.Pass_PROMISE, 1, append(l.shipment("o1", 4), l.get("customers/bob"))...)
-			l.db.Run(l, "INSERT INTO pg_subscription_rel VALUES (1, 'sluice_guard.kept'::regclass, 'r')")
-			l.db.Run(l, asReplica+"DELETE FROM customers")
+			publisher := pgtest.StartPublisher(l)
+			publisher.Run(l, `CREATE TABLE customers (k text PRIMARY KEY); INSERT INTO customers VALUES ('ann'), ('bob');
+				CREATE SCHEMA sluice_guard; CREATE TABLE sluice_guard.kept (); CREATE PUBLICATION everything FOR ALL TABLES`)
+			l.db.Run(l, "CREATE SUBSCRIPTION former CONNECTION '"+publisher.URL+"' PUBLICATION everything WITH (copy_data = false)")
+			l.wantFailure(asReplica+"DELETE FROM customers WHERE k = 'ann'", "23001")
+			l.wantFailure(asReplica+"DELETE FROM customers WHERE k = 'bob'", "40001")
+			publisher.Run(l, "DELETE FROM customers")
+			l.await(func() bool { return l.db.Text(l, "SELECT count(*) FROM customers") == "0" })
 		},
 		"a view or a function is replaced": func(l *lab) {
 			order := l.startLooking("TABLE names")
-			l.db.Run(l, "CREATE FUNCTION one() RETURNS int RETURN 1")
+			l.db.Run(l, "CREATE FUNCTION one() RETURNS int RETURN 1; CREATE SCHEMA views CREATE VIEW v AS SELECT 1; CREATE SCHEMA code; CREATE FUNCTION code.f() RETURNS int RETURN 1")
 			l.pass("accepted", wire.Pass_PROMISE, 1, order...)
 			for _, sql := range []string{
 				"CREATE OR REPLACE VIEW names AS SELECT name FROM customers WHERE false", "ALTER VIEW names RENAME TO former", "CREATE OR REPLACE FUNCTION one() RETURNS int RETURN 2",
+				"ALTER SCHEMA views RENAME TO former", "ALTER SCHEMA code RENAME TO former",
 			} {
 				l.wantFailure(sql, "55006")
 			}
@@ -77,6 +85,21 @@ func TestNothingGetsRoundTheGuard(t *testing.T) {
 			l.db.Run(l, "ALTER TABLE lines ADD PRIMARY KEY (k)")
 			l.pass("accepted", wire.Pass_APPLY, 1, put)
 		},
+	}
+	for name, c := range map[string]struct{ key, reference, stored, given string }{
+		"an integer's numeric": {"numeric", "int", "5.0", "5"},
+		"a date's timestamp":   {"timestamp", "date", "2030-01-02", `"2030-01-02"`},
+		"a numeric's":          {"numeric", "numeric", "5.0", "5"},
+	} {
+		checks["a replica's session takes a pinned key that is spelled otherwise: "+name] = func(l *lab) {
+			l.startPromising("CREATE TABLE parent (id "+c.key+" PRIMARY KEY); INSERT INTO parent VALUES ('"+c.stored+"');"+
+				"CREATE TABLE t (k text PRIMARY KEY, n "+c.reference+" REFERENCES parent)", collection("t", "n")+"own_keys = true\n")
+			put := exclusive(l.put("t/a", `{"n":`+c.given+`}`))
+			l.pass("accepted", wire.Pass_PROMISE, 1, put)
+			l.wantFailure(asReplica+"DELETE FROM parent", "23001")
+			l.pass("accepted", wire.Pass_RELEASE, 1, put)
+			l.db.Run(l, asReplica+"DELETE FROM parent")
+		}
 	}
 	for _, event := range []string{"ddl_command_start", "ddl_command_end"} {
 		for _, name := range []string{"audit", "watch"} {

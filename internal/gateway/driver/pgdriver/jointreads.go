@@ -119,6 +119,9 @@ func (j *joint) holdReads(ctx context.Context, verdicts []*wire.Verdict, alone b
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
+		if p.holdsReads && p != j.parts[0] { // its standbys lag, and the lane would wait for them once for each intent
+			p.driver.noteAbsence(p.driver.reason(err))
+		}
 		return failedBatch{p.driver.unheld(err, reads[p.driver][0])}
 	})
 	return true
@@ -144,7 +147,7 @@ func (p *part) hold(ctx context.Context, conn *pgconn.PgConn, reads []*driver.St
 			return err
 		}
 		lock := "SELECT FROM " + t.Qualified + " t WHERE " + t.hasKey + readLock + skipLocked
-		if !alone && !t.RowSecurity { // whose policy may hide the row from every lock
+		if !alone { // a row that a policy hides from every lock cannot be told from the batch's
 			lock = "SELECT sluice_unexpected() WHERE NOT EXISTS (" + lock + ") AND " + t.isVisible(t.hasKey)
 		}
 		queries = append(queries, query{sql: lock, params: r.segments, guards: errWrittenByTheBatch})
@@ -233,11 +236,13 @@ func (d *Driver) ReleaseReads(ctx context.Context, deadline time.Time, holder dr
 			decided = append(decided, string(c[0]))
 		}
 	}}
-	err := coordinator.askPresent(ctx, list)
-	if err == nil && len(participants) > 0 {
-		err = coordinator.askPresent(ctx, query{sql: fenceSQL, params: texts(holder.Lane, decisionName(participants[0], holder.Lane))}, list)
+	if err := coordinator.askPresent(ctx, list); err != nil {
+		return coordinator.unfinished(err)
 	}
-	if err != nil {
+	if len(participants) == 0 { // so it may be another cluster's database of that name, or await a restore
+		return driver.Answer{Kind: driver.Mismatch, Reason: "it does not know the lane " + holder.Lane + `; see "A transaction stays prepared" in docs/runbooks.md`}
+	}
+	if err := coordinator.askPresent(ctx, query{sql: fenceSQL, params: texts(holder.Lane, decisionName(participants[0], holder.Lane))}, list); err != nil {
 		return coordinator.unfinished(err)
 	}
 	for _, name := range decided {

@@ -17,14 +17,18 @@ func (all databases) isLocked(t testing.TB, service string) bool {
 	return all[service].Text(t, "SELECT count(*) FROM (SELECT FROM stock WHERE k = 'b' FOR NO KEY UPDATE SKIP LOCKED) free") == "0"
 }
 
-func (r *jointRelay) releaseReadsIn(service string) driver.Answer {
+func (r *jointRelay) databases() map[string]driver.Driver {
 	drivers := map[string]driver.Driver{}
 	for name, d := range r.drivers {
 		drivers[name] = d
 	}
+	return drivers
+}
+
+func (r *jointRelay) releaseReadsIn(service string) driver.Answer {
 	for _, holder := range r.preparedIn(service) {
 		if holder.HoldsReads {
-			return r.drivers[service].ReleaseReads(r.Context(), soon(), holder, drivers)
+			return r.drivers[service].ReleaseReads(r.Context(), soon(), holder, r.databases())
 		}
 	}
 	r.Fatalf("service %s has no lock holder", service)
@@ -71,6 +75,21 @@ func testJointReads(t *testing.T) {
 			r.wantStock("s", "a,106;b,100")
 			if left := len(r.preparedIn("p")) + len(r.preparedIn("q")); left > 0 || made.Load() < 4 {
 				t.Fatalf("%d lock holders were made, and %d are left", made.Load(), left)
+			}
+		},
+		"though the table has a policy, and a neighbour's trigger writes the row": func(t *testing.T, all databases) {
+			all["s"].Run(t, "ALTER TABLE stock ENABLE ROW LEVEL SECURITY; CREATE POLICY anyone ON stock USING (true);"+
+				trigger("total", "AFTER UPDATE ON stock", "UPDATE stock SET n = n WHERE k = 'b' AND new.k = 'a'"))
+			var wasFree atomic.Bool
+			r := all.relay(t, 1, func(_ string, data []byte, toServer bool) bool {
+				if toServer && strings.Contains(string(data), "COMMIT PREPARED") && !all.isLocked(t, "s") {
+					wasFree.Store(true)
+				}
+				return true
+			})
+			r.decide("accepted accepted", steps{r.saw("s/b", was), r.add("p/a", 1)}, steps{r.add("s/a", 1)})
+			if wasFree.Load() {
+				t.Fatal("the row is free before the write has appeared")
 			}
 		},
 		"and a batch that overwrites all it reads makes no lock holder": func(t *testing.T, all databases) {

@@ -41,6 +41,12 @@ func StartWithoutPrepare(t testing.TB) *Database {
 	return start(t, "", "MAX_PREPARED_TRANSACTIONS=0")
 }
 
+// StartPublisher is Start for a server to which others can subscribe.
+func StartPublisher(t testing.TB) *Database {
+	t.Helper()
+	return start(t, "", "WAL_LEVEL=logical")
+}
+
 // Standby is Start for a server that follows this one.
 func (d *Database) Standby(t testing.TB) *Database {
 	t.Helper()

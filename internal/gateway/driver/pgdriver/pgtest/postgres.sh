@@ -47,6 +47,7 @@ serve() {
 	else
 		owner "$bin/initdb" -D db -U postgres -A trust -E UTF8 --no-locale --no-sync >/dev/null
 		echo "max_prepared_transactions = ${MAX_PREPARED_TRANSACTIONS:-64}" >>db/postgresql.conf
+		echo "wal_level = ${WAL_LEVEL:-replica}" >>db/postgresql.conf
 	fi
 	owner "$bin/pg_ctl" -D db -l log -w -t 120 start \
 		-o "-p $1 -h 127.0.0.1 -k '' -c fsync=off -c max_connections=300 -c shared_buffers=32MB" >/dev/null </dev/null ||
