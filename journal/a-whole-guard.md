@@ -18,7 +18,7 @@ The refusal may be retried, so a submission is parked. A final one would fail ev
 ## A replica's session
 
 0.4.0 enabled its triggers `ALWAYS` only in tables with a subscription. A subscriber that is made from a dump has the guard and may be sent its entries, and would have refused the lanes' own writes for them.
-They are now always enabled, and such a subscriber is told by its subscription to the guard's table. That is asked only on the way to a refusal.
+They are now always enabled, and such a subscriber is told by being the worker of a subscription to the guard's table. That is asked only on the way to a refusal.
 
 Pins are foreign keys, which such a session ignores.
 
@@ -28,7 +28,7 @@ Pins are foreign keys, which such a session ignores.
 | refuse every such delete while any promise is open | Under load a subscription would never get a delete through |
 | an entry in the guard for each pin | A cost for every promise, to serve a rare session |
 | compare with `=`, as the guard's owner | A table's owner could have a cast of theirs run as a superuser |
-| **a trigger that fires only for replicas, and compares texts and hashes** | Chosen. Ordinary sessions never call it. It would miss only a key whose two columns differ in both, such as the integer 5 that refers to the numeric 5.0 |
+| **a trigger that fires only for replicas, and compares texts and hashes** | Chosen. Ordinary sessions never call it. Where a key's two columns are of unlike types, as an integer and a numeric are, equal values may differ in both. There every pin counts |
 
 `ALTER TABLE ... ENABLE TRIGGER ALL` turns `ALWAYS` off again, as after `pg_restore --disable-triggers`. Promises are then refused until the SQL of `tools check` has run.
 
@@ -59,3 +59,16 @@ To keep the whole row instead would let two promises wait for each other's credi
 ## A wrong guess
 
 The enum's failure looked like a cast that is not immutable. It was a type id of 0, which matched every constraint in the database.
+
+## The attempt to break it
+
+[Three changes still passed an open promise](bugs/ways-round-the-guard.md): a pinned key of an unlike type, a replica's session beside a leftover subscription, and a renamed schema of views.
+For unlike types every pin now counts, so under load such a session may have to drain. To refuse those promises instead would have cost everybody, for a session that few have.
+
+These held, on real processes:
+
+- A gateway of 0.4.0 had a promise open, with held units, a credit, a parent, a get and a SQL read. The new SQL ran beside it, and five changes by a replica's session were then refused. That promise and the next were applied, and both versions of `tools check` were content.
+- The output of `pg_restore --clean` was paused at five places, and the call was then answered. From the first `CREATE TRIGGER` on, the second pass waited and was applied.
+  Earlier, the restore took back the lane's verdicts, busy ones too, so the lane stopped and said so. At the two such places where the manual's steps were then followed, the order appeared once.
+
+No story was found against `firstToCommit` by reading.

@@ -47,3 +47,17 @@ A popular row that some workflows only check and others write cuts batches short
 
 So a booking that only reads rows in both of two written databases is refused before its call. No shared workload has one. It replaces the rank `onlyKept`, which was the case of one written database.
 A check on held units counts as a read, since its units are let go with the commit too.
+
+## The attempt to break it
+
+Reading found [three flaws](bugs/joint-commit-frees-its-read-early.md), and each showed in a test. Their fixes have two costs. A row that a policy hides from every lock sends its batch through one intent at a time.
+And a holder whose coordinator has lost the lane's rows now waits for an operator, as a subordinate does.
+
+Faults found nothing:
+
+- The relay died at each message of a batch, alone or with a crash of either server, in 394 trials. Another program took the row as soon as it could, and no write came after that. CI keeps the trials without a crash, and a promotion of each server's standby.
+- Twelve workers ordered for accounts that another program kept closing, on real processes. Each gateway was killed and paused, and each database was killed and failed over.
+  None of 3,940 orders came after its account had closed, none was lost or half-done, and nothing stayed prepared. The sweep ended six holders. With 0.4.0 and three of those faults, 16 of 2,475 came late.
+
+A holder was not tried under a restore. By reading, a command that wants `sluice_progress` to itself waits for a leftover holder, and the sweep waits behind that command until it is cancelled. A leftover subordinate does the same.
+Neither Spin nor the simulator models a holder.

@@ -83,6 +83,10 @@ func TestAPromiseKeepsItsReadsInADatabaseThatItOnlyReads(t *testing.T) {
 				c.await("the guard is empty", func() bool { return crm.Text(t, "SELECT count(*) FROM sluice_guard.kept") == "0" })
 				crm.Run(t, change)
 			}
+			const coordinated = "SELECT count(*) FROM sluice_progress WHERE lane LIKE '%/crm/%' AND decided > 0"
+			if slices.Contains(tools, "pick") && crm.Text(t, coordinated) != "0" {
+				t.Fatal("the database that was read has committed before the one that was written")
+			}
 		})
 	}
 }

@@ -44,6 +44,15 @@ func TestFoldsAcrossDatabases(t *testing.T) {
 			r.wantStock("p", "a,102;b,100")
 			newLab(t, all["s"]).want("SELECT count(DISTINCT xmin::text) FROM stock", "1")
 		},
+		"but stops growing before an intent that only reads what it has written": func(t *testing.T, all databases) {
+			r := all.relay(t, 1, nil)
+			r.piece = 1
+			r.decide("accepted stale refused accepted", steps{r.add("s/a", 1), r.add("p/a", 1)}, steps{r.saw("p/a", `{"n":100}`), r.add("s/b", 9)},
+				steps{r.add("p/b", 9), r.add("s/a", 60)}, steps{r.saw("p/a", `{"n":101}`), r.add("s/b", 2)})
+			r.wantStock("s", "a,101;b,102")
+			r.wantStock("p", "a,101;b,100")
+			newLab(t, all["s"]).want("SELECT count(DISTINCT xmin::text) FROM stock", "2")
+		},
 		"a rehearsal shares a fold, unless one of its rows is absent": func(t *testing.T, all databases) {
 			r := all.relay(t, 1, nil)
 			never := r.step("s/a", &wire.Op{Kind: wire.Op_CHECK, Field: "n", Min: new(int64(1)), Max: new(int64(0))})
