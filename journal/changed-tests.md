@@ -521,3 +521,13 @@ A reader who had written neither [the rule of repeats](one-rule-for-repeats.md) 
 | the tests of a rejected token and of a key's lifetime | Each now demands doubt, with the proof in the conditions |
 | `renewed_token_parks_a_refusal.py` | **Weaker,** by need: its file now describes the refusal. D11d now marks that as withdrawn |
 | `unlisted_429_doubles_a_keyless_call.py` | Sound. Its file makes the new statement, and its checks are the same |
+
+## The tests of lock holders and of the whole guard
+
+| test | verdict of a second reader |
+| --- | --- |
+| `TestFoldsAcrossDatabases` | **Weaker:** no batch grew any more to an intent that only reads what it has written. The old story is back beside the new one, and wants two transactions |
+| `written_databases_guard_opens_early.py`, now among the slow scripts, and `coordinator_test.go` | The table keeps every old case. But it calls `orderCommits` itself, so CI would have missed that call's removal. `TestAPromiseKeepsItsReadsInADatabaseThatItOnlyReads` now checks who has coordinated |
+| `TestAWorkflowUsesThreeDatabases`, `TestJointBatches` | As strict. A database that is only read now prepares a lock holder, and the refusal of one that cannot is checked |
+| `guard_test.go`, `_migration.py` | As strict. A plain role's guard is refused, and the same story ends as before once the advice is followed. A subscription no longer needs more SQL |
+| `TestPromises` | Stricter: it names the pin's constraint, and not any foreign key's code |
