@@ -75,14 +75,17 @@ func TestAReadOutlastsItsWritesWhereverItsRelayDies(t *testing.T) {
 		t.Parallel()
 		server := pgtest.Start(t)
 		for _, reader := range []string{"s", "p"} {
-			all, message := databases{"s": server.Another(t), "p": server.Another(t)}, int64(0)
-			for reached := true; reached && !t.Failed(); {
-				message++
-				t.Run(fmt.Sprint(reader, message), func(t *testing.T) { reached = runReadTrial(t, all, message, reader) })
-			}
-			if message <= 10 {
-				t.Errorf("a batch had only %d messages", message-1)
-			}
+			t.Run(reader, func(t *testing.T) {
+				t.Parallel()
+				all, message := databases{"s": server.Another(t), "p": server.Another(t)}, int64(0)
+				for reached := true; reached && !t.Failed(); {
+					message++
+					t.Run(fmt.Sprint(message), func(t *testing.T) { reached = runReadTrial(t, all, message, reader) })
+				}
+				if message <= 10 {
+					t.Errorf("a batch had only %d messages", message-1)
+				}
+			})
 		}
 	})
 }
