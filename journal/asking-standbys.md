@@ -96,7 +96,8 @@ A reader who had not written this found [five gaps](bugs/standbys-are-miscounted
 
 **Failovers are no slower.** In the three records above, the first workflow to write the promoted database committed 1.1 to 2.7 s after the promotion (9 failovers), against 1.1 to 2.0 s without the change (5).
 Every failed probe ran beside such commits. The trial offers about 70 workflows a second, and those cores ended half as many, so workflows took longer than the probe's 5 s. The one workflow that had not drained committed 4 s after the check.
-Release 0.4.0 fails the same seed on four crowded cores too, after 3 of 3 failovers and with 150 violations. So the count of violations measures the cores.
+Release 0.4.0 fails the same seed on four crowded cores too, after 3 of 3 failovers and with 150 violations. So we take the count of violations to measure the cores.
+One run with all the fixes, on the same cores, still failed: 3 of 4 probes, 10 deadlines, and one `ID_REUSED` whose message the check did not know. Commits followed each promotion within 0.8 to 1.8 s, and no answer was wrong.
 
 **An old primary's return did cost time.** It streams before a gateway has asked it again, and so seems to be unlisted. A commit that meets such a standby now has the exempt hosts asked at once.
 These are ms at one driver, in five runs each, on a crowded machine:
