@@ -59,5 +59,5 @@ Faults found nothing:
 - Twelve workers ordered for accounts that another program kept closing, on real processes. Each gateway was killed and paused, and each database was killed and failed over.
   None of 3,940 orders came after its account had closed, none was lost or half-done, and nothing stayed prepared. The sweep ended six holders. With 0.4.0 and three of those faults, 16 of 2,475 came late.
 
-A holder was not tried under a restore. By reading, a command that wants `sluice_progress` to itself waits for a leftover holder, and the sweep waits behind that command until it is cancelled. A leftover subordinate does the same.
+A restore that meets a leftover holder [waits until it is cancelled](bugs/restore-waits-for-a-leftover.md), as it does for a subordinate. A whole restore was not played beside one.
 Neither Spin nor the simulator models a holder.

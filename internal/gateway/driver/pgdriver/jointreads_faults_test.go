@@ -12,6 +12,7 @@ import (
 
 	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
+	"sluice/internal/lab/knownbug"
 	"sluice/internal/transport/wire"
 )
 
@@ -135,8 +136,8 @@ func TestALockHolderSurvivesAFailover(t *testing.T) {
 	}
 }
 
-func TestALockHolderAwaitsItsOwnCoordinator(t *testing.T) {
-	t.Parallel()
+// leaveLockHolder leaves a subordinate in p, and a lock holder in q.
+func leaveLockHolder(t *testing.T) databases {
 	server := pgtest.Start(t)
 	all := newDatabases(t, server, server, server)
 	var down atomic.Bool
@@ -145,9 +146,29 @@ func TestALockHolderAwaitsItsOwnCoordinator(t *testing.T) {
 		return service != "p" || !down.Load()
 	})
 	r.decide("accepted", steps{r.saw("q/b", `{"n":100}`), r.add("p/a", 1)})
+	return all
+}
 
-	// Another cluster shares the database that was read, and has others under the same names.
-	others := newDatabases(t, server, server)
+func TestASweepPassesACommandThatAwaitsWhatIsLeftPrepared(t *testing.T) {
+	if knownbug.Open(t, "restore-waits-for-a-leftover", "the sweep cannot look") {
+		return
+	}
+	all := leaveLockHolder(t)
+	sweeper := all.relay(t, 0, nil)
+	go func() {
+		_, _ = all["q"].Exec(t.Context(), "ALTER TABLE sluice_progress DROP CONSTRAINT sluice_progress_pkey")
+	}()
+	sweeper.await(func() bool { return all["q"].Text(t, "SELECT count(*) FROM pg_locks WHERE NOT granted") == "1" })
+	if _, answer := sweeper.drivers["q"].Prepared(t.Context(), soon()); answer.Kind != driver.Done {
+		t.Fatalf("the sweep cannot look: %s", answer.Reason)
+	}
+}
+
+// Another cluster shares the database that was read, and has others under the same names.
+func TestALockHolderAwaitsItsOwnCoordinator(t *testing.T) {
+	t.Parallel()
+	all := leaveLockHolder(t)
+	others := newDatabases(t, all["s"], all["s"])
 	others["q"] = all["q"]
 	stranger := others.relay(t, 1, nil)
 	stranger.decide("accepted", steps{stranger.add("s/a", 1)})
