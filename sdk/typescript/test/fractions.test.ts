@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { z } from "zod";
 import { ExactNumber } from "../src/index.js";
+import { parse } from "../src/values/schema.js";
 import { erasable, makeApp, unique, until } from "./shop.js";
 
 const app = makeApp();
@@ -34,7 +35,20 @@ test("a schema chooses between a number and the digits", async () => {
 test("an ExactNumber does not lose its digits unnoticed", () => {
   assert.throws(() => (paid as any) - 3 * (each as any), /decimal library/);
   assert.throws(() => structuredClone({ paid }), /ExactNumber/);
-  assert.equal(JSON.stringify({ paid }), '{"paid":"100.10"}');
+  assert.equal(JSON.stringify([new ExactNumber("0.10000000000000000001")]), '["0.10000000000000000001"]');
+});
+
+test("a record that is copied through JSON.stringify still has numbers", async () => {
+  const key = unique();
+  await app.run((tx) => loose.set(tx, key, { paid, each }));
+  await app.run(async (tx) => loose.set(tx, key, { ...JSON.parse(JSON.stringify(await loose.get(tx, key))), note: "seen" }));
+  const { value } = await app.run(async (tx) => JSON.stringify(await loose.get(tx, key), ["paid", "each"]));
+  assert.equal(value, '{"paid":100.1,"each":11.06}');
+});
+
+test("a choice of a union gets its numbers though a member is left to catch", async () => {
+  const Quote = z.object({ each: z.number(), currency: z.string().catch("USD") });
+  assert.deepEqual(await parse(Quote.nullable().catch(null), { each }), { each: 11.06, currency: "USD" });
 });
 
 test("a number and an ExactNumber with no type each reach other code as they were", async () => {

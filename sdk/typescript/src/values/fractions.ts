@@ -22,7 +22,7 @@ function mapFractions<T>(value: unknown, outline: () => Outline, matches: (part:
   const root = outline();
   const visit = (part: unknown, schemas: unknown[], outer: unknown[]): unknown => {
     if (!matches(part) && (outer.includes(part) || (!Array.isArray(part) && !isObject(part)))) return part;
-    const forms = schemas.flatMap((schema) => formsOf(part, schema, root));
+    const forms = schemas.flatMap((schema) => formsFor(part, schema, root));
     if (matches(part)) return replace(part, forms.some(takesNumbers)) ?? part;
     const schemasAt = (name: string) => forms.flatMap((form) => (Array.isArray(part) ? (form.prefixItems?.[name] ?? form.items) : [memberOf(form, name), ...Object.values(form.patternProperties ?? {})]));
     const members = Object.entries(part as object).map(([name, member]) => [name, visit(member, schemasAt(name), [...outer, part])] as const);
@@ -30,6 +30,12 @@ function mapFractions<T>(value: unknown, outline: () => Outline, matches: (part:
     return Array.isArray(part) ? Object.assign([...part], Object.fromEntries(members)) : Object.fromEntries(members);
   };
   return visit(value, [root], []);
+}
+
+/** An object that fits no choice may still be parsed, since catch and preprocess fill in a member that is listed as required. */
+function formsFor(part: unknown, schema: unknown, root: Outline): any[] {
+  const forms = formsOf(part, schema, root);
+  return isObject(part) && !forms.some((form) => form.type === "object") ? formsOf(undefined, schema, root) : forms;
 }
 
 function holds(value: unknown, matches: (part: unknown) => boolean): boolean {

@@ -12,7 +12,7 @@ const floatMark = "e0";
 
 /** A number with a fraction or an exponent, as its JSON spells it. It is sent back as it came. */
 export class ExactNumber {
-  /** Gives JSON.stringify the digits. As an own member it also stops structuredClone, which would make a plain object of a number. */
+  /** Gives JSON.stringify a number of the same value, or else the digits. As an own member it also stops structuredClone, which would make a plain object of a number. */
   readonly toJSON = anExactNumberCannotBeCloned;
 
   constructor(readonly text: string) {
@@ -34,8 +34,8 @@ export class ExactNumber {
   }
 }
 
-function anExactNumberCannotBeCloned(this: ExactNumber): string {
-  return this.text;
+function anExactNumberCannotBeCloned(this: ExactNumber): number | string {
+  return fitsANumber(this.text) ? Number(this.text) : this.text;
 }
 
 /** Returns the JSON of a number that is to come back as a number. */

@@ -86,5 +86,5 @@ export function valueOf<T>(result: Validated<T>): T {
 export function describeIssues(issues: readonly Issue[]): string {
   const message = issues.map((issue) => `${placeOf(issue).join(".") || "the value"}: ${issue.message}`).join("; ");
   const advice = message.includes("expected date, received string") ? ". JSON keeps a Date as a string: use z.coerce.date() or z.iso.datetime()" : "";
-  return message + advice;
+  return message + advice + (message.includes("received ExactNumber") ? ". In a preprocess or a pipe, convert a fraction with Number(fraction.text)" : "");
 }
