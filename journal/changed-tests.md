@@ -531,3 +531,16 @@ A reader who had written neither [the rule of repeats](one-rule-for-repeats.md) 
 | `TestAWorkflowUsesThreeDatabases`, `TestJointBatches` | As strict. A database that is only read now prepares a lock holder, and the refusal of one that cannot is checked |
 | `guard_test.go`, `_migration.py` | As strict. A plain role's guard is refused, and the same story ends as before once the advice is followed. A subscription no longer needs more SQL |
 | `TestPromises` | Stricter: it names the pin's constraint, and not any foreign key's code |
+
+## The SDKs' tests for exact fractions, `finish` and undos
+
+A second reader, who wrote none of these changes, compared each with its form in 0.4.0.
+
+| test | verdict |
+| --- | --- |
+| The four LangGraph tests | Weaker. The only test of a dropped call came to expect another rule's message, so nothing failed when its rule was deleted, and [half could commit](bugs/finish-commits-half.md). `test_a_bare_finish_does_not_commit_while_a_model_waits_for_a_call` now guards it. The others only gained `require` |
+| The script `providers_client_drops_a_far_digit`, deleted | Weaker, since its replacement had LangChain's client and not Pydantic AI's. `test_nor_is_pydantic_ais_parsed_amount_believed` has that case again |
+| The other two deleted scripts, and the undos' fixtures | As strict. Each case is a quick test now, or is refused when it is declared, which a test asserts |
+| test_long_numbers.py, test_values.py, test_agent_values.py, `long_number_breaks_a_sound_tool`, and Go's tests of values, with the two of floats that were deleted | As exact, about the new types. The script's `Any` has moved to test_agent_values.py |
+| The scenarios' runners | They report an exact number as a float, so the scenarios do not show its type. Each SDK's own tests do |
+| `JSON.stringify` in fractions.test.ts | The reader changed it, since [it expected a fault](exact-decimals.md#the-attempt-to-break-it). That change has had no second reader |

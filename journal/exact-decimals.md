@@ -51,3 +51,20 @@ Decoding a row of five members, two of them fractions, on a busy machine. Each f
 Python and TypeScript take their old way for JSON that has no digit before a point or an `e`, and Go for a type that holds no `any`.
 
 A program that computes with an untyped fraction and a float now gets a `TypeError`, and a Go assertion of `float64` fails. Comparisons get no error: `Decimal("0.8") >= 0.8` is false, as it is for psycopg's users, and an `ExactNumber` is never `===` to a number.
+
+## The attempt to break it
+
+A model that had not written it read the code, and tried some fifty types and schemas on this release and the last.
+
+| find | fix |
+| --- | --- |
+| A Pydantic model read `10.50` into a `dict[str, Any]` and wrote `"10.50"`, if its class had `json_encoders` or a serializer for something else, or if the field also had a `Decimal`, as a `TypedDict` may. A record could not be updated, and `tx.call` sent the string unnoticed. That rule was made for numbers of 17 digits, and now met every price | The hint of the very place decides. A serializer is given a float, to see whether it keeps numbers |
+| `JSON.stringify` wrote each `ExactNumber` as a string. So a record that was copied that way, or a payload that a function posted, had strings for its numbers | It writes a number, unless that would round |
+| Within a union or a `nullable`, an object that left a member to `catch` fitted no choice, so its `z.number()` was given an `ExactNumber`. An outer `catch` hid that | Such an object is looked up in every choice |
+
+Two things are left.
+A `z.preprocess` that renames a member gets an `ExactNumber`, since no schema lists the old name. The error now says how to convert it, but a `catch` on that number hides the error.
+And JSON does not tell `Decimal("100")` from 100, so with no type it comes back as an `int`.
+
+What held: an id that 0.4.0 had committed or paused took the same input with marks, including `2.0`, `1e22` and `1e-07`. A paused workflow's typed step was reused. A step with an untyped float argument ran once more, since the mark is in its key.
+Go's decoding and both SDKs' slots were only read, and nothing was found.

@@ -19,7 +19,7 @@ Without evidence, a bare `finish()` raises. Each node whose model has changed so
 | rule | what came of it |
 | --- | --- |
 | judge every loop of a graph, with no way to overrule that | [it aborted sound graphs](finished-graphs-now-abort.md). These now have `require` |
-| raise only if the model's next call was asked for and never made | it missed a limit that is tested after the calls. It is deleted |
+| raise only if the model's next call was asked for and never made | it missed a limit that is tested after the calls, so it is not enough alone |
 | judge the last response that the graph has heard | a writer that sums up the conversation answers for the loop that was cut off. A model that is asked outside LangChain is not heard at all |
 
 ## Cost
@@ -28,4 +28,10 @@ A graph that ends after its model's calls, or hands over to another node's model
 
 ## Tests
 
-The three that begin with `test_a_bare_finish` in sdk/python/tests/test_agent_graphs.py, and the script internal/lab/repro/scripts/admitted/finish-commits-half.py.
+Those that begin with `test_a_bare_finish` in sdk/python/tests/test_agent_graphs.py, and the script internal/lab/repro/scripts/admitted/finish-commits-half.py.
+
+**The attempt to break it,** by a model that had not written it, found three faults. Each has a test beside the others.
+
+- Deleting the rule about a dropped call let half commit where 0.4.0 had aborted: with `require`, which one call of a tool satisfies, and where one node had answered and the next was cut off before its first change. Both rules now apply.
+- A tool that ends the job by calling `finish()` always raised after a change. A response that calls only that tool is now an answer.
+- A subgraph's `finish()` judged the models outside it, which may be in mid-loop. It now judges its own.

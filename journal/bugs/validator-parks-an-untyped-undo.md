@@ -19,3 +19,6 @@ So Python logs what the validator makes of the argument, and both SDKs refuse a 
 **What remains.** Nobody can see into Go's `UnmarshalJSON`, and to refuse every type that has one would refuse each UUID and decimal. That is among [the conditions](../../docs/conditions.md).
 
 **Tests.** Those of undos in sdk/python/tests/test_lost_results.py and sdk/typescript/test/fidelity.test.ts.
+
+**The attempt to break it,** by a model that had not written it. The call's *result* was still loaded by its validators, so the release of a hold whose type refuses an expired one was parked. The undo's first parameter now has the same rule as the others.
+And a check that Pydantic wraps in a function of its own passed as Pydantic's: `@validator`, `@root_validator`, a `Predicate`, a `TypeAdapter`, and a date's bound on a union. What such a function holds is now looked at too. Of 24 Zod schemas, each that runs a check of the user's was refused.

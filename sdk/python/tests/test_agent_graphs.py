@@ -1,5 +1,6 @@
 """A graph of one's own has finished only if it says so. See test_agents.py for scripts."""
 
+import contextlib
 import json
 
 import pytest
@@ -11,7 +12,7 @@ from langchain.tools import ToolRuntime
 from langchain_core.messages import AIMessage, ToolMessage
 from langchain_core.tools import ToolException, tool
 from langchain_openai import ChatOpenAI
-from langgraph.graph import START, MessagesState, StateGraph
+from langgraph.graph import END, START, MessagesState, StateGraph
 from langgraph.prebuilt import ToolNode, create_react_agent
 from langgraph.types import Command
 from pydantic import BaseModel
@@ -181,6 +182,39 @@ def test_a_bare_finish_does_not_commit_a_loop_that_was_cut_off_after_its_calls(a
     with pytest.raises(sluice.SluiceError, match="has called add, and has not answered"):
         play(app, sequence(*nodes, lambda _: middleware.finish()))
     assert count_of(app, add) == 0
+
+
+@pytest.mark.parametrize("case", ["require names the tool", "another node has answered"])
+def test_a_bare_finish_does_not_commit_while_a_model_waits_for_a_call(app, add, case):
+    clerk = create_react_agent(chat_model([ADD, "Done."]), tools(add))
+    nodes, require = ([asking(ADD), ToolNode(tools(add))], [add]) if "require" in case else ([clerk], [])
+    with pytest.raises(sluice.SluiceError, match="last call, of add, was never made"):
+        play(app, sequence(*nodes, asking(ADD_MORE), lambda _: middleware.finish()), require=require)
+    assert count_of(app, add) == 0
+
+
+@pytest.mark.parametrize("last", [[], ADD_MORE], ids=["alone", "beside a change"])
+def test_a_bare_finish_in_a_tool_takes_its_models_call_for_an_answer(app, add, last):
+    @tool
+    def close() -> str:
+        """Ends the job."""
+        return middleware.finish() or "Closed."
+
+    graph = StateGraph(MessagesState).add_node("model", asking(ADD, [*last, ("close", {})]))
+    graph.add_node(ToolNode([*tools(add), close])).add_edge(START, "model").add_edge("model", "tools")
+    graph.add_conditional_edges("tools", lambda state: END if state["messages"][-1].name == "close" else "model")
+    with pytest.raises(sluice.SluiceError, match="did not finish") if last else contextlib.nullcontext():
+        play(app, graph.compile())
+    assert count_of(app, add) == (0 if last else 1)
+
+
+@pytest.mark.parametrize("within", [False, True])
+def test_a_subgraphs_bare_finish_judges_only_its_own_models(app, add, within):
+    change, check = [asking(ADD), ToolNode(tools(add))], lambda _: middleware.finish()
+    nodes = [sequence(*change, check)] if within else [*change, sequence(check)]
+    with pytest.raises(sluice.SluiceError, match="has not answered") if within else contextlib.nullcontext():
+        play(app, sequence(*nodes, asking("Done."), finish))
+    assert count_of(app, add) == (0 if within else 1)
 
 
 def test_a_bare_finish_commits_a_loop_whose_model_has_answered(app, add):

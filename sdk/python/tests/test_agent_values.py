@@ -14,11 +14,15 @@ from langchain.agents import create_agent
 from langchain.agents.middleware import after_model
 from langchain_openai import ChatOpenAI
 from langgraph.types import interrupt
+from pydantic_ai import Agent
+from pydantic_ai.messages import ModelResponse, TextPart, ToolCallPart
+from pydantic_ai.models.function import FunctionModel
 from test_agent_contract import LangChain, OpenAIAgents, adapter, play, provider  # noqa: F401
 from test_agent_functions import app, paused, submit  # noqa: F401
 from test_agents import chat_model
 
 import sluice
+import sluice.pydantic_ai
 from sluice._tx.held import as_history, explain, with_explanations
 from sluice.langchain import SluiceMiddleware, tools
 
@@ -70,6 +74,21 @@ def test_a_model_whose_client_keeps_no_text_is_asked_for_an_amount_as_a_string(a
     told = app.run(lambda tx: middleware.invoke(tx, agent, {"messages": "Pay."})["messages"][2].content).value
     assert paid == [AMOUNTS[0], "0.5", "7"]
     assert "write it as a string" in told
+
+
+def test_nor_is_pydantic_ais_parsed_amount_believed(app):
+    paid, amounts = [], [float("1.0000000000000000001"), "1.0000000000000000001"]
+
+    def pay(tx, amount: Decimal) -> None:
+        paid.append(str(amount))
+
+    def respond(messages, _):
+        calls = [ToolCallPart("pay", {"amount": amount}) for amount in amounts[len(messages) // 2 :][:1]]
+        return ModelResponse(calls or [TextPart("Done.")], finish_reason="tool_call" if calls else "stop")
+
+    agent = Agent(FunctionModel(respond), tools=sluice.pydantic_ai.tools(pay))
+    app.run(lambda tx: sluice.pydantic_ai.run_sync(tx, agent, "Pay.").output)
+    assert paid == amounts[1:]
 
 
 def test_such_a_models_fraction_with_no_type_is_a_decimal(app):

@@ -1,7 +1,7 @@
 """A fraction is a `Decimal` unless a type says otherwise. It must still be a number when a model passes it on."""
 
 import dataclasses
-from datetime import datetime
+from datetime import UTC, date, datetime
 from decimal import Decimal
 from typing import Annotated, Any
 
@@ -9,6 +9,7 @@ import pydantic
 import pytest
 from conftest import MAX_WAIT_SECONDS, until
 from support import GATEWAYS, REVERSIBLE, app, paused, unique  # noqa: F401
+from typing_extensions import TypedDict
 
 import sluice
 from sluice._values.codec import Codec
@@ -59,6 +60,51 @@ def test_other_decimals_are_still_strings():
     thirds = dict.fromkeys(["annotated", "declared", "decorated", "either"], third)
     order = Order(**thirds, nested=Price(amount=third))
     assert decode(encode(order)) == order.model_dump(mode="json")
+
+
+class Line(TypedDict):
+    amount: Decimal
+    meta: dict[str, Any]
+
+
+class WithEncoders(pydantic.BaseModel):
+    model_config = {"json_encoders": {date: date.isoformat}}
+    value: dict[str, Any]
+
+
+class WithSerializer(pydantic.BaseModel):
+    value: dict[str, Any]
+
+    @pydantic.model_serializer(mode="wrap")
+    def without_nulls(self, dump):
+        return {name: member for name, member in dump(self).items() if member is not None}
+
+
+class WithFieldSerializer(pydantic.BaseModel):
+    value: dict[str, Any]
+
+    @pydantic.field_serializer("*")
+    def in_utc(self, value):
+        return value.astimezone(UTC) if isinstance(value, datetime) else value
+
+
+def holding(kind):
+    return pydantic.create_model("Holder", value=(kind, ...))
+
+
+@pytest.mark.parametrize(
+    ("kind", "value"),
+    [
+        *((kind, '{"price":10.50}') for kind in (WithEncoders, WithSerializer, WithFieldSerializer)),
+        (holding(list[Line] | None), '[{"amount":"1.50","meta":{"price":10.50}}]'),
+        (holding(tuple[Decimal, Any]), '["1.50",10.50]'),
+        (holding(dict[str, Any] | list[Decimal]), '{"price":10.50}'),
+    ],
+)
+def test_a_number_that_a_model_has_read_with_no_type_is_written_as_a_number(kind, value):
+    text = f'{{"value":{value}}}'
+    read = Codec(kind).load(text)
+    assert Codec(kind).round_trip(read)[0] == encode(read) == text
 
 
 def test_only_a_type_makes_a_float():

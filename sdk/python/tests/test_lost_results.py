@@ -3,11 +3,14 @@
 import asyncio
 import contextlib
 import dataclasses
+import itertools
 import json
 import math
+import warnings
 from datetime import date
 from typing import Annotated
 
+import annotated_types
 import pydantic
 import pytest
 from conftest import fetch, until
@@ -169,17 +172,59 @@ class Voucher(pydantic.BaseModel):
         return code.lower()
 
 
+with warnings.catch_warnings(action="ignore"):
+
+    class OldField(pydantic.BaseModel):
+        code: str
+        check = pydantic.validator("code")(lambda cls, code: code)
+
+    class OldRoot(pydantic.BaseModel):
+        check = pydantic.root_validator(skip_on_failure=True)(lambda cls, values: values)
+
+
 @pytest.mark.parametrize(
-    "kind", [Annotated[str, pydantic.AfterValidator(str.lower)], list[Voucher], Pickup, Counted, pydantic.FilePath]
+    "kind",
+    [
+        *(Annotated[str, pydantic.AfterValidator(str.lower)], list[Voucher], Pickup, Counted, pydantic.FilePath),
+        *(OldField, OldRoot, Annotated[str, annotated_types.Predicate(bool)]),
+        Annotated[date | str, pydantic.Field(gt=DAY)],
+        Annotated[date, pydantic.AfterValidator(pydantic.TypeAdapter(pydantic.FutureDate).validate_python)],
+    ],
 )
 def test_an_undo_that_would_need_a_validator_is_refused_when_it_is_declared(kind):
     def charge(given: kind) -> None: ...
 
-    def alike(_, given: kind) -> None: ...
+    def quote(given: str) -> kind: ...
 
-    for undo in alike, lambda _, given: None:
+    def alike(result: kind, given: kind) -> None: ...
+
+    for function, undo in itertools.product([charge, quote], [alike, lambda _, given: None]):
         with pytest.raises(TypeError, match="give the undo a hint"):
-            sluice.App().reversible(undo=undo, **REVERSIBLE)(charge)
+            sluice.App().reversible(undo=undo, **REVERSIBLE)(function)
+
+
+def test_an_undo_takes_a_result_that_has_lapsed(app):
+    expired, released = [], []
+
+    class Hold(pydantic.BaseModel):
+        seat: str
+
+        @pydantic.model_validator(mode="after")
+        def is_live(self):
+            assert not expired, "it has expired"
+            return self
+
+    def release(hold: dict) -> None:
+        released.append(hold["seat"])
+
+    @app.reversible(name=unique(), undo=release, **REVERSIBLE)
+    def hold() -> Hold:
+        return Hold(seat="7A")
+
+    with pytest.raises(ZeroDivisionError):
+        app.run(lambda tx: [expired.append(hold(tx)), 1 / 0])
+    until(lambda: released)
+    assert released == ["7A"]
 
 
 def test_an_undo_that_needs_only_pydantics_own_checks_is_accepted():

@@ -180,8 +180,8 @@ class OpenCalls:
         everything = [*prompt.others, *(content for _, content in prompt.results)]
         return any(_quotes(text, call.refusal) for text in own or everything)
 
-    def why_left_open(self, last: Turn) -> str | None:
-        """Finds a call that the agent's last response did not know about.
+    def why_left_open(self, last: Turn, *, is_running: bool = False) -> str | None:
+        """Finds a call that the agent's last response did not know about. If that `is_running`, its own do not count.
 
         A model asks for a charge and a reservation. A hook drops the reservation, or a filter drops its refusal.
         The next answer is given without knowing that, and must not commit the charge.
@@ -190,7 +190,7 @@ class OpenCalls:
             if call.refusal is not None:
                 return f"the model was not told that {call.refusal}"
             if call.turn is last:
-                if call.state is not State.SUCCEEDED:
+                if call.state is not State.SUCCEEDED and not is_running:
                     return f"the call of {call.tool} in its last turn failed, or was never made"
             elif call.turn.begun and call.state is not State.SUCCEEDED:
                 return (

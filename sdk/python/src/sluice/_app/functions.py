@@ -30,7 +30,7 @@ from .._worker.host import MAX_RESULT_BYTES, ResultLost, Unrun, current_invocati
 from .base import BaseApp
 from .declared import Declared, Decorator, Function, Kind, refuse_generator, refuse_tx, taking_tx
 from .resources import holes_of, respelled
-from .undo import UndoArguments
+from .undo import UndoArguments, result_for_undo
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -224,6 +224,7 @@ class HostedTool:
         if undo:
             _check_undo(function, undo)
             self._for_undo = UndoArguments(self._signature, undo, function.__name__)
+            self._result_for_undo = result_for_undo(self._signature.result, undo, function.__name__)
             self.declaration.undo_leaves_trace = bool(o.get("undo_leaves_trace"))
 
     def call(self, tx: BaseTx, args: Sequence[Any], kwargs: dict[str, Any]) -> Any:
@@ -289,7 +290,7 @@ class HostedTool:
                 raise Refused(f"the undo of {self.name} needs the call's result, which was lost")
             assert self._undo is not None
             bound = self._for_undo.load(invocation.arguments_json, invocation.unset_json)
-            result = restore(self._signature.result, invocation.result_json, lost.refuse)
+            result = restore(self._result_for_undo, invocation.result_json, lost.refuse)
             return functools.partial(self._undo, result, *bound.args, **bound.kwargs)
         except ValueError as error:
             raise Unrun(f"the values do not fit the type hints of {self.name}: {error}") from error

@@ -1,44 +1,39 @@
-"""Loads a call's arguments for its undo, which may run long after they were valid.
+"""Loads a call's arguments and result for its undo, which may run long after they were valid.
 
     a validator takes a quote until it has been used     the charge uses it     the workflow aborts     no refund loads
 
-So an undo needs no validator. It has a hint of its own for each argument that has one, and the call is logged with
-what its validators have made of those arguments.
+So an undo needs no validator. It has a hint of its own for each value that has one, and the call is logged with what
+its validators have made of those arguments.
 """
 
 import contextlib
+import functools
 import inspect
 from collections.abc import Callable
+from datetime import date
 from typing import Annotated, Any
 
 import pydantic
 
 from .._errors import Refused
 from .._values.classes import nodes_of
-from .._values.codec import plain
+from .._values.codec import Codec, plain
 from .._values.json import Verbatim, decode_stored, encode
 from .._values.signature import Signature
 from .._values.unset import agrees
 
 _TIMES = ("date", "datetime")
+_NOT_FIXED = ("PathType", "TypeAdapter")  # one looks at the disk, and the other may hold any validator
 
 
 class UndoArguments:
     """Making it raises a `TypeError` if the undo could be refused its arguments later."""
 
     def __init__(self, call: Signature, undo: Callable[..., Any], function: str):
-        codecs, hints = call.parameters.codecs, {}
+        codecs = call.parameters.codecs
         self.validated = [name for name, codec in codecs.items() if _may_refuse_later(codec.core_schema)]
         own = call.counterparts(inspect.signature(undo, eval_str=True)) if self.validated else {}
-        for name in self.validated:
-            has_hint = name in own and own[name].annotation is not inspect.Parameter.empty
-            kind = own[name].annotation if has_hint else codecs[name].kind
-            if _may_refuse_later(pydantic.TypeAdapter(kind).core_schema, but_for_the_clock=True):
-                raise TypeError(
-                    f"a validator of {function} may refuse {name} by the time that its undo runs: give the undo a hint "
-                    "for it that has no validator or __post_init__, such as str, dict or a plain class"
-                )
-            hints[name] = _at_any_time(kind)
+        hints = {name: _hint_for_undo(own.get(name), codecs[name], function, name) for name in self.validated}
         self._call, self._own = call, call.retyped(hints) if hints else call
 
     def load(self, text: str, unset: str) -> inspect.BoundArguments:
@@ -66,6 +61,24 @@ class UndoArguments:
         return encode(members, ordered=True)
 
 
+def result_for_undo(result: Codec, undo: Callable[..., Any], function: str) -> Codec:
+    """Raises a `TypeError` if the undo could be refused its call's result later, as when a hold has expired."""
+    if not _may_refuse_later(result.core_schema):
+        return result
+    first = next(iter(inspect.signature(undo, eval_str=True).parameters.values()))
+    return Codec(_hint_for_undo(first, result, function, "its result"), result.what, for_code=True)
+
+
+def _hint_for_undo(own: inspect.Parameter | None, calls: Codec, function: str, what: str) -> Any:
+    kind = own.annotation if own and own.annotation is not own.empty else calls.kind
+    if _may_refuse_later(pydantic.TypeAdapter(kind).core_schema, but_for_the_clock=True):
+        raise TypeError(
+            f"a validator of {function} may refuse {what} by the time that its undo runs: give the undo a hint "
+            "for it that has no validator or __post_init__, such as str, dict or a plain class"
+        )
+    return _at_any_time(kind)
+
+
 def _may_refuse_later(schema: Any, but_for_the_clock: bool = False) -> bool:
     """`but_for_the_clock` excuses the checks that `_at_any_time` takes out. A class keeps its compiled validator."""
     for owner, node in nodes_of(schema):
@@ -81,9 +94,19 @@ def _may_refuse_later(schema: Any, but_for_the_clock: bool = False) -> bool:
 def _is_users_validator(node: dict[str, Any]) -> bool:
     if node["type"] not in ("no-info", "with-info"):
         return False
-    function = getattr(node["function"], "func", node["function"])  # of a partial
+    return not _is_pydantics_own(node["function"])
+
+
+def _is_pydantics_own(function: Any) -> bool:
+    """Pydantic wraps a `Predicate`, a `@validator` and a bound on a union in functions of its own."""
+    held = [cell.cell_contents for cell in getattr(function, "__closure__", None) or ()]
+    if isinstance(function, functools.partial):
+        function, held = function.func, [*function.args, *function.keywords.values()]
     is_pydantics = (getattr(function, "__module__", None) or "").partition(".")[0] == "pydantic"
-    return not is_pydantics or getattr(function, "__qualname__", "").startswith("PathType")  # which looks at the disk
+    if not is_pydantics or getattr(function, "__qualname__", "").startswith(_NOT_FIXED):
+        return False
+    checks = [getattr(each, "func", each) for each in held if not isinstance(each, type)]
+    return not any(isinstance(each, date) or (callable(each) and not _is_pydantics_own(each)) for each in checks)
 
 
 def _at_any_time(kind: Any) -> Any:

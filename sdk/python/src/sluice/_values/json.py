@@ -18,8 +18,8 @@ from typing import Any
 import pydantic
 
 from .binary import to_base64, with_base64
-from .parts import has_fields, members, types_in
-from .untyped import is_untyped
+from .parts import Path, has_fields, members, types_in
+from .untyped import Field
 
 Omit = Callable[[pydantic.BaseModel, str], bool]
 """Says whether a model's field that is not set is left out of its JSON, so that it is loaded as not set."""
@@ -111,38 +111,38 @@ def dump_model(model: Any, omit: Omit | None = None, *, by_alias: bool | None) -
     return _tidy(model, dumped if by_alias is False else model.model_dump(mode="json", by_alias=by_alias), omit)
 
 
-def _tidy(value: Any, dumped: Any, omit: Omit | None, field: tuple[Any, str] | None = None) -> Any:
+def _tidy(value: Any, dumped: Any, omit: Omit | None, field: Field | None = None, path: Path = ()) -> Any:
     """Sorts the sets in Pydantic's dump of a value, so that every process spells it alike, and applies `omit`.
 
-    `field` is the nearest model or dataclass around the value, and the name under which that has it. Pydantic makes a
-    string of every `Decimal`. It is a number again if no type would convert it back.
+    `field` is the nearest one around the value, and `path` is the value's place in that. Pydantic makes a string of
+    every `Decimal`. It is a number again if no type would convert it back.
     """
     if type(value) in EXACT_SCALARS:
         return dumped
-    if isinstance(value, Decimal) and field and dumped == str(value) and is_untyped(*field):
+    if isinstance(value, Decimal) and field and dumped == str(value) and field.is_untyped(path):
         return value
     if not isinstance(dumped, list | dict):
         return dumped
     if isinstance(value, pydantic.RootModel):
-        return _tidy(value.root, dumped, omit, (value, "root"))
+        return _tidy(value.root, dumped, omit, Field(value, "root"))
     if isinstance(dumped, list):
         if not isinstance(value, list | tuple | deque | set | frozenset) or len(value) != len(dumped):
             return dumped  # a serializer has given it another shape
         pairs = list(zip(value, dumped, strict=True))
         if isinstance(value, set | frozenset):
             pairs.sort(key=lambda pair: encode(_tidy(pair[0], pair[1], None)))
-        return [_tidy(item, dumped_item, omit, field) for item, dumped_item in pairs]
+        return [_tidy(item, its, omit, field, (*path, index)) for index, (item, its) in enumerate(pairs)]
     if isinstance(value, Mapping) and len(value) == len(dumped):
         names = value if value.keys() == dumped.keys() else dumped
         named = zip(names, value.values(), strict=True)
-        return {name: _tidy(member, dumped[name], omit, field) for name, member in named}
+        return {name: _tidy(member, dumped[name], omit, field, (*path, str(name))) for name, member in named}
     fields, dumped = type(value).model_fields if isinstance(value, pydantic.BaseModel) else {}, dict(dumped)
     for name, member in members(value) if has_fields(value) else ():
         key = name if name in dumped else getattr(fields.get(str(name)), "serialization_alias", None)
         if omit and name in fields and name not in value.model_fields_set and omit(value, str(name)):
             dumped.pop(key, None)
         elif key in dumped:
-            dumped[key] = _tidy(member, dumped[key], omit, (value, str(name)))
+            dumped[key] = _tidy(member, dumped[key], omit, Field(value, str(name)))
     return dumped
 
 

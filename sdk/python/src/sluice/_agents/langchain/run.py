@@ -45,6 +45,10 @@ class Heard:
     turn: Turn
 
 
+tool_names: set[str] = set()
+"""The names of the tools that this process has made of Sluice's. A run cannot see which of them its graph has."""
+
+
 def run_in(config: RunnableConfig) -> "GraphRun | None":
     """A run travels to its nodes and tools in their config, as one of its callbacks."""
     handlers = getattr(config.get("callbacks"), "handlers", [])
@@ -260,17 +264,42 @@ class GraphRun(AgentRun, BaseCallbackHandler):
         So each node whose model has changed something must have had that model's answer since, unless `require` says
         what the work is. Another node's answer shows nothing: a writer may sum up a loop that was cut off.
         """
-        for turn in [] if self._required else list(self.turns):
+        graph = self.where()[:-1] if self.is_nested() else ()  # other work may be half done beside a subgraph
+        heard = [one for one in self._heard.values() if one.turn.where[: len(graph)] == graph]
+        for turn in [] if self._required else [turn for turn in self.turns if turn.where[: len(graph)] == graph]:
             if changed := [call.tool for call in turn.calls if call.changed and call.id != BY_CODE]:
-                since = [one for one in self._heard.values() if one.turn.knows(turn)]
-                own = [one for one in since if turn.node in (None, one.turn.node)]  # None if its model was not heard
-                tools = {call.tool for one in own[-1:] for call in one.turn.calls}
-                if not own or (tools and not tools & self.final_tools):
-                    self.fail(
-                        f"its model has called {changed[0]}, and has not answered since. Pass the answer to "
-                        "middleware.finish(answer), or name the tools that make the job whole in require=[...]"
-                    )
-                self.require_final(own[-1].response)
+                # A turn has no node if its model was not heard.
+                own = [one for one in heard if one.turn.knows(turn) and turn.node in (None, one.turn.node)]
+                self._require_answer(own[-1] if own else None, changed[0])
+        self._require_no_dropped_call([one.turn for one in heard])
+
+    def _require_answer(self, last: Heard | None, changed: str) -> None:
+        """A model has also answered if it has asked for nothing but the tool that calls `finish`."""
+        calls = last.turn.calls if last else []
+        running = {self._tools.get(task) for task in self._ancestors(current_task())}
+        if last and calls and all((call.id, call.tool) in running for call in calls):
+            if left_open := self.open_calls.why_left_open(last.turn, is_running=True):
+                self.fail(left_open)
+        elif last and (not calls or any(call.tool in self.final_tools for call in calls)):
+            self.require_final(last.response)
+        else:
+            self.fail(
+                f"its model has called {changed}, and has not answered since. Pass the answer to "
+                "middleware.finish(answer), or name the tools that make the job whole in require=[...]"
+            )
+
+    def _require_no_dropped_call(self, turns: list[Turn]) -> None:
+        """Raises if something has changed, and a model's next call was never made, whatever `require` says.
+
+        Only Sluice's tools count, since a structured answer is a call that is never made too.
+        """
+        for index, turn in enumerate(turns):
+            if turn.begun or not any(call.changed for earlier in turn.earlier for call in earlier.calls):
+                continue
+            is_replaced = any(later.earlier >= turn.earlier for later in turns[index + 1 :])
+            for call in turn.calls:
+                if call.tool in tool_names and not is_replaced:
+                    self.fail(f"its model's last call, of {call.tool}, was never made, and the model was not told so")
 
     def why_unfinished(self) -> str | None:
         return None if self.finished else _NO_EVIDENCE

@@ -20,7 +20,7 @@ from ..calls import BY_CODE, State
 from ..changes import Arguments
 from ..functions import Function, Work, catalog_work
 from ..run import NothingChanged, Use, is_listed, placed
-from .run import current, run_in
+from .run import current, run_in, tool_names
 
 _asked: ContextVar[tuple[str, Any]] = ContextVar("sluice.asked")
 """The id and the input of the call that is being made. LangChain gives a tool's code neither."""
@@ -29,6 +29,10 @@ _COUNTERS = ("_call_count", "remaining_steps", "is_last_step", "jump_to")  # how
 
 
 class SluiceTool(BaseTool):
+    def model_post_init(self, context: Any, /) -> None:
+        super().model_post_init(context)
+        tool_names.add(self.name)
+
     def run(self, tool_input: Any, *args: Any, **kwargs: Any) -> Any:
         token = _asked.set((kwargs.get("tool_call_id") or "", tool_input))
         try:
