@@ -39,10 +39,10 @@ test("an ExactNumber does not lose its digits unnoticed", () => {
 });
 
 test("a record that is copied through JSON.stringify still has numbers", async () => {
-  const key = unique();
+  const [key, copy] = [unique(), unique()];
   await app.run((tx) => loose.set(tx, key, { paid, each }));
-  await app.run(async (tx) => loose.set(tx, key, { ...JSON.parse(JSON.stringify(await loose.get(tx, key))), note: "seen" }));
-  const { value } = await app.run(async (tx) => JSON.stringify(await loose.get(tx, key), ["paid", "each"]));
+  await app.run(async (tx) => loose.set(tx, copy, JSON.parse(JSON.stringify(await loose.get(tx, key)))));
+  const { value } = await app.run(async (tx) => JSON.stringify(await loose.get(tx, copy), ["paid", "each"]));
   assert.equal(value, '{"paid":100.1,"each":11.06}');
 });
 
