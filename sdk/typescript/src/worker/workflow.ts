@@ -138,7 +138,7 @@ function merge(endings: Ending[]): Ending {
   const best = endings.find(won) ?? endings.find((ending) => !ending.failure) ?? endings.find(inDoubt);
   if (best || endings.length === 1) return best ?? endings[0];
   const errors = endings.map((ending) => ending.failure?.error);
-  return { ...endings[0], failure: { error: new BranchesFailed(errors, "every branch failed", { cause: errors[0] }) } };
+  return { ...endings[0], failure: { error: new BranchesFailed(errors, `every branch failed: ${[...new Set(errors.map((error) => describe(error)))].join("; ")}`, { cause: errors[0] }) } };
 }
 
 async function runBranch(job: Job, fn: Body, context: Context, branch: number): Promise<Ending> {
