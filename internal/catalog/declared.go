@@ -245,7 +245,7 @@ func MergeDeclarations(present, own []*api.Declaration, describe bool) Merge {
 			continue
 		}
 		earlier := Describe(present[i])
-		if difference := d.Difference(earlier); difference != "" {
+		if difference := cmp.Or(d.Difference(earlier), d.result.difference(earlier.result)); difference != "" {
 			m.Differences = append(m.Differences, d.Path()+": "+difference)
 			m.noteFunction(declaration)
 			if earlier.Service() != "" {

@@ -108,3 +108,61 @@ func (r resultSchema) has(path string) bool {
 	}
 	return has(root, path)
 }
+
+// difference names a member that only one of two results is sure to have. A worker that promises no result differs from none,
+// so that a function can gain its type in a rolling change. Otherwise a result is as fixed as a contract:
+//
+//	a new worker's result gains a member, and its workflow quotes that     an old worker runs the call, and the mail is parked
+func (r resultSchema) difference(earlier resultSchema) string {
+	if r == earlier || !r.has("") || !earlier.has("") {
+		return ""
+	}
+	own, allOwn := r.required()
+	others, allOthers := earlier.required()
+	for _, path := range slices.Concat(own, others) {
+		if r.has(path) != earlier.has(path) {
+			return fmt.Sprintf("whether its result has %.200q", path)
+		}
+	}
+	if !allOwn || !allOthers {
+		return "its result"
+	}
+	return ""
+}
+
+// required lists each path of which has could be true, and reports whether it came to the end of them.
+func (r resultSchema) required() (paths []string, all bool) {
+	root, steps := gjson.Parse(string(r)), maxResultSteps
+	var visit func(schema gjson.Result, prefix string)
+	visit = func(schema gjson.Result, prefix string) {
+		if steps--; steps < 0 {
+			return
+		}
+		keywords := schema.Map()
+		if name, isLocal := strings.CutPrefix(keywords["$ref"].Str, "#/$defs/"); isLocal {
+			visit(root.Get(`\$defs`).Get(gjson.Escape(name)), prefix)
+		}
+		if choices := slices.Concat(keywords["anyOf"].Array(), keywords["oneOf"].Array()); len(choices) > 0 {
+			visit(choices[0], prefix) // since every choice must have the path
+		}
+		member := func(name string, schema gjson.Result) {
+			if steps >= 0 {
+				paths = append(paths, prefix+name)
+				visit(schema, prefix+name+".")
+			}
+		}
+		for _, name := range keywords["required"].Array() {
+			member(name.Str, keywords["properties"].Get(gjson.Escape(name.Str)))
+		}
+		leading := keywords["prefixItems"].Array()
+		for i := 0; int64(i) < keywords["minItems"].Int() && steps >= 0; i++ {
+			if i < len(leading) {
+				member(strconv.Itoa(i), leading[i])
+			} else {
+				member(strconv.Itoa(i), keywords["items"])
+			}
+		}
+	}
+	visit(root, "")
+	return paths, steps >= 0
+}

@@ -74,3 +74,17 @@ func TestAWorkerMayAddAResultToAFunctionThatIsInUse(t *testing.T) {
 		t.Errorf("the last release's worker makes it %+v", m)
 	}
 }
+
+func TestWorkersMustAgreeOnTheMembersOfAResult(t *testing.T) {
+	object := func(required string) string {
+		return `{"type":"object","required":[` + required + `],"properties":{"id":{"type":"string"},"url":{"type":"string"}}}`
+	}
+	for own, differs := range map[string]bool{
+		`{}`: false, `{"$ref":"#/$defs/B","title":"B","$defs":{"B":` + object(`"id"`) + `}}`: false, object(`"id","any"`): false,
+		object(`"id","url"`): true, object(``): true, `{"type":"string"}`: true, `{"type":"array","minItems":1e12}`: true,
+	} {
+		if m := MergeDeclarations(returning(object(`"id"`)), returning(own), true); (len(m.Replaced) > 0) != differs {
+			t.Errorf("%s gives %v", own, m.Differences)
+		}
+	}
+}

@@ -42,3 +42,32 @@ func TestNoStatementOutsideTheLaneUsesACollectionsTable(t *testing.T) {
 	c.once("by-record", "pay_in", "{'id':'bob','n':1}")
 	wantRow(t, db, "SELECT cents FROM wallets WHERE id = 'bob'", "101")
 }
+
+func TestNoIrreversibleStatementOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
+	db, c := startWithWallets(t, `
+raise = { service = "db", resources = ["line/{id}"], request = { sql = "UPDATE lines SET cents = cents + 50 WHERE wallet = $1", params = ["{id}"] } }
+[tools.set_later]
+service = "db"
+tier = "irreversible"
+may_refuse = true
+schema.additionalProperties = true
+resources = ["later/{id}"]
+request = { sql = "UPDATE lines SET cents = 80 WHERE wallet = $1", params = ["{id}"] }
+`)
+	afterSnapshot := func(name string) attempt {
+		w, s := c.begin(name), c.snapshot("of-"+name, "'caller':'"+name+"','caller_attempt':1,")
+		s.call("owed", "{'id':'bob'}").has("answer.kind", "OK")
+		s.commit().has("outcome.state", "COMMITTED")
+		return w
+	}
+	w := afterSnapshot("stale")
+	c.once("rival", "raise", "{'id':'bob'}")
+	w.call("set_later", "{'id':'bob'}")
+	w.commit().has("repair.answers.0.kind", "FAILED")
+	w.send("Abort", "")
+	wantRow(t, db, "SELECT cents FROM lines", "120")
+
+	w = afterSnapshot("alone")
+	w.call("set_later", "{'id':'bob'}")
+	w.commit().has("outcome.state", "COMMITTED")
+}

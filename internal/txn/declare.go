@@ -2,6 +2,7 @@ package txn
 
 import (
 	"cmp"
+	"slices"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
@@ -27,6 +28,11 @@ func (m *Machine) declare(d *wire.Declare) *wire.Reply {
 		}
 	}
 	changed := m.changedRoutes(d.Settings)
+	for name, route := range m.routes() {
+		if slices.Contains(d.Changed, route.Service) && m.resultsArePromised() { // a result is not among the terms
+			changed[name] = route
+		}
+	}
 	if err := cmp.Or(m.checkUnused(changed, false), m.checkNothingOvertaken(d.DroppedTools)); err != nil {
 		return &wire.Reply{Error: err}
 	}
