@@ -544,3 +544,18 @@ A second reader, who wrote none of these changes, compared each with its form in
 | test_long_numbers.py, test_values.py, test_agent_values.py, `long_number_breaks_a_sound_tool`, and Go's tests of values, with the two of floats that were deleted | As exact, about the new types. The script's `Any` has moved to test_agent_values.py |
 | The scenarios' runners | They report an exact number as a float, so the scenarios do not show its type. Each SDK's own tests do |
 | `JSON.stringify` in fractions.test.ts | The reader changed it, since [it expected a fault](exact-decimals.md#the-attempt-to-break-it). That change has had no second reader |
+
+## The tests of safe defaults, statements outside the lane, and callers
+
+A reader who had not written the changes checked these.
+
+| test | verdict |
+| --- | --- |
+| `TestAQuoteThatCannotBeFilledIsNotSent` | **Was weaker.** It lost a null and a missing value, which an HTTP tool can no longer quote but a nullable column still gives. `TestAMailQuotesOnlyAColumnThatItsStatementReturns` now demands that the mail is parked and not sent |
+| the row `set_later` of `TestNoToolOverwritesARowThatOnlyASnapshotHasRead` | **Was weaker.** It was that test's only irreversible statement. `TestNoIrreversibleStatementOverwritesARowThatOnlyASnapshotHasRead` has it again, on a table that is no collection's |
+| `TestAnInsertWithoutResourcesIsApartFromOtherInserts` | Needed. The line that went demanded the very exception that overwrote a rival's row |
+| `new_order_fails_another_orders_mail.py` | Weaker, and needed for the same reason. It takes only the named refusal, and then wants a commit |
+| `second_service_takes_a_renamed_history.py`, and the tests of a twin database and of a rename | As strict. They take the named refusal, or use another address, and want the same end |
+| `pin_parks_another_workflows_statement.py`, and the outside check's `litter()` | As strict. The delete still meets the pin, and the cursor is still left in the session |
+| `two_clusters_one_id.py` | Stricter. It tries both clusters with no name and with one, and wants exactly one commit |
+| `TestATokenThatNoLiveGatewayHasEndsItsWorkflows` | Weaker in time: a file that stays used to end the workflow at the gateway's start, and now does so once the dead gateways' leases end. The manual says so. It also checks the reason now |
