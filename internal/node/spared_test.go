@@ -7,7 +7,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"sluice/internal/gateway/driver/drivers"
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
+	"sluice/internal/replica"
 )
 
 const sparedSchema = `
@@ -87,6 +91,25 @@ func TestTheServerSaysWhichTablesASnapshotHasRead(t *testing.T) {
 	}
 }
 
+// The settings make certain what is usual for a large table with few matching rows: only a worker calls the function.
+func TestASnapshotsReadHidesNoTableInAParallelWorker(t *testing.T) {
+	t.Parallel()
+	db, c := startWithWallets(t, slotTools()+"\nparallel = { service = 'db', tier = 'read', resources = ['slot/1'], isolation = 'claim', request.sql = 'SELECT sum(in_a_worker()) AS n FROM docks' }")
+	db.Run(t, sparedSchema+"; CREATE FUNCTION in_a_worker() RETURNS bigint STABLE PARALLEL SAFE COST 10000 LANGUAGE plpgsql AS 'BEGIN RETURN n FROM slots; END'")
+	reconnectWith(t, db, "parallel_leader_participation = off", "parallel_setup_cost = 0", "parallel_tuple_cost = 0", "min_parallel_table_scan_size = 0")
+	w := afterAnOldSnapshot(t, db, c, "w", "parallel")
+	w.call("set", "{'at':'2027-02-01 09:00:00+00'}")
+	w.commit().has("repair.answers.0.kind", "FAILED")
+	wantRow(t, db, "SELECT n FROM slots", "150")
+}
+
+func reconnectWith(t *testing.T, db *pgtest.Database, settings ...string) {
+	for _, setting := range settings {
+		db.Run(t, "ALTER DATABASE "+db.Text(t, "SELECT current_database()")+" SET "+setting)
+	}
+	db.Run(t, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE 'sluice%'")
+}
+
 // The update stores the very value that the snapshot has seen, so no later read could tell.
 func TestTheServerSaysWhichTablesAWriteAfterASnapshotOverwrites(t *testing.T) {
 	t.Parallel()
@@ -121,12 +144,77 @@ func TestAHoldDoesNotRestoreWhatASnapshotHasSeen(t *testing.T) {
 func TestWithoutCountersEveryWriteToATableOverwritesIt(t *testing.T) {
 	t.Parallel()
 	db, c := startWithSlots(t)
-	db.Run(t, "ALTER DATABASE "+db.Text(t, "SELECT current_database()")+" SET track_counts = off")
-	db.Run(t, "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = current_database() AND application_name LIKE 'sluice%'")
+	reconnectWith(t, db, "track_counts = off")
 	w := afterAnOldSnapshot(t, db, c, "w", "field")
 	w.call("held_orders", "{'sql':'UPDATE slots SET n = 110'}")
 	w.commit().has("repair.answers.0.kind", "FAILED")
 	wantRow(t, db, "SELECT n FROM slots", "150")
+}
+
+func TestAWriteAfterASnapshotIsJudgedInEachOfTwoDatabases(t *testing.T) {
+	t.Parallel()
+	other := pgtest.Start(t)
+	other.Run(t, "CREATE TABLE slots AS SELECT 0 AS n")
+	db, c := startWithWallets(t, slotTools()+"\nset_other = { service = 'other', resources = [], request.sql = 'UPDATE slots SET n = n * 0 + 1' }"+
+		"\n[services.other]\ndriver = 'postgres'\nurl = '"+other.URL+"'")
+	db.Run(t, sparedSchema)
+	arguments := map[string]string{"set_other": "{}", "held_orders": "{'sql':'UPDATE slots SET n = 110'}", "held_later": "{'sql':'UPDATE slots SET n = 110'}"}
+	for culprit, calls := range map[string][]string{"held_orders": {"held_orders", "set_other"}, "held_later": {"set_other", "held_later"}} {
+		for _, rival := range []bool{true, false} {
+			other.Run(t, "UPDATE slots SET n = 0")
+			w := afterAnOldSnapshot(t, db, c, fmt.Sprint(culprit, rival), "dynamic")
+			if !rival {
+				db.Run(t, "UPDATE slots SET n = 100")
+			}
+			for _, tool := range calls {
+				w.call(tool, arguments[tool]).has("answer.kind", "HELD")
+			}
+			here, there := "110", "1"
+			if rival {
+				w.commit().has("repair.changes.0.tool", culprit)
+				w.send("Abort", "")
+				here, there = "150", "0"
+			} else {
+				w.commit().has("outcome.state", "COMMITTED")
+			}
+			wantRow(t, db, "SELECT n FROM slots", here)
+			wantRow(t, other, "SELECT n FROM slots", there)
+		}
+	}
+}
+
+func TestAWriteBesideADecidingCallRestsOnItsSnapshot(t *testing.T) {
+	c := preparePromising(t, ownURL)
+	c.text += "[tools.packed]\nservice = 'db'\ntier = 'read'\nresources = ['packed']\nisolation = 'claim'\nrequest.sql = 'SELECT sum(n) AS n FROM parcels'\n"
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	mend(t, c.db, drivers.Check(t.Context(), c.config.Catalog))
+	c.db.Run(t, "INSERT INTO parcels VALUES ('p', 0)")
+	for i, story := range []struct {
+		rival, repeats bool
+		left           string
+	}{{true, false, "150"}, {false, false, "110"}, {true, true, "110"}} {
+		c.db.Run(t, "UPDATE parcels SET n = 100")
+		name := fmt.Sprint("w", i)
+		w, s := c.begin(name), c.snapshot("of-"+name, "'caller':'"+name+"','caller_attempt':1,")
+		s.call("packed", "{}").has("answer.value.rows.0.n", "100")
+		s.commit().has("outcome.state", "COMMITTED")
+		if story.rival {
+			c.db.Run(t, "UPDATE parcels SET n = 150")
+		}
+		if story.repeats {
+			w.call("packed", "{}").has("answer.kind", "OK")
+		}
+		w.call("pack", "{'key':'p','value':{'n':110}}").has("answer.kind", "OK")
+		w.call("ship", "{'key':'"+name+"'}").has("answer.kind", "HELD")
+		if story.left == "110" {
+			w.commit().has("outcome.state", "COMMITTED")
+		} else {
+			w.commit().has("repair.answers.0.kind", "FAILED")
+			w.send("Abort", "")
+		}
+		wantRow(t, c.db, "SELECT n FROM parcels", story.left)
+	}
 }
 
 func TestNoTriggerOfAReversibleStatementUsesACollectionsTable(t *testing.T) {

@@ -73,3 +73,26 @@ func TestTheWritesOfABody(t *testing.T) {
 		}
 	}
 }
+
+func TestLockingReads(t *testing.T) {
+	for sql, want := range map[string]string{
+		"IF x THEN SELECT n INTO v FROM ONLY s.a WHERE a.k = $1 FOR NO KEY UPDATE":        "a map[k:[0]];",
+		"PERFORM FROM a AS x JOIN b ON true WHERE x.k = $1 FOR SHARE":                     "a map[k:[0]];b map[];",
+		"SELECT FROM a x, b WHERE b.k = $2 FOR KEY SHARE OF b":                            "b map[k:[1]];",
+		"SELECT FROM a, b FOR SHARE OF a FOR UPDATE OF b":                                 "a map[];b map[];",
+		"SELECT FROM a WHERE k = $1 OR n = 0 FOR UPDATE":                                  "a map[];",
+		"SELECT FROM (a JOIN b ON true) WHERE k = $1 FOR UPDATE":                          "a map[];b map[];",
+		"FOR r IN SELECT * FROM a ORDER BY k, n FOR UPDATE LOOP INSERT INTO b VALUES (1)": "a map[];",
+		"IF EXISTS (SELECT FROM a WHERE k = $1 FOR UPDATE) THEN RETURN":                   "a map[k:[0]];",
+		"SELECT FROM a FOR UPDATE SKIP LOCKED":                                            "",
+		"FOR r IN SELECT * FROM a LOOP FOR key IN 1..2 LOOP RETURN":                       "",
+	} {
+		text, got := Scan(sql), ""
+		for _, read := range text.LockingReads() {
+			got += fmt.Sprint(read.Table, " ", read.Fixed([]string{"k", "n"}, text.Parameters()), ";")
+		}
+		if got != want {
+			t.Errorf("%s: got %s, want %s", sql, got, want)
+		}
+	}
+}

@@ -87,10 +87,11 @@ func (t *transaction) runCall(ctx context.Context, call *driver.Call, o *observa
 		return 0, err
 	}
 	q.count = &count
-	if err := t.driver.writeTargets(ctx, t.send, call.Request().Statement, q, func() []query { return o.around(q) }); err != nil {
+	known, err := t.driver.writeTargets(ctx, t.send, call.Request().Statement, q, func() []query { return o.around(q) })
+	if err != nil {
 		return 0, err
 	}
-	if known := t.driver.knownTargets(call.Request().Statement.SQL); known == nil || known.hidden != nil {
+	if known.hidden != nil {
 		t.subtransactions++
 	}
 	return count, checkCount(call, count)

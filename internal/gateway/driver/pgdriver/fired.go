@@ -38,6 +38,7 @@ func (s *sources) eachWrite(c code, after write, visit func(write)) {
 		visit(write{})
 	}
 	for _, statement := range append(statements, c) {
+		s.statements = append(s.statements, statement)
 		for _, w := range statement.Writes() {
 			s.follow(w, statement, after, visit)
 		}

@@ -24,6 +24,10 @@ const (
 		'MayScan', has_schema_privilege(relnamespace, 'USAGE') AND NOT row_security_active(oid)
 			AND (SELECT bool_and(has_table_privilege(part, 'SELECT')) FROM unnest(family) part),
 		'Ambiguous', NOT pg_table_is_visible(oid) AND (SELECT count(*) FROM pg_class WHERE relname = c.relname) > 4,
+		'IsNew', (SELECT CASE WHEN ahead > 100000 THEN false WHEN id + ahead >= pg_snapshot_xmax(pg_current_snapshot())::text::int8 THEN true
+				ELSE pg_xact_status((id + ahead)::text::xid8) = 'in progress' END
+			FROM pg_attribute, LATERAL (SELECT pg_current_xact_id_if_assigned()::text::int8) own (id), LATERAL (SELECT (xmin::text::int8 - id) & 4294967295) d (ahead)
+			WHERE attrelid = c.oid AND attnum = -1),
 		'Bytes', (SELECT sum(pg_relation_size(part)) FROM unnest(family) part),
 		'Indexed', ARRAY(SELECT attname FROM pg_index JOIN pg_attribute ON (attrelid, attnum) = (indrelid, indkey[0]) WHERE indrelid = c.oid AND indpred IS NULL))
 		FROM pg_class c, LATERAL (SELECT c.oid || ARRAY` + partitionsSQL + `) parts (family) WHERE oid = $1`
@@ -31,17 +35,32 @@ const (
 	// defersCodeSQL is true if the check of the deferred constraints may run a trigger of the user's.
 	defersCodeSQL = `SELECT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgdeferrable AND NOT tgisinternal AND NOT ` + ownTriggerSQL + `)`
 
-	// catchesSQL is true if a function of the user's may catch the error of a write. Unread code may call any.
-	catchesSQL = `SELECT EXISTS (SELECT FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang
-		WHERE p.oid >= 16384 AND ` + outsideGuardSQL + ` AND provolatile = 'v' AND lanname NOT IN ('sql', 'c', 'internal')
-			AND (lanname <> 'plpgsql' OR prosrc ~ $p$` + handlerPattern + `$p$)
-			AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e')))`
+	// lockingPattern finds a locking clause. It means the same to Go and to PostgreSQL.
+	lockingPattern = `(?i)for\s+(no\s+)?(key\s+)?(update|share)`
+
+	// unreadCodeSQL returns whether any function may catch the error of a write, and whether any function or view may make a locking read.
+	unreadCodeSQL = `SELECT coalesce(bool_or(lanname <> 'sql' AND (lanname <> 'plpgsql' OR prosrc ~ $p$` + handlerPattern + `$p$)), false),
+			coalesce(bool_or(prosrc ~ $p$` + lockingPattern + `$p$ OR p::text ~ 'hasForUpdate true'), false)
+				OR EXISTS (SELECT FROM pg_catalog.pg_rewrite WHERE oid >= 16384 AND ev_action::text ~ 'hasForUpdate true')
+		FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_language l ON l.oid = prolang
+		WHERE p.oid >= 16384 AND ` + outsideGuardSQL + ` AND provolatile = 'v' AND lanname NOT IN ('c', 'internal')`
 
 	// maxScanBytes bounds a table whose rows are all listed.
 	maxScanBytes = 8 << 20
 )
 
-var altering = regexp.MustCompile(`(?i)\b(alter|truncate|drop|index|reindex|cluster)\b`)
+var (
+	altering      = regexp.MustCompile(`(?i)\b(alter|truncate|drop|index|reindex|cluster)\b`)
+	lockingClause = regexp.MustCompile(lockingPattern)
+)
+
+// buildsALockingRead reports whether some code runs strings, and has one with a locking clause.
+func buildsALockingRead(body string) bool {
+	statements := sqltext.Statements(body)
+	return slices.ContainsFunc(statements, sqltext.Text.IsOpaque) && slices.ContainsFunc(statements, func(t sqltext.Text) bool {
+		return t.LockingReads() == nil && lockingClause.MatchString(t.String())
+	})
+}
 
 // mayAlter reports whether a function may do what no open cursor on its table allows. Its strings count only if it may run them.
 func mayAlter(body string) bool {
@@ -55,6 +74,7 @@ type hiddenTable struct {
 	Name             string
 	MayLock, MayScan bool
 	Ambiguous        bool // many schemas have a table of its name, and a text need not mean this one
+	IsNew            bool // this transaction has created it, unless the id of its creator is a frozen one of long ago
 	Bytes            int64
 	Indexed          []string // the columns with which an index starts
 }
@@ -95,6 +115,7 @@ func (s *sources) hiddenTargets(statement code, types []uint32, sites []site) (*
 			own = append(own, w)
 		}
 	})
+	searches = append(searches, s.lockingReads(sites)...)
 	if s.err != nil {
 		return nil, s.err
 	}
@@ -123,8 +144,12 @@ func (s *sources) hiddenTargets(statement code, types []uint32, sites []site) (*
 	}
 	switch {
 	case found.unread:
-		found.rows, found.catches = nil, slices.ContainsFunc(append(s.bodies, statement.String()), handlingErrors.MatchString)
-		return found, found.askCatches(s.ctx, s.send)
+		texts := append(s.bodies, statement.String())
+		found.rows, found.code = nil, unreadCode{
+			catches: slices.ContainsFunc(texts, handlingErrors.MatchString), locksRows: slices.ContainsFunc(texts, lockingClause.MatchString),
+			buildsALockingRead: slices.ContainsFunc(texts, buildsALockingRead),
+		}
+		return found, found.code.ask(s.ctx, s.send)
 	case found.rows == nil:
 		return nil, nil
 	}
@@ -132,11 +157,37 @@ func (s *sources) hiddenTargets(statement code, types []uint32, sites []site) (*
 	return found, nil
 }
 
-func (h *hiddenTargets) askCatches(ctx context.Context, send sender) error {
-	var catches string
-	_, err := send(ctx, query{sql: catchesSQL, onRow: scan(&catches)})
-	h.catches = h.catches || catches == "t"
+func (c *unreadCode) ask(ctx context.Context, send sender) error {
+	var catches, locksRows string
+	_, err := send(ctx, query{sql: unreadCodeSQL, onRow: scan(&catches, &locksRows)})
+	c.catches, c.locksRows = c.catches || catches == "t", c.locksRows || locksRows == "t"
 	return err
+}
+
+// lockingReads returns those of the code that the walk has met at some sites, as if they were writes.
+func (s *sources) lockingReads(sites []site) (reads []write) {
+	var add func(r *relation, fixed map[string][]int)
+	add = func(r *relation, fixed map[string][]int) {
+		switch {
+		case r.Stored:
+			reads = append(reads, write{table: r, fixed: fixed})
+		case r.View != "" && s.isNew("locked", r.OID):
+			for _, base := range s.relations(sqltext.Scan(r.View).Words()...) {
+				add(base, nil)
+			}
+		}
+	}
+	for _, statement := range s.statements {
+		if !slices.Contains(sites, statement.site) {
+			continue
+		}
+		for _, read := range statement.LockingReads() {
+			for _, r := range s.relations(read.Table) {
+				add(r, read.Fixed(r.columnsInOrder(), statement.arguments))
+			}
+		}
+	}
+	return reads
 }
 
 // rows returns those of the table that have some fixed values. With alters, they get no cursor.
@@ -215,7 +266,7 @@ func (d *Driver) deferredTargets(ctx context.Context, send sender) (*hiddenTarge
 	known := &targets{described: time.Now()}
 	if defers == "t" {
 		known.hidden = &hiddenTargets{unread: true}
-		if err := known.hidden.askCatches(ctx, send); err != nil {
+		if err := known.hidden.code.ask(ctx, send); err != nil {
 			return nil, err
 		}
 	}

@@ -46,14 +46,33 @@ type hiddenRows struct {
 
 // hiddenTargets are those of one write. It is nil if the write has none.
 type hiddenTargets struct {
-	rows    []hiddenRows
-	catches bool // its code may have a block that catches errors
-	alters  bool // its code may do what no open cursor allows
+	rows   []hiddenRows
+	alters bool // its code may do what no open cursor allows
+	code   unreadCode
 
-	// unread says that the server must report the tables, and rows is then empty. Two kinds of scan need no proof:
+	// unread says that the server must report the tables, and rows is then empty. Three kinds of scan need no proof:
 	unread  bool
+	barred  []uint32 // the tables in which any scan but a foreign key's has the write refused (onepath.go)
 	locked  uint32   // the table that the write itself scans, for rows that were locked before
 	parents []uint32 // the tables in which a foreign key looks up each row that the write itself inserts
+}
+
+// unreadCode is what a write may do if its text does not show all. It may then call any function.
+type unreadCode struct {
+	catches   bool // an error
+	locksRows bool // with a locking read
+	// buildsALockingRead says that a string with a locking clause is among those which the write's own code may run.
+	buildsALockingRead bool
+}
+
+// barring returns the targets of a write that may not use some tables.
+func (h *hiddenTargets) barring(tables []uint32) *hiddenTargets {
+	if h == nil || tables == nil {
+		return h
+	}
+	narrowed := *h
+	narrowed.barred = tables
+	return &narrowed
 }
 
 // quiet is the first proof.
@@ -151,7 +170,10 @@ func (t *try) observedRows(ctx context.Context, observed *observation) (found []
 			harmless[parent] += *count
 		}
 	}
-	for _, oid := range observed.searched(harmless, t.catches) {
+	for _, oid := range observed.searched(harmless, t.code) {
+		if slices.Contains(t.barred, oid) {
+			continue
+		}
 		if i := slices.IndexFunc(t.covered, func(rows hiddenRows) bool { return rows.oid == oid }); i >= 0 {
 			found = append(found, t.covered[i])
 			continue
@@ -159,6 +181,9 @@ func (t *try) observedRows(ctx context.Context, observed *observation) (found []
 		table, err := describeHidden(ctx, t.send, oid)
 		if err != nil {
 			return nil, err
+		}
+		if table.IsNew && observed.tables[oid].replaced {
+			continue // no other transaction can see it, and the next try would make another
 		}
 		rows, err := table.rows(ctx, t.send, t.alters || observed.tables[oid].replaced, nil, nil)
 		if err != nil {

@@ -16,6 +16,8 @@ import (
 //   - The session's counters show what one statement has done, even in a block whose error was caught.
 //     They leave out TRUNCATE, foreign tables and parallel workers, and track_counts may turn them off.
 //   - The session's locks show those too. But they last until the transaction ends, and do not tell an insert from an update.
+//
+// Neither shows a table that a function reads in a parallel worker. So withoutWorkers precedes whatever is observed for its reads.
 
 const (
 	// rootOfSQL gives the table `id` the one that stands for it: itself, or the table of which it is a partition.
@@ -35,6 +37,11 @@ const (
 		FROM (SELECT relation, mode FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND relation >= 16384) l (id, mode), ` + rootOfSQL
 )
 
+// withoutWorkers keeps the rest of a transaction in its own process, if a worker could run a function that uses tables.
+var withoutWorkers = query{sql: `SELECT pg_catalog.set_config('max_parallel_workers', '0', true) WHERE EXISTS (SELECT FROM pg_catalog.pg_proc p
+	WHERE p.oid >= 16384 AND proparallel = 's' AND prokind = 'f' AND prolang NOT IN (12, 13)
+		AND NOT EXISTS (SELECT FROM pg_catalog.pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e') AND provolatile = 'i'))`}
+
 // observation is what the server reports of the queries between begin and end.
 type observation struct {
 	tables  map[uint32]*observedTable
@@ -49,6 +56,7 @@ type observedTable struct {
 	locked, written bool
 	opened          bool // for more than a locking read, such as a foreign key makes
 	replaced        bool // it may have been truncated, altered or made anew
+	rowsLocked      bool // by a locking read, which may be a foreign key's
 	foreign         bool
 }
 
@@ -63,6 +71,7 @@ func (o *observation) end() []query {
 		t, mode := o.table(row), string(row[3])
 		t.locked = true
 		t.opened = t.opened || mode != "RowShareLock"
+		t.rowsLocked = t.rowsLocked || mode == "RowShareLock"
 		t.written = t.written || mode == "RowExclusiveLock"
 		t.replaced = t.replaced || mode == "AccessExclusiveLock"
 		t.foreign = t.foreign || string(row[4]) == "t"
@@ -136,13 +145,13 @@ func (o *observation) overwritten(own string, ownRows int64) (names []string) {
 	return slices.Compact(names)
 }
 
-// searched returns the tables in which a write may have looked for rows to update or delete. An insert makes no scan.
+// searched returns the tables in which a write may have looked for rows to update, delete or lock. An insert makes no scan.
 // harmless has the number of scans in each table that are known to be of another kind.
 // A block whose error is caught loses its locks. So a scan with no lock counts, and so does every scan of code that catches errors.
-func (o *observation) searched(harmless map[uint32]int64, catches bool) []uint32 {
+func (o *observation) searched(harmless map[uint32]int64, code unreadCode) []uint32 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(o.tables)), func(oid uint32) bool {
 		t := o.tables[oid]
-		mayBeWritten := t.written || !t.locked || catches
-		return !mayBeWritten || t.foreign || t.isView || o.isCounted(t) && t.scans <= harmless[oid]
+		mayMissRows := t.written || !t.locked || code.catches || t.rowsLocked && code.locksRows
+		return !mayMissRows || t.foreign || t.isView || o.isCounted(t) && t.scans <= harmless[oid]
 	})
 }

@@ -1,8 +1,6 @@
 package pgdriver
 
 import (
-	"encoding/json"
-
 	"github.com/jackc/pgx/v5"
 
 	"sluice/internal/catalog"
@@ -33,16 +31,24 @@ func (d *Driver) askCollectionTables(into *string) query {
 	return query{sql: collectionTablesSQL, params: texts(jsonText(names)), onRow: scan(into)}
 }
 
-// checkCollections takes the answer to that query, and fails if a statement with a transaction of its own has used one of those tables.
-func (o *observation) checkCollections(tool *catalog.Tool, described string) error {
-	var tables []collectionTable
-	if err := json.Unmarshal([]byte(described), &tables); err != nil {
-		return err
+// collectionTables is the answer to that query.
+type collectionTables []collectionTable
+
+func (tables collectionTables) oids() (oids []uint32) {
+	for _, table := range tables {
+		oids = append(oids, table.OID)
 	}
+	return oids
+}
+
+// check fails if a statement with a transaction of its own has used one of the tables.
+// A foreign key need not use its allowance, and its lookup shows as any locking read does. So code that builds such a read gets none.
+func (tables collectionTables) check(tool *catalog.Tool, o *observation, hidden *hiddenTargets) error {
+	allowsLookups := hidden == nil || !hidden.code.buildsALockingRead
 	for _, table := range tables {
 		var lookups int64
 		for _, oid := range table.Linked {
-			if other := o.tables[oid]; other != nil {
+			if other := o.tables[oid]; other != nil && allowsLookups {
 				lookups += other.inserted + other.overwritten
 			}
 		}

@@ -66,6 +66,27 @@ func TestAReplacedRowIsNotTakenForOneThatAPolicyKeepsFromBeingLocked(t *testing.
 	}})
 }
 
+// rareTakes catch an error or make a locking read. Each exists only for the statement that calls it, since unread code may call any function.
+func rareTakes(sql string) (schema string) {
+	if strings.Contains(sql, "take_by_name") {
+		return `CREATE FUNCTION take_if_there(int) RETURNS void LANGUAGE plpgsql AS $$ DECLARE taken text := (SELECT min(k) FROM stock); BEGIN
+			BEGIN EXECUTE 'WITH taken AS (UPDATE stock SET n = n - $1 WHERE passes(k) RETURNING k) SELECT k FROM taken LIMIT 1' INTO STRICT taken USING $1;
+			EXCEPTION WHEN no_data_found THEN END; END $$;`
+	}
+	for name, body := range map[string]string{
+		"take_if_locked":  "PERFORM FROM stock WHERE passes(k) FOR UPDATE; IF FOUND THEN PERFORM take($1); END IF; EXECUTE 'SELECT 1'",
+		"take_if_told":    "EXECUTE 'SELECT min(k) FROM (SELECT k FROM stock WHERE passes(k) FOR SHARE) s' INTO seen; IF seen > '' THEN PERFORM take_dynamically($1); END IF",
+		"note_if_locked":  "SELECT k INTO seen FROM stock WHERE passes(k) FOR SHARE; IF FOUND THEN INSERT INTO noted VALUES ($1); END IF",
+		"note_if_joined":  "SELECT k INTO seen FROM (SELECT 1) one JOIN stock s ON passes(k) FOR KEY SHARE OF s; IF FOUND THEN INSERT INTO noted VALUES ($1); END IF",
+		"note_if_passing": "FOR seen IN SELECT k FROM passing LIMIT 1 FOR UPDATE LOOP INSERT INTO noted VALUES ($1); END LOOP",
+	} {
+		if strings.Contains(sql, name) {
+			schema += "CREATE TABLE noted (n int); CREATE FUNCTION " + name + "(int) RETURNS void LANGUAGE plpgsql AS $$ DECLARE seen text; BEGIN " + body + "; END $$;"
+		}
+	}
+	return schema
+}
+
 // deferredTake makes its trigger only for the statement that fires it, since any such trigger has all of a database's writes observed.
 func deferredTake(sql string) string {
 	if !strings.Contains(sql, "later_takes") {
@@ -81,15 +102,12 @@ func replaceDuring(l *lab, tier, sql string, grants ...string) {
 		CREATE FUNCTION take_dynamically(int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT take($1)' USING $1; END $$;
 		CREATE VIEW passing AS SELECT * FROM stock WHERE passes(k); CREATE TABLE takes (n int);
 		CREATE FUNCTION take_as_owner(int) RETURNS void LANGUAGE sql SECURITY DEFINER AS 'SELECT take($1)';
-		CREATE FUNCTION take_if_there(int) RETURNS void LANGUAGE plpgsql AS $$ DECLARE taken text := (SELECT min(k) FROM stock); BEGIN
-			BEGIN EXECUTE 'WITH taken AS (UPDATE stock SET n = n - $1 WHERE passes(k) RETURNING k) SELECT k FROM taken LIMIT 1' INTO STRICT taken USING $1;
-			EXCEPTION WHEN no_data_found THEN END; END $$;
 		CREATE FUNCTION take_by_name(int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT take_' || 'if_there($1)' USING $1; END $$;
 		CREATE FUNCTION take_row(takes) RETURNS int LANGUAGE plpgsql AS 'BEGIN PERFORM take($1.n); RETURN 0; END';
 		CREATE FUNCTION take_one() RETURNS int LANGUAGE sql AS 'SELECT take(1); SELECT 0'; CREATE TABLE default_takes (n int, m int DEFAULT take_one());
 		CREATE TABLE dynamic_takes (n int); CREATE TABLE later_takes (n int);`+
 		trigger("taken_dynamically", "AFTER INSERT ON dynamic_takes", "PERFORM take_dynamically(new.n)")+
-		trigger("taken", "AFTER INSERT ON takes", "PERFORM take(new.n)")+deferredTake(sql),
+		trigger("taken", "AFTER INSERT ON takes", "PERFORM take(new.n)")+deferredTake(sql)+rareTakes(sql),
 		statement("take", tier, sql, "params = ['{n}']"))
 	for _, grant := range grants {
 		l.asRole("GRANT SELECT ON gate TO who; GRANT " + grant + " ON stock TO who")
@@ -119,9 +137,12 @@ func replaceDuring(l *lab, tier, sql string, grants ...string) {
 	})
 	take("1")
 	other.Wait()
-	if strings.HasPrefix(sql, "DELETE") {
+	switch {
+	case strings.HasPrefix(sql, "DELETE"):
 		l.want("SELECT count(*) FROM stock", "0")
-	} else {
+	case strings.Contains(sql, "note_if"):
+		l.want("SELECT sum(n) FROM noted", "1")
+	default:
 		l.want("SELECT n FROM stock", "99;99")
 	}
 }
@@ -189,6 +210,16 @@ func TestCodeThatCannotBeReadMissesNoRowThatIsDeletedAndInsertedAgain(t *testing
 	runBothWays(t, cases)
 }
 
+func TestAFunctionsLockingReadMissesNoRowThatIsDeletedAndInsertedAgain(t *testing.T) {
+	cases := map[string]func(*lab){}
+	for _, function := range []string{"take_if_locked", "take_if_told", "note_if_locked", "note_if_joined", "note_if_passing"} {
+		for _, tier := range []string{"bufferable", "irreversible"} {
+			cases[function+", "+tier] = func(l *lab) { replaceDuring(l, tier, "SELECT "+function+"($1)") }
+		}
+	}
+	runAll(t, cases)
+}
+
 // keepCommitting has another program repeat a statement until the test ends.
 func keepCommitting(l *lab, sql string) {
 	var other sync.WaitGroup
@@ -231,6 +262,53 @@ func TestADynamicInsertLocksNoTable(t *testing.T) {
 			l.one("accepted", l.put("stock/"+k, `{"n":1}`), l.add("stock/a", 1), l.call("line", "{}"), l.call("empty", "{}"))
 		}
 		l.want("SELECT count(*) FROM audit", "8")
+	}})
+}
+
+// awaitNoise holds up a function until another transaction has ended, so that the first proof fails.
+const awaitNoise = "DECLARE seen int := (SELECT count(*) FROM noise); BEGIN WHILE (SELECT count(*) FROM noise) = seen LOOP END LOOP; END"
+
+func TestATriggerMayCreateTheTableThatItWrites(t *testing.T) {
+	story := func(tier string) func(*lab) {
+		return func(l *lab) {
+			l.start("CREATE TABLE noise (n int); CREATE TABLE lines (n int);"+trigger("logged", "AFTER INSERT ON lines",
+				"EXECUTE format('CREATE TABLE IF NOT EXISTS log_%s (n int PRIMARY KEY); INSERT INTO log_%1$s VALUES (1)', new.n);"+awaitNoise),
+				statement("line", tier, "INSERT INTO lines VALUES (1)", ""))
+			keepCommitting(l, "INSERT INTO noise SELECT 1 FROM pg_sleep(0.001)")
+			if step := l.call("line", "{}"); tier == "bufferable" {
+				l.one("accepted", step)
+			} else if answer := l.driver.Send(l.Context(), soon(), step.Call); answer.Kind != driver.Done {
+				l.Fatalf("got %v", answer)
+			}
+			l.want("SELECT n FROM log_1", "1")
+		}
+	}
+	runAll(t, map[string]func(*lab){"in the lane": story("bufferable"), "by itself": story("irreversible")})
+}
+
+func TestAProofIsNotTakenForAReversibleStatementsUseOfACollection(t *testing.T) {
+	runAll(t, map[string]func(*lab){"to which its row refers": func(l *lab) {
+		l.start(stockSchema+`CREATE TABLE noise (n int); CREATE TABLE lines (k text REFERENCES stock); CREATE TABLE audit (k text);`+
+			trigger("audited", "AFTER INSERT ON lines", "BEGIN EXECUTE 'INSERT INTO audit VALUES ($1)' USING new.k; EXCEPTION WHEN disk_full THEN END;"+awaitNoise),
+			stockConfig+statement("line", "reversible", "INSERT INTO lines VALUES ('a')", "[tools.line.undo]\nsql = 'DELETE FROM lines'"))
+		keepCommitting(l, "INSERT INTO noise SELECT 1 FROM pg_sleep(0.001)")
+		if answer := l.driver.Send(l.Context(), soon(), l.call("line", "{}").Call); answer.Kind != driver.Done {
+			l.Fatalf("got %v", answer)
+		}
+		l.want("SELECT k FROM audit", "a")
+	}})
+}
+
+// The foreign key may look once in stock, but does not, since its column is null.
+func TestAForeignKeyHidesNoLockingReadOfACollection(t *testing.T) {
+	runAll(t, map[string]func(*lab){"by a reversible statement": func(l *lab) {
+		l.start(stockSchema+"CREATE TABLE lines (k text REFERENCES stock, n int);"+
+			trigger("counted", "BEFORE INSERT ON lines", "EXECUTE 'SELECT n FROM stock WHERE k = ''a'' FOR SHARE' INTO new.n"),
+			stockConfig+statement("line", "reversible", "INSERT INTO lines VALUES (NULL)", "[tools.line.undo]\nsql = 'DELETE FROM lines'"))
+		if answer := l.driver.Send(l.Context(), soon(), l.call("line", "{}").Call); !strings.Contains(answer.Reason, "the collection stock outside the commit") {
+			l.Fatalf("got %v", answer)
+		}
+		l.want("SELECT count(*) FROM lines", "0")
 	}})
 }
 

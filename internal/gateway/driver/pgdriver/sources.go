@@ -143,11 +143,12 @@ func (f function) argumentsFrom(callers []code) (calls []sqltext.Arguments) {
 
 // sources is one walk through the catalog. After an error it finds nothing more.
 type sources struct {
-	ctx     context.Context
-	send    sender
-	visited map[string]bool
-	bodies  []string // of the functions that it has met
-	err     error
+	ctx        context.Context
+	send       sender
+	visited    map[string]bool
+	bodies     []string // of the functions that it has met
+	statements []code   // that eachWrite has met
+	err        error
 }
 
 func newSources(ctx context.Context, send sender) *sources {

@@ -116,10 +116,10 @@ func (d *Driver) run(ctx context.Context, conn *pgconn.PgConn, call *driver.Call
 	case call.Tool.Tier == catalog.Reversible && !call.Undo: // any other write is owed, and cannot be refused any more
 		tables, err = d.writeReversibly(ctx, sendOn(conn), call, q, result)
 	case call.Tool.Tier != catalog.Read:
-		err = d.writeAlone(ctx, sendOn(conn), call, q, result)
+		_, err = d.writeAlone(ctx, sendOn(conn), call, q, result)
 	case call.ListsTables:
 		var observed observation
-		_, err = exchange(ctx, conn, observed.around(q)...)
+		_, err = exchange(ctx, conn, append([]query{withoutWorkers}, observed.around(q)...)...)
 		tables = observed.read()
 	default:
 		err = q.receive(conn.ExecParams(ctx, q.sql, q.params, types.oids, nil, nil))
@@ -138,39 +138,45 @@ func (d *Driver) writeReversibly(ctx context.Context, send sender, call *driver.
 	known := d.knownTargets(call.Request().Statement.SQL)
 	lists := call.ListsTables && (known == nil || known.hidden != nil && known.hidden.unread) // or else its text shows them
 	if !lists && len(d.service.Postgres.Collections) == 0 {
-		return nil, d.writeAlone(ctx, send, call, q, into)
-	}
-	var observed observation
-	var collections string
-	if _, err := send(ctx, d.askCollectionTables(&collections), observed.begin()); err != nil {
+		_, err := d.writeAlone(ctx, send, call, q, into)
 		return nil, err
 	}
-	if err := d.writeAlone(ctx, send, call, q, into); err != nil {
+	var observed observation
+	var described string
+	if _, err := send(ctx, withoutWorkers, d.askCollectionTables(&described), observed.begin()); err != nil {
+		return nil, err
+	}
+	var collections collectionTables
+	if err := json.Unmarshal([]byte(described), &collections); err != nil {
+		return nil, err
+	}
+	known, err := d.writeAlone(ctx, send, call, q, into, collections.oids()...)
+	if err != nil {
 		return nil, err
 	}
 	if _, err := send(ctx, observed.end()...); err != nil {
 		return nil, err
 	}
-	if err := observed.checkCollections(call.Tool, collections); err != nil || !lists {
+	if err := collections.check(call.Tool, &observed, known.hidden); err != nil || !lists {
 		return nil, err
 	}
 	return &wire.TableNames{Names: observed.overwritten("", 0)}, nil
 }
 
 // writeAlone makes a statement that has a transaction to itself, and runs the deferred triggers that it fires.
-func (d *Driver) writeAlone(ctx context.Context, send sender, call *driver.Call, q query, into *result) error {
-	err := d.writeTargets(ctx, send, call.Request().Statement, q, func() []query {
+func (d *Driver) writeAlone(ctx context.Context, send sender, call *driver.Call, q query, into *result, barred ...uint32) (*targets, error) {
+	known, err := d.writeTargets(ctx, send, call.Request().Statement, q, func() []query {
 		into.list = nil
 		return []query{q}
-	})
+	}, barred...)
 	if err != nil || checkCount(call, into.count) != nil {
-		return err
+		return known, err
 	}
 	hidden, err := d.deferredTargets(ctx, send)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return hidden.write(ctx, send, query{}, func() []query { return []query{{sql: checkConstraintsSQL}} })
+	return known, hidden.barring(barred).write(ctx, send, query{}, func() []query { return []query{{sql: checkConstraintsSQL}} })
 }
 
 // result collects a statement's rows.

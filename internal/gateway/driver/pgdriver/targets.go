@@ -94,21 +94,22 @@ func (d *Driver) knownTargets(sql string) *targets {
 	return nil
 }
 
-// writeTargets makes a statement so that it misses none of its targets. bound has a place for its count, and next returns the queries of each try.
-func (d *Driver) writeTargets(ctx context.Context, send sender, statement *catalog.Statement, bound query, next func() []query) error {
+// writeTargets makes a statement so that it misses none of its targets, and returns how. bound has a place for its count,
+// and next returns the queries of each try. The caller refuses the statement if it uses a barred table.
+func (d *Driver) writeTargets(ctx context.Context, send sender, statement *catalog.Statement, bound query, next func() []query, barred ...uint32) (*targets, error) {
 	known, err := d.describeTargets(ctx, send, statement)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	least, err := known.lock(ctx, send, bound)
 	if err != nil {
 		d.targets.Delete(statement.SQL)
-		return err
+		return nil, err
 	}
-	if err := known.hidden.write(ctx, send, bound, next); err != nil || *bound.count >= least {
-		return err
+	if err := known.hidden.barring(barred).write(ctx, send, bound, next); err != nil || *bound.count >= least {
+		return known, err
 	}
-	return lockError{}
+	return nil, lockError{}
 }
 
 // lock comes before a statement, in its transaction. It returns the least number of rows that the statement must then affect.
