@@ -189,12 +189,11 @@ func TestAWriteBesideADecidingCallRestsOnItsSnapshot(t *testing.T) {
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	mend(t, c.db, drivers.Check(t.Context(), c.config.Catalog))
-	c.db.Run(t, "INSERT INTO parcels VALUES ('p', 0)")
 	for i, story := range []struct {
 		rival, repeats bool
 		left           string
-	}{{true, false, "150"}, {false, false, "110"}, {true, true, "110"}} {
-		c.db.Run(t, "UPDATE parcels SET n = 100")
+	}{{true, false, "150"}, {false, false, "110"}, {true, true, "160"}} {
+		c.db.Run(t, "DELETE FROM parcels; INSERT INTO parcels VALUES ('p', 100)")
 		name := fmt.Sprint("w", i)
 		w, s := c.begin(name), c.snapshot("of-"+name, "'caller':'"+name+"','caller_attempt':1,")
 		s.call("packed", "{}").has("answer.value.rows.0.n", "100")
@@ -205,15 +204,15 @@ func TestAWriteBesideADecidingCallRestsOnItsSnapshot(t *testing.T) {
 		if story.repeats {
 			w.call("packed", "{}").has("answer.kind", "OK")
 		}
-		w.call("pack", "{'key':'p','value':{'n':110}}").has("answer.kind", "OK")
+		w.call("pack", "{'key':'"+name+"','value':{'n':10}}").has("answer.kind", "OK")
 		w.call("ship", "{'key':'"+name+"'}").has("answer.kind", "HELD")
-		if story.left == "110" {
+		if story.repeats || !story.rival {
 			w.commit().has("outcome.state", "COMMITTED")
 		} else {
 			w.commit().has("repair.answers.0.kind", "FAILED")
 			w.send("Abort", "")
 		}
-		wantRow(t, c.db, "SELECT n FROM parcels", story.left)
+		wantRow(t, c.db, "SELECT sum(n) FROM parcels", story.left)
 	}
 }
 

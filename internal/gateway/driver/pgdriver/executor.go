@@ -66,7 +66,7 @@ func (t *transaction) readRowsApart(ctx context.Context, reads ...rowRead) error
 }
 
 func (t *transaction) writeRow(ctx context.Context, w rowWrite, into *stored, o *observation) error {
-	hidden, err := t.driver.hiddenTargetsOf(ctx, t.send, w)
+	hidden, err := t.describer().hiddenTargetsOf(ctx, t.send, w)
 	if err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func (t *transaction) runCall(ctx context.Context, call *driver.Call, o *observa
 		return 0, err
 	}
 	q.count = &count
-	known, err := t.driver.writeTargets(ctx, t.send, call.Request().Statement, q, func() []query { return o.around(q) })
+	known, err := t.describer().writeTargets(ctx, t.send, call.Request().Statement, q, func() []query { return o.around(q) })
 	if err != nil {
 		return 0, err
 	}
@@ -101,7 +101,7 @@ func (t *transaction) runCall(ctx context.Context, call *driver.Call, o *observa
 func (t *transaction) checkConstraints(ctx context.Context, plain bool, o *observation) (err error) {
 	var hidden *hiddenTargets
 	if !plain {
-		hidden, err = t.driver.deferredTargets(ctx, t.send)
+		hidden, err = t.describer().deferredTargets(ctx, t.send)
 	}
 	if err != nil {
 		return err

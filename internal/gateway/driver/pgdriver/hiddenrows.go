@@ -230,7 +230,7 @@ func (t *hiddenTable) touchedRows(ctx context.Context, send sender, fixed map[st
 }
 
 // hiddenTargetsOf returns those of all that a record's write fires.
-func (d *Driver) hiddenTargetsOf(ctx context.Context, send sender, w rowWrite) (*hiddenTargets, error) {
+func (d describer) hiddenTargetsOf(ctx context.Context, send sender, w rowWrite) (*hiddenTargets, error) {
 	mayRunCode := w.u.Triggers || w.u.Rules || w.u.Cascades || !w.u.Plain && (w.after == nil || !w.u.SteadyChecks) // by a foreign key or a default
 	if !mayRunCode {
 		return nil, nil
@@ -249,13 +249,13 @@ func (d *Driver) hiddenTargetsOf(ctx context.Context, send sender, w rowWrite) (
 		if hidden[verb], err = findHiddenTargets(ctx, send, sql, types, inCode); err != nil {
 			return nil, err
 		}
-		d.targets.Store(name(verb), &targets{hidden: hidden[verb], described: time.Now()})
+		d.keepTargets(name(verb), &targets{hidden: hidden[verb], described: time.Now()})
 	}
 	return hidden[w.verb()], nil
 }
 
 // deferredTargets returns those of the deferred triggers, which any earlier write of the transaction may have fired.
-func (d *Driver) deferredTargets(ctx context.Context, send sender) (*hiddenTargets, error) {
+func (d describer) deferredTargets(ctx context.Context, send sender) (*hiddenTargets, error) {
 	if known := d.knownTargets(checkConstraintsSQL); known != nil {
 		return known.hidden, nil
 	}
@@ -270,7 +270,7 @@ func (d *Driver) deferredTargets(ctx context.Context, send sender) (*hiddenTarge
 			return nil, err
 		}
 	}
-	d.targets.Store(checkConstraintsSQL, known)
+	d.keepTargets(checkConstraintsSQL, known)
 	return known.hidden, nil
 }
 

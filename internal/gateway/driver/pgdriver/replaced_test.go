@@ -95,6 +95,14 @@ func deferredTake(sql string) string {
 	return "CREATE CONSTRAINT TRIGGER later AFTER INSERT ON later_takes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION taken();"
 }
 
+// lateTakes are migrations that make a statement take from stock, once it has been described as one that does not.
+var lateTakes = map[string]string{
+	"SELECT idle($1)":                        "CREATE OR REPLACE FUNCTION idle(int) RETURNS void LANGUAGE sql AS 'SELECT take($1)'",
+	"INSERT INTO idle_takes VALUES ($1)":     "CREATE TRIGGER taken AFTER INSERT ON idle_takes FOR EACH ROW EXECUTE FUNCTION taken()",
+	"INSERT INTO idle_takes SELECT $1":       "CREATE CONSTRAINT TRIGGER taken AFTER INSERT ON idle_takes INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION taken()",
+	"INSERT INTO idle_takes (n) VALUES ($1)": "CREATE RULE taken AS ON INSERT TO idle_takes DO ALSO UPDATE stock SET n = stock.n - new.n WHERE passes(k)",
+}
+
 // replaceDuring has another program replace all rows of stock while a statement that takes one from each is held up in its condition.
 func replaceDuring(l *lab, tier, sql string, grants ...string) {
 	l.start(stockSchema+gateSchema+`CREATE FUNCTION passes(text) RETURNS bool STABLE LANGUAGE plpgsql AS $$ BEGIN PERFORM wait(); RETURN true; END $$;
@@ -105,6 +113,7 @@ func replaceDuring(l *lab, tier, sql string, grants ...string) {
 		CREATE FUNCTION take_by_name(int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT take_' || 'if_there($1)' USING $1; END $$;
 		CREATE FUNCTION take_row(takes) RETURNS int LANGUAGE plpgsql AS 'BEGIN PERFORM take($1.n); RETURN 0; END';
 		CREATE FUNCTION take_one() RETURNS int LANGUAGE sql AS 'SELECT take(1); SELECT 0'; CREATE TABLE default_takes (n int, m int DEFAULT take_one());
+		CREATE FUNCTION idle(int) RETURNS void LANGUAGE sql AS 'SELECT'; CREATE TABLE idle_takes (n int);
 		CREATE TABLE dynamic_takes (n int); CREATE TABLE later_takes (n int);`+
 		trigger("taken_dynamically", "AFTER INSERT ON dynamic_takes", "PERFORM take_dynamically(new.n)")+
 		trigger("taken", "AFTER INSERT ON takes", "PERFORM take(new.n)")+deferredTake(sql)+rareTakes(sql),
@@ -125,6 +134,9 @@ func replaceDuring(l *lab, tier, sql string, grants ...string) {
 	}
 	l.openGate()
 	take("0") // after which a script can hold the statement
+	if migration, migrates := lateTakes[sql]; migrates {
+		l.db.Run(l, migration)
+	}
 	l.db.Run(l, "DELETE FROM gate")
 	var other sync.WaitGroup
 	other.Go(func() {
@@ -215,6 +227,16 @@ func TestAFunctionsLockingReadMissesNoRowThatIsDeletedAndInsertedAgain(t *testin
 	for _, function := range []string{"take_if_locked", "take_if_told", "note_if_locked", "note_if_joined", "note_if_passing"} {
 		for _, tier := range []string{"bufferable", "irreversible"} {
 			cases[function+", "+tier] = func(l *lab) { replaceDuring(l, tier, "SELECT "+function+"($1)") }
+		}
+	}
+	runAll(t, cases)
+}
+
+func TestCodeThatHasJustChangedMissesNoRowThatIsDeletedAndInsertedAgain(t *testing.T) {
+	cases := map[string]func(*lab){}
+	for sql := range lateTakes {
+		for _, tier := range []string{"bufferable", "irreversible"} {
+			cases[sql+", "+tier] = func(l *lab) { replaceDuring(l, tier, sql) }
 		}
 	}
 	runAll(t, cases)

@@ -262,7 +262,7 @@ func (s *script) writeRow(ctx context.Context, w rowWrite, into *stored, _ *obse
 	if w.u.Rules { // most rules allow no RETURNING
 		return errUnforeseen
 	}
-	hidden, err := s.t.driver.hiddenTargetsOf(ctx, s.send, w)
+	hidden, err := s.t.describer().hiddenTargetsOf(ctx, s.send, w)
 	if err != nil {
 		return err
 	}
@@ -375,7 +375,7 @@ func (w rowWrite) onlyAdds(op *wire.Op) bool {
 
 func (s *script) runCall(_ context.Context, call *driver.Call, _ *observation) (int64, error) {
 	q, err := s.t.driver.callQuery(call, s.t.driver.knownTypes(call))
-	known := s.t.driver.knownTargets(call.Request().Statement.SQL)
+	known := s.t.describer().knownTargets(call.Request().Statement.SQL)
 	if err != nil || known == nil || known.count != nil || call.Request().Statement.MinRows > 0 {
 		return 0, errUnforeseen
 	}
@@ -391,7 +391,7 @@ func (s *script) checksConstraints(a *attempt) bool { return !a.isPlain() && !s.
 func (s *script) checkConstraints(ctx context.Context, _ bool, _ *observation) error {
 	check := request{query: -1}
 	if s.checksConstraints(s.last().attempt) {
-		hidden, err := s.t.driver.deferredTargets(ctx, s.send)
+		hidden, err := s.t.describer().deferredTargets(ctx, s.send)
 		if err != nil {
 			return err
 		}

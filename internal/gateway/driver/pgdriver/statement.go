@@ -114,9 +114,9 @@ func (d *Driver) run(ctx context.Context, conn *pgconn.PgConn, call *driver.Call
 	var tables *wire.TableNames
 	switch {
 	case call.Tool.Tier == catalog.Reversible && !call.Undo: // any other write is owed, and cannot be refused any more
-		tables, err = d.writeReversibly(ctx, sendOn(conn), call, q, result)
+		tables, err = d.describerOn(conn).writeReversibly(ctx, sendOn(conn), call, q, result)
 	case call.Tool.Tier != catalog.Read:
-		_, err = d.writeAlone(ctx, sendOn(conn), call, q, result)
+		_, err = d.describerOn(conn).writeAlone(ctx, sendOn(conn), call, q, result)
 	case call.ListsTables:
 		var observed observation
 		_, err = exchange(ctx, conn, append([]query{withoutWorkers}, observed.around(q)...)...)
@@ -134,7 +134,7 @@ func (d *Driver) run(ctx context.Context, conn *pgconn.PgConn, call *driver.Call
 }
 
 // writeReversibly also returns the tables that the statement has overwritten, if the call asks for them.
-func (d *Driver) writeReversibly(ctx context.Context, send sender, call *driver.Call, q query, into *result) (*wire.TableNames, error) {
+func (d describer) writeReversibly(ctx context.Context, send sender, call *driver.Call, q query, into *result) (*wire.TableNames, error) {
 	known := d.knownTargets(call.Request().Statement.SQL)
 	lists := call.ListsTables && (known == nil || known.hidden != nil && known.hidden.unread) // or else its text shows them
 	if !lists && len(d.service.Postgres.Collections) == 0 {
@@ -164,7 +164,7 @@ func (d *Driver) writeReversibly(ctx context.Context, send sender, call *driver.
 }
 
 // writeAlone makes a statement that has a transaction to itself, and runs the deferred triggers that it fires.
-func (d *Driver) writeAlone(ctx context.Context, send sender, call *driver.Call, q query, into *result, barred ...uint32) (*targets, error) {
+func (d describer) writeAlone(ctx context.Context, send sender, call *driver.Call, q query, into *result, barred ...uint32) (*targets, error) {
 	known, err := d.writeTargets(ctx, send, call.Request().Statement, q, func() []query {
 		into.list = nil
 		return []query{q}

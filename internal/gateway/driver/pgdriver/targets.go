@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"sluice/internal/catalog"
 	"sluice/internal/catalog/sqltext"
 )
@@ -28,6 +30,7 @@ type targets struct {
 	hidden    *hiddenTargets
 	types     []uint32 // of the statement's parameters
 	described time.Time
+	schema    string // see describer
 }
 
 // targetLock returns a digest of the row versions that it has seen and not locked, or their number, or no row if there are none.
@@ -86,9 +89,27 @@ type targetTraits struct {
 	Volatile                               bool // one of the functions could mind being called again
 }
 
+// describer has the descriptions that hold for one session. A session commits the user's code only while the database's schema
+// is the one that it was opened with (types.go). So it may go by what any session with that schema has found.
+type describer struct {
+	*Driver
+	schema string
+}
+
+func (d *Driver) describerOn(conn *pgconn.PgConn) describer {
+	return describer{d, preparedOn(conn).types}
+}
+
+func (t *transaction) describer() describer { return t.driver.describerOn(t.conn) }
+
+func (d describer) keepTargets(sql string, known *targets) {
+	known.schema = d.schema
+	d.targets.Store(sql, known)
+}
+
 // knownTargets returns a recent description, or nil.
-func (d *Driver) knownTargets(sql string) *targets {
-	if cached, ok := d.targets.Load(sql); ok && time.Since(cached.(*targets).described) <= descriptionLifetime {
+func (d describer) knownTargets(sql string) *targets {
+	if cached, ok := d.targets.Load(sql); ok && cached.(*targets).schema == d.schema && time.Since(cached.(*targets).described) <= descriptionLifetime {
 		return cached.(*targets)
 	}
 	return nil
@@ -96,7 +117,7 @@ func (d *Driver) knownTargets(sql string) *targets {
 
 // writeTargets makes a statement so that it misses none of its targets, and returns how. bound has a place for its count,
 // and next returns the queries of each try. The caller refuses the statement if it uses a barred table.
-func (d *Driver) writeTargets(ctx context.Context, send sender, statement *catalog.Statement, bound query, next func() []query, barred ...uint32) (*targets, error) {
+func (d describer) writeTargets(ctx context.Context, send sender, statement *catalog.Statement, bound query, next func() []query, barred ...uint32) (*targets, error) {
 	known, err := d.describeTargets(ctx, send, statement)
 	if err != nil {
 		return nil, err
@@ -145,7 +166,7 @@ func (t *targets) lock(ctx context.Context, send sender, bound query) (least int
 	return strconv.ParseInt(count, 10, 64)
 }
 
-func (d *Driver) describeTargets(ctx context.Context, send sender, statement *catalog.Statement) (*targets, error) {
+func (d describer) describeTargets(ctx context.Context, send sender, statement *catalog.Statement) (*targets, error) {
 	known := d.knownTargets(statement.SQL)
 	if known != nil && (len(known.types) == 0 || known.locks == nil && known.count == nil && known.hidden == nil) {
 		return known, nil
@@ -172,7 +193,7 @@ func (d *Driver) describeTargets(ctx context.Context, send sender, statement *ca
 			return nil, err
 		}
 	}
-	d.targets.Store(statement.SQL, known)
+	d.keepTargets(statement.SQL, known)
 	return known, nil
 }
 

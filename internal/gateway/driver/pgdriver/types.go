@@ -16,17 +16,30 @@ import (
 // user's code, and again before it commits what that code has written. A session that has aged is replaced, and the work is redone.
 
 // typesSQL is an expression that changes with any of the user's columns, types, enums' labels, functions and schemas, and with a
-// table's name. Temporary ones do not count. It is empty, and costs little, while the user has no function in a procedural language.
+// table's name. For the sake of a describer, it also changes with whatever a write may fire. Temporary ones do not count.
+// It is empty, and costs little, while the user has no function in SQL or in a procedural language, and no trigger, view or rule.
 const typesSQL = `CASE WHEN EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND proname <> 'sluice_unexpected'
 		AND prolang IN (SELECT oid FROM pg_language WHERE lanispl))
+		OR EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal)
+		OR EXISTS (SELECT FROM (SELECT tableoid, oid FROM pg_proc WHERE oid >= 16384 AND prolang = 14 AND proname <> 'sluice_unexpected'
+				UNION ALL SELECT 'pg_class'::regclass::oid, ev_class FROM pg_rewrite WHERE oid >= 16384) code (class, id)
+			WHERE NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class, id, 'e')))
 	THEN (SELECT concat(count(*), '/', sum(hashint8extended(written_by::text::int8, name + n.xmin::text::int8)))
 		FROM (SELECT relnamespace, a.xmin, hashnameextended(relname, 0) / 2 FROM pg_class c JOIN pg_attribute a ON attrelid = c.oid
 				WHERE c.oid >= 16384 AND attrelid >= 16384 AND attnum > 0 AND relkind IN ('r', 'p', 'v', 'm', 'f', 'c') AND NOT relispartition
 			UNION ALL SELECT typnamespace, xmin, 0 FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND typcategory <> 'A'
 			UNION ALL SELECT typnamespace, e.xmin, 0 FROM pg_enum e JOIN pg_type t ON t.oid = enumtypid
+			UNION ALL SELECT relnamespace, '0', id FROM (SELECT tgrelid, oid::int8 + tgfoid::int8 + tgtype FROM pg_trigger WHERE tgparentid = 0
+					UNION ALL SELECT ev_class, xmin::text::int8 FROM pg_rewrite WHERE oid >= 16384
+					UNION ALL SELECT adrelid, oid::int8 FROM pg_attrdef WHERE oid IN ` + callersSQL + `
+					UNION ALL SELECT conrelid, oid::int8 FROM pg_constraint WHERE conislocal AND oid IN ` + callersSQL + `) fired (owner, id)
+				JOIN pg_class c ON c.oid = owner
 			UNION ALL SELECT pronamespace, xmin, 0 FROM pg_proc WHERE oid >= 16384) parts (schema, written_by, name)
 		JOIN pg_namespace n ON n.oid = schema WHERE NOT starts_with(nspname, 'pg_'))
 	ELSE '' END`
+
+// callersSQL finds all that calls a function of the user's.
+const callersSQL = `(SELECT objid FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid >= 16384)`
 
 // maxReplaced bounds the sessions that one request replaces. A request whose own statement makes or alters a table
 // ages each of them. The last was opened for that request, so it does what any other program's new session would.
