@@ -503,6 +503,11 @@ Such writes are now [judged by table](observed-tables.md). These tests demanded 
 | `TestAnInsertWithoutResourcesIsApartFromOtherInserts` | It has lost its `EXECUTE` trigger, which may now use any table |
 | `TestIsTotal`, `TestUsesWholeRowsOf`, and the queries of `TestFixed` | Deleted with their code |
 
+A second reader found the table test stricter against lost updates: no story that overwrites a row went from failing to committing, and every failure must be mended by its advice.
+It took any failure, and must now get the snapshot's. The deleted tests' code is gone, and the two reads that `TestIsTotal` guarded are in `TestAPutDoesNotReviveARowThatItsSnapshotHasSeen`.
+Two changes were **weaker** without need. The control of `upsert_fails_for_another_rows_change.py` passed even if a write failed with no rival, and no longer does.
+Nothing tested what the lost `EXECUTE` trigger does now, which `TestAnInsertWithoutResourcesIsNotApartFromATriggerWithExecute` does.
+
 ## The tests of standbys
 
 A reader who had not written [the change](asking-standbys.md) found `TestAStandbyIsAwaitedOnceAnAddressHasMovedToIt` as strict as before. Its first commit now has a synchronous standby, since no address leads to that one yet.

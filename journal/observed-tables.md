@@ -67,10 +67,11 @@ An irreversible statement is owed by then. It goes by its text, in which `EXECUT
 Three guesses have left them: that an `EXECUTE` trigger only keeps a history, that C writes nothing, and that a function's name is followed by a bracket. Defaults and checks are now followed too.
 
 - A function that is declared `IMMUTABLE`, or one in C that is not `VOLATILE`, is taken to write nothing.
-- What a text shows is believed for up to 5 s, and so is the absence of deferred triggers.
-- An extension's function that only `EXECUTE` names is taken to catch no error of a write.
+- A gateway believes what a text shows for a second, and then for the rest of an attempt.
 - An undo is owed, so what its unread code does to a collection's table counts as another program's write.
 - `dblink` is another session, and so another program.
+
+[The conditions](../docs/conditions.md#code-in-postgresql) state these.
 
 ## Cost
 
@@ -104,3 +105,22 @@ One observation reads the counters twice and the locks once. These are medians o
 
 So it costs about 0.6 ms in a small database, and 4 to 5 ms in a large one. A snapshot's SQL read pays that, and so does each write after it that is not on a plain table.
 So does a reversible statement, if its database has collections or its code is unread. A first estimate of 16 µs was for one table's counter.
+
+## The attempt to break it
+
+A reader who had not written this found [four wrong answers and two needless failures](bugs/what-the-server-did-not-report.md). Each was repeated on a real server, and is fixed.
+
+These held: a write after a snapshot in a commit of two databases, in either order and through a deferred trigger, and a `put` beside a deciding call.
+With 8,000 tables, a reversible statement beside a collection took about 70 ms on a crowded machine, against 11 ms with none. That grew evenly.
+
+A locking read and a foreign key's lookup look alike to the server, which left a choice:
+
+| a table whose rows unread code has only locked | verdict |
+| --- | --- |
+| never needs a proof | the first rule, and a missed row |
+| always needs one | weighed only. An audited insert with a foreign key that may be null would lock a large parent table on any busy server |
+| **needs one if any function or view has a locking clause** | chosen. A clause that is put together at run time is a stated condition |
+
+A description of code used to hold for 5 s. To read the code's version around each write would cost a query, and a function that makes a table would never see the same version twice.
+But a session already commits only while the schema's stamp is the one that it was opened with. So the stamp now covers what a write may fire, and each description is filed under it.
+Its query went from 167 to 189 µs with no code, from 311 to 389 µs with a function and 10 tables, and from 3.7 to 4.1 ms with 300. A database whose only code is SQL functions or views now pays as one with PL/pgSQL does.

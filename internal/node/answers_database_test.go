@@ -406,7 +406,11 @@ func TestNoToolOverwritesARowThatOnlyASnapshotHasRead(t *testing.T) {
 				if story.ownRead != "" || story.snapshot == "glance" {
 					last = 1
 				}
-				w.commit().has(fmt.Sprintf("repair.answers.%d.kind", last), "FAILED")
+				failed := w.commit()
+				failed.has(fmt.Sprintf("repair.answers.%d.kind", last), "FAILED")
+				if !strings.Contains(failed.Raw, "seen only in a snapshot") {
+					t.Errorf("it fails for another reason: %s", failed.Raw)
+				}
 				w.send("Abort", "")
 			}
 		}

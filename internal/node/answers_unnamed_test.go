@@ -56,3 +56,16 @@ request.sql = "INSERT INTO audit VALUES ('by hand')"
 	c.once("audit", "audit", "{}")
 	w.commit().has("outcome.state", "COMMITTED")
 }
+
+func TestAnInsertWithoutResourcesIsNotApartFromATriggerWithExecute(t *testing.T) {
+	db, c := startWithWallets(t, unnamedStatements+`[tools.audit]
+service = "db"
+request.sql = "INSERT INTO audit VALUES ('by hand')"
+`)
+	db.Run(t, `CREATE TABLE audit (what text); INSERT INTO owners VALUES ('ann');
+		CREATE FUNCTION cleared() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN EXECUTE 'DELETE FROM audit'; RETURN NULL; END$$;
+		CREATE TRIGGER cleared AFTER UPDATE ON owners FOR EACH ROW EXECUTE FUNCTION cleared()`)
+	w := c.begin("w")
+	w.call("audit", "{}").has("answer.kind", "HELD")
+	w.call("name", "{'id':'ann'}").fails(400, "INVALID", "call it first")
+}

@@ -29,11 +29,12 @@ const typesSQL = `CASE WHEN EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND p
 				WHERE c.oid >= 16384 AND attrelid >= 16384 AND attnum > 0 AND relkind IN ('r', 'p', 'v', 'm', 'f', 'c') AND NOT relispartition
 			UNION ALL SELECT typnamespace, xmin, 0 FROM pg_type WHERE oid >= 16384 AND typrelid = 0 AND typcategory <> 'A'
 			UNION ALL SELECT typnamespace, e.xmin, 0 FROM pg_enum e JOIN pg_type t ON t.oid = enumtypid
-			UNION ALL SELECT relnamespace, '0', id FROM (SELECT tgrelid, oid::int8 + tgfoid::int8 + tgtype FROM pg_trigger WHERE tgparentid = 0
+			UNION ALL SELECT (SELECT relnamespace FROM pg_class WHERE oid = owner), '0', id
+				FROM (SELECT tgrelid, oid::int8 + tgfoid::int8 + tgtype FROM pg_trigger WHERE tgparentid = 0 AND NOT tgisinternal
 					UNION ALL SELECT ev_class, xmin::text::int8 FROM pg_rewrite WHERE oid >= 16384
 					UNION ALL SELECT adrelid, oid::int8 FROM pg_attrdef WHERE oid IN ` + callersSQL + `
-					UNION ALL SELECT conrelid, oid::int8 FROM pg_constraint WHERE conislocal AND oid IN ` + callersSQL + `) fired (owner, id)
-				JOIN pg_class c ON c.oid = owner
+					UNION ALL SELECT conrelid, oid::int8 FROM pg_constraint WHERE conislocal
+						AND (contype = 'f' AND (confupdtype, confdeltype) <> ('a', 'a') OR contype = 'c' AND oid IN ` + callersSQL + `)) fired (owner, id)
 			UNION ALL SELECT pronamespace, xmin, 0 FROM pg_proc WHERE oid >= 16384) parts (schema, written_by, name)
 		JOIN pg_namespace n ON n.oid = schema WHERE NOT starts_with(nspname, 'pg_'))
 	ELSE '' END`
