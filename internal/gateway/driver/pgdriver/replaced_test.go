@@ -288,7 +288,9 @@ func TestADynamicInsertLocksNoTable(t *testing.T) {
 }
 
 // awaitNoise holds up a function until another transaction has ended, so that the first proof fails.
-const awaitNoise = "DECLARE seen int := (SELECT count(*) FROM noise); BEGIN WHILE (SELECT count(*) FROM noise) = seen LOOP END LOOP; END"
+// It must scan no table, which the third proof could lock against the very writer that it waits for.
+const awaitNoise = `DECLARE seen text := (SELECT pg_current_snapshot());
+	BEGIN WHILE (SELECT pg_current_snapshot()::text) = seen LOOP PERFORM pg_sleep(0.001); END LOOP; END`
 
 func TestATriggerMayCreateTheTableThatItWrites(t *testing.T) {
 	story := func(tier string) func(*lab) {
