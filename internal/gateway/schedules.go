@@ -45,7 +45,7 @@ const maxMissed = 1 << 20
 
 // tickOf returns a schedule's next tick. That is the last of those that fell in an outage, or else the first that is due.
 func (g *Gateway) tickOf(schedule *catalog.Schedule, due *wire.DueSchedule, all *wire.DueSchedules) *wire.Tick {
-	if !g.HasTokens && !g.View.Status().HasTokens { // so no worker has an owner
+	if !g.HasTokens && !g.View.Status().GetHasTokens() { // so no worker has an owner
 		schedule = schedule.Disowned()
 	}
 	now := time.UnixMilli(all.Now.TimeOfDayMs)

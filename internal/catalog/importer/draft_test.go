@@ -72,6 +72,7 @@ func TestADraftMakesTheRequestsThatItsDocumentDescribes(t *testing.T) {
 	}))
 	defer service.Close()
 	answered := strings.ReplaceAll(shop(t, service.URL), "tier = 'irreversible'", "tier = 'irreversible'\nnever_refuses = true")
+	answered = strings.Replace(answered, "\nurl = ", "\ncache_buster = ''\nurl = ", 1) // so that a read is one request
 	sluice := clienttest.Start(t, "runtime.relay_lease = '1m'\n"+answered)
 
 	for i, test := range []struct{ tool, arguments, want string }{
