@@ -65,6 +65,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 
 | speed | |
 | --- | --- |
+| [where-the-time-goes](where-the-time-goes.md) | the main job's wait by part, beside its limit, and what the machine does meanwhile |
 | [baseline](baseline.md) | the first complete version |
 | [earlier-performance](earlier-performance.md) | every workload, the baseline, the peers and separate machines, before the orderer and its homes |
 | [latency](latency.md) | where the added wait goes |

@@ -1,0 +1,57 @@
+# Where the time goes
+
+One table for the main job at full size, made before choosing what to speed up, and again after each big change.
+
+## Before any speed work, at ac3f8d8c
+
+`sluice bench workloads/real-day.toml --profile` ran whole, for 120 s at 3,000 workflows a second, on one otherwise idle AMD EPYC VM of 32 cores with PostgreSQL 15. A link's round trip was 1.4 to 1.5 ms.
+It ran three times, in turn with 0.4.0. No run had a violation, or a failed workflow. Lists give the three runs in order, and times are in ms.
+
+| added wait | the limit | median | p90 | p99 | mean in the slowest 1% |
+| --- | --- | --- | --- | --- | --- |
+| start: the submission and its grant | 5 | 14, 11, 11 | 28, 21, 20 | 50, 42, 34 | 17, 13, 12 |
+| the first run's calls | 11 | 34, 27, 26 | 58, 38, 35 | 104, 57, 46 | 210, 142, 96 |
+| repairs, with their queues | 0 | 0, 0, 0 | 12, 10, 9 | **4,267; 3,208; 2,765** | **32,872; 9,604; 6,312** |
+| the last seal's commit | 15 | **70, 57, 56** | 108, 82, 78 | 230, 123, 173 | 349, 46, 46 |
+| **all** | **31, and about 60 at p99** | **126, 100, 96** | | **4,578; 3,258; 2,827** | |
+| all, in 0.4.0 | | 106, 95, 94 | | 3,933; 3,351; 2,821 | |
+
+The host kept the VM's cores waiting for 163, 66 and 18 s in these runs, and for 59, 43 and 12 s in those of 0.4.0. The figures rise with that time in both builds, so three pairs do not show a cost of the fixes for wrong answers. They do not rule out one of a few ms.
+
+**The limit** counts the round trips of a `ship` that nothing can overlap, at 1.43 ms, and flushes at 0.5 ms. It leaves out all CPU.
+
+- Start: 3 round trips and a flush. The caller reaches the leader through a gateway, a follower stores the entry, and a worker hears of it.
+- Calls: 8. Four calls need an answer from a database or a service, each by way of a gateway.
+- Commit: 9, and 5 flushes. The seal is logged and sent to the relay in 2.5. The lane locks, prepares, commits and ends the subordinate in 4. The verdict is logged and reaches the caller in 2.5.
+- The p99 is an estimate. The top manifest gets 34 overwrites a second. At the least turn, of about 11 ms, it would be busy 37% of the time, and its slowest would wait about three turns.
+
+So the median is three times its limit, and the p99 about fifty times.
+
+### What the machine did meanwhile
+
+| measured over 50 s of the load | how | runs |
+| --- | --- | --- |
+| all cores: computing | `/proc/stat`, user time | 42, 44, 44% |
+| in the kernel, mostly sending | system time and interrupts | 19, 20, 21% |
+| waiting for the disk | iowait | 1.9, 1.4, 1.3% |
+| idle | | 32, 34, 33% |
+| withheld by the host | steal | 5.3, 1.2, 0.7% |
+| **the leader's applying thread: busy** | `ApplyInParts` in a profile of 20 s | **84, 82, 81%** |
+| each follower's | | 76, 73, 74% |
+| the lane's two sessions: computing | 1,300 samples each of `pg_stat_activity` | 27 to 31% |
+| on disk | | 1 to 5% |
+| **in a transaction, waiting for the relay** | | **40 to 51%** |
+| between transactions | | 20 to 25% |
+
+A commit costs 2.6 ms of CPU in the gateways, 1.6 in the three replicas, 1.4 in the workers and 0.3 in the stubs. The two databases used 0.7 ms for each, with their set-up.
+
+### Why the last were last
+
+They waited for others. Of the slowest 1%, 85, 100 and 99% were `ship-split`, which overwrites a manifest, and 98% of their wait lay between their first run and their last.
+That is one row's queue, and it grows for the whole run: the longest waits were 75, 34 and 24 s. It has no slow machine, extra work or fault in it. `ship`, which shares no row that it overwrites, had a p99 of 235, 165 and 146.
+
+### What follows
+
+1. **The p99 is one row's turn.** It must stay under 29 ms, and the median commit alone takes 56. So the workflows must coordinate in fewer steps, and more cores would not help.
+2. **The applying thread is nearly full at 3,000 a second,** at 270 µs for each workflow in the leader and 245 in a follower. A replay of a recorded log had given 155. It would be full at about 3,700. Every turn of the row passes that thread twice, so its queue is part of the first point.
+3. **The lane waits more than it works,** for round trips and for its relay.
