@@ -49,7 +49,9 @@ def story(lab, control):
         return bool(run.value)
 
     pairs = [("select", "update"), ("select", "upsert"), ("select", "function"), ("join", "update")]
-    failed = [pair for pair in pairs if not commits(*pair, repeats=False) and (control or not commits(*pair, repeats=True))]
+    failed = [
+        pair for pair in pairs if not commits(*pair, repeats=False) and (control or not commits(*pair, repeats=True))
+    ]
     return not failed, "each write to Eve's wallet to commit", failed
 
 
