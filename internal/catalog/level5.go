@@ -1,5 +1,7 @@
 package catalog
 
+import "slices"
+
 // serviceKeysOfLevel6 are the keys of a service that level 5 lacks.
 var serviceKeysOfLevel6 = []string{"trust_network"}
 
@@ -20,6 +22,17 @@ func (c *Catalog) CheckStatedAt(name string, level uint32) error {
 		return c.CheckStated(name)
 	}
 	return reportUnstated(name, c.unstated())
+}
+
+// CheckStatedAfter is CheckStatedAt for a file that replaces a stored one. At level 5 it may lack what that lacks. Otherwise:
+//
+//	two services must be merged, and one is always busy     the file that retires its tools is refused, since it still has both
+func (c *Catalog) CheckStatedAfter(stored *Catalog, name string, level uint32) error {
+	if level >= 6 {
+		return c.CheckStated(name)
+	}
+	lacked := stored.unstated()
+	return reportUnstated(name, slices.DeleteFunc(c.unstated(), func(line string) bool { return slices.Contains(lacked, line) }))
 }
 
 // CheckStatedFunctions is all that level 5 asks of a worker. A function that the cluster has already may stay as silent as it was,

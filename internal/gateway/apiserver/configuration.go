@@ -33,12 +33,16 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 	if err != nil {
 		return nil, asError(err)
 	}
+	before, err := catalog.ParseWith("the present configuration", []byte(present.Text), present.Declarations)
+	if err != nil {
+		return nil, api.Errorf(api.Error_INVALID, "%s", validText(err.Error()))
+	}
 	tools, err := catalog.ParseWith("the configuration", []byte(r.Text), present.Declarations)
 	if err == nil {
 		err = cmp.Or(tools.CheckKnownAt(level), tools.CheckOwners(a.gateway.IsOwner), a.checkCatalog(tools))
 	}
 	if err == nil && tools.Text != present.Text {
-		err = tools.CheckStatedAt("the configuration", level)
+		err = tools.CheckStatedAfter(before, "the configuration", level)
 	}
 	if err == nil {
 		err = checkStringsAreMeant(ctx, r, present, tools)
@@ -51,8 +55,7 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 	}
 	r.Text, r.By = tools.Text, signed(ctx, r.By)
 	configure := &wire.Configure{Request: r, Settings: tools.Settings()}
-	before, err := catalog.ParseWith("the present configuration", []byte(present.Text), present.Declarations)
-	if err == nil && !r.ParkUnroutable {
+	if !r.ParkUnroutable {
 		err = before.CheckDocumentsStay(tools)
 	}
 	if err != nil {

@@ -200,3 +200,32 @@ func TestAPurchaseGetsANewHoldUnlessItsWholeTimeOutFits(t *testing.T) {
 		}
 	}
 }
+
+// Release 0.2.0 may have left such an undo.
+func TestAnUndoThatIsInTimeIsNotSentIfItWouldNameTheNewHoldToo(t *testing.T) {
+	for renewed, want := range map[string]int{`{"cart":"ann"}`: 0, `{"cart":"other"}`: 1} {
+		hold := "tier = 'reversible'\nundo_leaves_trace = false\nlifetime = '1h'\nundo.path = '/release/{@result.cart}'\nlate_undo = 'skip'\n[tools.ask]"
+		w := worldOf(parse(t, strings.Replace(fmt.Sprintf(configuration, "key", true), "[tools.ask]", hold, 1)))
+		e := w.job.Effects[0]
+		e.Undo, e.HoldExpiresWallMs = true, w.now.Add(time.Hour).UnixMilli()
+		e.References, e.RenewedHold = []*wire.Reference{{Result: []byte(`{"cart":"ann"}`)}}, []byte(renewed)
+		if result, err := w.deliver(); err != nil || len(w.calls) != want || result.HoldLeft != (want == 0) {
+			t.Errorf("with the new hold %s: got %v, %v after %d requests", renewed, result, err, len(w.calls))
+		}
+	}
+}
+
+func TestAResentPurchaseIsNotHandedBackAsHavingHadNoEffect(t *testing.T) {
+	for _, c := range []struct {
+		dedupe catalog.Dedupe
+		first  fate
+	}{{"key", unavailable}, {"key", lostReply}, {"lookup", unavailable}} {
+		w := newWorld(t, c.dedupe, true)
+		w.job.Effects[0].RenewedHold, w.job.Effects[0].Grants = []byte(`{"id":"second"}`), 2
+		w.fates = []fate{c.first, unavailable, unavailable}
+		_, _, _ = w.relay().deliver(t.Context(), w.job, pooled)
+		if p := w.report.GetPostponement(); p == nil || p.NoEffect {
+			t.Errorf("%+v: the relay reported %v", c, w.report)
+		}
+	}
+}

@@ -77,3 +77,14 @@ func TestAnAnswerThatItsServiceHasSavedIsNotAskedForAgain(t *testing.T) {
 		t.Errorf("after %d requests: %v, %v", len(w.calls), result, err)
 	}
 }
+
+func TestAnEffectThatStandsInForAnotherHasItsOldKeyUntilAnOperatorRetriesIt(t *testing.T) {
+	old := &wire.Effect{Id: 7, Generation: 1, Leadership: 3}
+	e := &wire.Effect{Id: 9, Leadership: 4, KeyId: old.Id, KeyGeneration: old.Generation, KeyLeadership: old.Leadership}
+	if Key("c", e) != Key("c", old) {
+		t.Errorf("its key is %s, and was %s", Key("c", e), Key("c", old))
+	}
+	if e.Generation++; Key("c", e) != "c-4-9-1" {
+		t.Errorf("the key of its retry is %s", Key("c", e))
+	}
+}

@@ -85,8 +85,12 @@ func (t *Attempt) checkReferences(c *Call) *api.Error {
 			return api.Errorf(api.Error_INVALID, "%s references call %d, which is not an earlier held call with a result of its own",
 				c.Tool.Name, p.Call)
 		}
-		if _, err := t.calls[p.Call].Tool.CheckQuoted(p.Path); err != nil && t.runner.quotesMustBePromised() {
-			return api.Errorf(api.Error_INVALID, "%s quotes call %d, but %v", c.Tool.Name, p.Call, err)
+		source := t.calls[p.Call].Tool
+		if _, err := source.CheckQuoted(p.Path); err != nil {
+			if t.runner.quotesMustBePromised() {
+				return api.Errorf(api.Error_INVALID, "%s quotes call %d, but %v", c.Tool.Name, p.Call, err)
+			}
+			t.runner.noteUnpromised(source.Name, p.Path, err)
 		}
 	}
 	return nil

@@ -57,6 +57,7 @@ type Runner struct {
 	laneReads    laneReads
 	recentWrites recentWrites
 	contention   contention
+	unpromised   unpromisedQuotes
 	macs         sync.Pool // of hash.Hash, keyed with the cluster's secret
 }
 
