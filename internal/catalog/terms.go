@@ -83,6 +83,9 @@ func (c *Catalog) digestTermsOf(file *table, withStatements bool) {
 			if len(tool.resources) == 0 && !mayInherit[tool] { // a hold that says nothing has its tool's
 				delete(terms, "resources")
 			}
+			if tool.Tier == Irreversible && !tool.Decides {
+				dropSign(terms, "request", "min_rows") // see keepsMinRows
+			}
 		}
 		own[tool] = digest(name, terms, tool.Dedupe, tool.Ordered, tool.Service.terms)
 		tool.termsIfUnordered = digest(name, terms, tool.Dedupe, false, tool.Service.terms)
@@ -128,9 +131,18 @@ func (c *Catalog) routes() (routes []*wire.Route) {
 func (c *Catalog) MarkRestated(routes []*wire.Route, earlier *Catalog) {
 	for _, route := range routes {
 		terms, found := earlier.unstatedTerms[route.Name]
-		name := strings.TrimPrefix(route.Name, wire.ToolRoute(""))
-		route.Restated = found && terms == c.unstatedTerms[route.Name] && (c.Tools[name] == nil || !c.Tools[name].DeclaresTrace() || earlier.Tools[name].DeclaresTrace())
+		route.Restated = found && terms == c.unstatedTerms[route.Name]
+		if name, isTool := strings.CutPrefix(route.Name, wire.ToolRoute("")); isTool && route.Restated {
+			now, then := c.Tools[name], earlier.Tools[name]
+			route.Restated = (!now.DeclaresTrace() || then.DeclaresTrace()) && keepsMinRows(then, now)
+		}
 	}
+}
+
+// keepsMinRows lets a busy statement come to promise the row that a placeholder quotes. An owed one that touches no row is then parked.
+func keepsMinRows(then, now *Tool) bool {
+	before, after := then.Request.Statement, now.Request.Statement
+	return after == nil || before.MinRows == after.MinRows || before.MinRows == 0 && after.MinRows == 1
 }
 
 // MarkInheritance marks the holds that get other resources from their purchases than in an earlier catalog, and those purchases.
