@@ -564,3 +564,19 @@ A reader who had not written the changes checked these.
 | `pin_parks_another_workflows_statement.py`, and the outside check's `litter()` | As strict. The delete still meets the pin, and the cursor is still left in the session |
 | `two_clusters_one_id.py` | Stricter. It tries both clusters with no name and with one, and wants exactly one commit |
 | `TestATokenThatNoLiveGatewayHasEndsItsWorkflows` | Weaker in time: a file that stays used to end the workflow at the gateway's start, and now does so once the dead gateways' leases end. The manual says so. It also checks the reason now |
+
+## The tests of levels 3 and 4
+
+A reader who had not written [the deletion](one-level-back.md) checked these.
+
+| test | verdict |
+| --- | --- |
+| `history_test.go` | Sound. Half of the same seeds start at level 5 in place of 3 |
+| `restore_proof_test.go` | Sound. Only the cases of level 4 have gone, and a commit that has only read must now be named too |
+| `stored_test.go` | Stricter: five paths, each also with kills, and every refusal must leave the log alone |
+| the relay's fake log | Sound. It grants every permit, and `ratedworld_test.go` tests those |
+| the relay's tests of renewals | **Weaker.** Three of them covered code that stays: a borrowed key, an undo that might name a newer hold, and a resent purchase's doubt. They are back |
+| `guard-stops-a-gateway-that-is-put-back.py` | **Lost coverage.** It is back, with 0.4.0 as the old gateway |
+| `retry_names_a_call_that_is_parked_ahead_of_its_refund` | Its story needed level 3. It is back with a refund that follows its own parked call |
+| `rename_cannot_mend_models_in_a_dict.py` | Sound. `TestARenameReachesBelowAnyKeyAndPassesOverOnlyWhatCannotBeWritten` has its path |
+| the mutants | Six of the state machine had lost the tests that were listed for them. Each was tried, and other tests catch it |

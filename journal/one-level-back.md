@@ -44,3 +44,20 @@ Of 25 seeds of the simulator, 22 kept their traces, and three differed only by a
 
 - The relay's unit tests had no level, and so had always run at level 3. With permits in force, their log granted none, and one test looped for ever.
 - A random test began half of its scripts at level 3. At level 5, one of the same seeds found [a failure that stops every replica](bugs/needless-undo-stops-a-restored-cluster.md). Tests of old rules had been taking the place of tests of the present ones.
+
+## The attempt to break it
+
+A model that had not written it recorded logs with a tap in both state machines, and replayed each through 0.4.0 and through this build. It compared every reply, and the checkpoint's rows after every seventh entry.
+
+| the logs came from | logs | entries | differed |
+| --- | --- | --- | --- |
+| 0.4.0's scripts, random tests and simulator | 18,202 | 5.3 million | none |
+| this build's gateways, held at level 5, in about 200 tests of whole nodes | 717 | 208,000 | three, in the words of one refusal, which is not stored |
+
+Rows were compared regardless of the order of their bytes. A field that one build does not know is kept, but moves to the end of its message. Both suites were cut off by time, so some tests gave no log.
+
+It also followed the changelog on three nodes under load, with a worker of 0.4.0, a guard, promises, hosted functions and a file that is now refused, and put one node back. No workflow failed until the finish.
+That found [quotes that fail after it](bugs/finished-upgrade-fails-every-quote.md), and [changes that a busy cluster refused](bugs/busy-cluster-cannot-mend-its-file.md).
+The changelog also said to restart first and to make the changes afterwards, although most refusals start with a gateway's restart.
+
+Withheld commits, `sluice open`, the refusals of old data and of old workers, and short disks were only read. Nothing was found there.
