@@ -580,3 +580,18 @@ A reader who had not written [the deletion](one-level-back.md) checked these.
 | `retry_names_a_call_that_is_parked_ahead_of_its_refund` | Its story needed level 3. It is back with a refund that follows its own parked call |
 | `rename_cannot_mend_models_in_a_dict.py` | Sound. `TestARenameReachesBelowAnyKeyAndPassesOverOnlyWhatCannotBeWritten` has its path |
 | the mutants | Six of the state machine had lost the tests that were listed for them. Each was tried, and other tests catch it |
+
+## The tests of lost commits and renames
+
+A reader who had not written [those changes](what-a-database-has.md) went through them.
+
+| change | verdict |
+| --- | --- |
+| `commitFirst` in the node's tests | As strict. It changes no row, and no assertion differs. A lost first commit is in `lost_blank_test.go` |
+| the simulator's operator says `oldest` | A little weaker: it would not notice a database that is wrongly called blank. That could only stop a replay, which every node test that calls `replay` would notice. No check of safety differs |
+| `TestEveryLostCommitIsNamed` | Stricter, on real servers. It no longer runs under the race detector. It now also restores a second time |
+| the heirs' test at level 5 | The same cases for the same rule, and level 6 has its own |
+| the "two steps" refusal | As strict. Its old case is now allowed, and a new test demands that the loss is found after it |
+| `loss_reaches_beyond_the_tail` | Only the words differ, and the count is the same |
+
+That reader changed one test, which has had no second reader. `TestNoRunWritesToADatabaseThroughOneServiceAndUsesItThroughAnother` reaches its twin through a relay that is down at the start, and not through PgBouncer, since that file is now refused.

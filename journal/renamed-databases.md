@@ -32,4 +32,5 @@ An id is not enough by itself. A dump from before the id lacks it, so a service 
 
 **Cost.** Each gateway asks each database one more question a second. A change of a url waits up to 3 s for the new one.
 
-Two services of a cluster's first file may still lead to one database, by spellings that the file's check cannot match. Each is then barred only by the loss of its own commits, and no tool or collection may move between them.
+**The attempt to break it,** by a model that had not written it. No id exists before a first commit, so a first file could give one database two services, and [the second read past a loss](bugs/second-address-reads-past-a-loss.md).
+Chains of renames, a rename back, swapped urls and a reused name held, by reading. One gap stays: a service is dropped, its database is restored to before it had an id, and it comes back under another name. It is then a new database to Sluice.

@@ -37,7 +37,7 @@ Only new functions used to be checked, so that old workers ran on. A stored read
 
 A loss is kept by service. If a collection moved to the other service, a restore barred only the first. The URLs are read by the driver's own parser, and compared by host, port and database. Two roles count as one, since they may share Sluice's tables.
 Two HTTP services may have one URL, as for two rates. Sluice keeps no history of them.
-A second name or a pooler in front of one server cannot be seen in the file. [A call](bugs/two-services-one-database.md) notices that.
+A second name or a pooler in front of one server cannot be seen in the file. [The servers are asked](bugs/second-address-reads-past-a-loss.md), and [a call](bugs/two-services-one-database.md) notices it too.
 
 ## Credentials
 

@@ -60,3 +60,13 @@ The names are listed, and not parked one by one. A day at that load has 260 mill
 **What failed.** A mark that no tombstone had taken was first stored at the very end of the entry. Its id was borrowed from the attempt, which is wiped just before that, so the rows had keys of zeros. Only the test's case without tombstones showed it.
 
 **It may name too many.** A commit that has only read its coordinator's database has a number there, and is listed. So is one that an earlier loss had taken, and that was given up.
+
+## The attempt to break it
+
+A model that had written none of this found two faults: [reservations in a blank database](bugs/blank-database-and-reservations.md), and [a second restore after an operator's word](bugs/vouched-commits-are-lost-unnamed.md).
+A message also said that the first missing commit "is now the oldest" once a replay had passed it. A statement reaches the log a little out of order, so the next entry may be there. The message now says to look again.
+
+These held: the shop's own script takes one unit for one sold, and the guard refuses to drop the pins under an open promise. A loss that spans the switch to level 6 is counted whole, and named from the switch on.
+
+**Left.** Writes from beyond the tail that were made by hand and called `done` can be lost in turn. Once the tail has dropped their receipt too, an effect says that the loss may reach further back, but `sluice lost` does not name them again. That was read, and not run.
+A dump that has `held` and lacks the pins keeps those units held, so the manual says to reset the column.

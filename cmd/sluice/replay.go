@@ -28,10 +28,11 @@ or give it up, and replay again. If this command is interrupted, run it again: n
 Sluice knows what a database has by its own tables there. If those show no earlier commit, they may have been dropped
 by a migration, or left out of a dump. Then this applies nothing until you have looked for the parked writes in your rows:
 
-  --first-missing none     all are there. Nothing is written to your tables
+  --first-missing none     all are there, and none is made again
   --first-missing 4107     they are there up to this effect, which is the first to be applied
   --first-missing oldest   none is there, as in a backup from before Sluice's first commit
 
+Leave out what is only a reservation. A replay restores those that are open, whatever you say.
 Never restore Sluice's tables by themselves. Sluice would believe them, and apply again what your tables have.`
 	cmd.Flags().StringVar(&firstMissing, "first-missing", "", "the oldest lost commit whose writes the database lacks: none, oldest or an effect's id")
 	cmd.Flags().BoolVar(&inexact, "inexact", false, "also run bufferable SQL, triggers and defaults again, which may draw other ids and times, or overwrite newer values")

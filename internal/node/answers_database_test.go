@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,12 +41,15 @@ owed = { service = "db", tier = "read", resources = ["line/{id}"], request = { s
 func startWithWallets(t *testing.T, moreTools string) (*pgtest.Database, *cluster) {
 	db, c := pgtest.Start(t), prepare(t)
 	db.Run(t, walletSchema)
-	if strings.Contains(moreTools, "$POOLER") { // another address of the same database
-		moreTools = strings.ReplaceAll(moreTools, "$POOLER", db.PgBouncer(t, "pool_mode = session"))
+	var isUp atomic.Bool
+	if strings.Contains(moreTools, "$TWIN") { // another address of the same database, which is down while the file is checked
+		moreTools = strings.ReplaceAll(moreTools, "$TWIN", db.Tap(t, func([]byte, bool) bool { return isUp.Load() }))
 	}
 	c.text += "\n[services.db]\ndriver = 'postgres'\ntimeout = '2m'\nurl = '" + db.URL + "'\n" + walletTools + moreTools
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	c.status()
+	isUp.Store(true)
 	return db, c
 }
 
@@ -586,7 +590,7 @@ count = { service = "twin", tier = "read", resources = ["count/{id}"], request.s
 [services.twin]
 driver = "postgres"
 timeout = "2m"
-url = "$POOLER"`)
+url = "$TWIN"`)
 	w := c.begin("w")
 	w.call("get_wallet", "{'id':'bob'}").has("answer.kind", "OK")
 	w.call("count", "{'id':'all'}").has("answer.kind", "OK")

@@ -98,3 +98,63 @@ func TestAnIntentThatMeetsDroppedTablesIsLeftToAPerson(t *testing.T) {
 	(<-answered).has("outcome.state", "COMMITTED")
 	c.wantCounts(east.primary, "a,15;b,0")
 }
+
+// No row shows an operator whether a reservation is there, so none is left to that word.
+func TestAReplayInABlankDatabaseRestoresEachOpenReservation(t *testing.T) {
+	t.Parallel()
+	const noReservation = "; DELETE FROM sluice_pins_counts; UPDATE counts SET held = 0"
+	for name, test := range map[string]struct{ loss, firstMissing string }{
+		"only the tables are dropped": {"", "none"},
+		"a dump has every write":      {noReservation, "none"},
+		"a dump has none":             {noReservation + ", n = 10; DELETE FROM parcels", "oldest"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startPromising(t)
+			c.shipment("applied", "1").commit().has("outcome.state", "COMMITTED")
+			answer := c.callOut("promised", "2")
+			c.db.Run(t, "SET sluice_guard.force = on; "+dropOwnTables+test.loss)
+			list := c.awaitLost("['applied','applied','promised']")
+			list.has("parked.0.arguments.writes", "", "parked.1.arguments.writes.0.amount", "-3", "parked.2.arguments.writes", "")
+			if reason := list.Get("parked.2.reason").Str; strings.Contains(reason, "committed") {
+				t.Errorf("the reason for a promise is %q", reason)
+			}
+			c.replay("db").has("replayed", "0", "kept", "1")
+			c.replayFrom("db", test.firstMissing).has("kept", "0")
+			c.want("7 3 1 1")
+			(<-answer()).has("outcome.state", "COMMITTED")
+			c.want("4 0 2 0")
+		})
+	}
+}
+
+func TestAnOpenPromiseThatWasTheFirstCommitIsReplayedWithNoWord(t *testing.T) {
+	c := startPromising(t)
+	answer := c.callOut("promised", "2")
+	c.db.Run(t, "SET sluice_guard.force = on; "+dropOwnTables+"; DELETE FROM sluice_pins_counts; UPDATE counts SET held = 0")
+	c.awaitLost("['promised']")
+	c.replay("db").has("replayed", "1")
+	c.want("10 3 0 1")
+	(<-answer()).has("outcome.state", "COMMITTED")
+	c.want("7 0 1 0")
+}
+
+func TestAReleaseIsRepeatedOnAnyWordButNeedNotSucceed(t *testing.T) {
+	t.Parallel()
+	for name, loss := range map[string]string{"the dump precedes it": "", "the pins are dropped too": ", sluice_pins_counts"} {
+		t.Run(name, func(t *testing.T) {
+			c := startPromising(t)
+			c.shipment("applied", "1").commit().has("outcome.state", "COMMITTED")
+			answer := c.callOut("released", "1")
+			c.db.Run(t, "SET sluice_guard.force = on; CREATE TABLE pins AS TABLE sluice_pins_counts")
+			(<-answer()).has("outcome.state", "ABORTED")
+			c.await("it is released", func() bool { return c.db.Text(t, promisedState) == "7 0 1 0" })
+			if loss == "" {
+				c.db.Run(t, "INSERT INTO sluice_pins_counts TABLE pins; UPDATE counts SET held = 3")
+			}
+			c.db.Run(t, dropOwnTables+loss)
+			c.awaitLost("['applied','applied','released','released']")
+			c.replayFrom("db", "none").has("kept", "0")
+			wantRow(t, c.db, "SELECT n, held FROM counts", "7,0")
+		})
+	}
+}

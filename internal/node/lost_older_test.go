@@ -35,6 +35,30 @@ func (c *cluster) namedBy(effect uint64) []string {
 	return named
 }
 
+// allNamed waits for a loss, and returns its workflows, and the effects that stand for those beyond the tail.
+func (c *cluster) allNamed() (named []string, older []uint64) {
+	c.await("the loss is named", func() bool { return c.curl("ListParked", "{'limit':1}").Get("parked.0.lost").Bool() })
+
+	for after := uint64(0); ; {
+		page := c.curl("ListParked", fmt.Sprintf("{'limit':20,'after':%d}", after)).Get("parked").Array()
+		if len(page) == 0 {
+			break
+		}
+		for _, p := range page {
+			if after = p.Get("effect").Uint(); p.Get("workflow").Str != "" {
+				named = append(named, p.Get("workflow").Str)
+				continue
+			}
+			listed := c.namedBy(after)
+			if files := slices.DeleteFunc(slices.Clone(listed), func(id string) bool { return id[1] != '0' }); !slices.IsSorted(files) {
+				c.t.Errorf("%v are out of order", files)
+			}
+			named, older = append(named, listed...), append(older, after)
+		}
+	}
+	return named, older
+}
+
 func TestEveryLostCommitIsNamed(t *testing.T) {
 	t.Parallel()
 	const large = "[tools.west_file]\nservice = 'west'\nresources = ['files']\nrequest = { sql = 'INSERT INTO notes VALUES (left($1, 1))', params = ['{text}'] }\n"
@@ -68,27 +92,7 @@ func TestEveryLostCommitIsNamed(t *testing.T) {
 				c.commitAll(want[len(want)-1], "west_file", arguments)
 			}
 			databases["west"].Restore(t, dump)
-			c.await("the loss is named", func() bool { return c.curl("ListParked", "{'limit':1}").Get("parked.0.lost").Bool() })
-
-			var named []string
-			var older []uint64
-			for after := uint64(0); ; {
-				page := c.curl("ListParked", fmt.Sprintf("{'limit':20,'after':%d}", after)).Get("parked").Array()
-				if len(page) == 0 {
-					break
-				}
-				for _, p := range page {
-					if after = p.Get("effect").Uint(); p.Get("workflow").Str != "" {
-						named = append(named, p.Get("workflow").Str)
-						continue
-					}
-					listed := c.namedBy(after)
-					if files := slices.DeleteFunc(slices.Clone(listed), func(id string) bool { return id[1] != '0' }); !slices.IsSorted(files) {
-						t.Errorf("%v are out of order", files)
-					}
-					named, older = append(named, listed...), append(older, after)
-				}
-			}
+			named, older := c.allNamed()
 			// A coordinator's lane counts a commit that has only read its database.
 			named = slices.DeleteFunc(named, func(id string) bool { return id == "reads west" && len(older) == 2 })
 			if slices.Sort(want); !slices.Equal(slices.Sorted(slices.Values(named)), want) {
@@ -99,6 +103,16 @@ func TestEveryLostCommitIsNamed(t *testing.T) {
 			// The operator's word ends those effects too, and the database is not asked for them again.
 			c.replayFrom("west", "none").has("stopped", "", "kept", "0")
 			c.awaitCommit("west_add", add)
+
+			// That word is lost with its record.
+			databases["west"].Restore(t, dump)
+			named, _ = c.allNamed()
+			if slices.Sort(named); len(slices.Compact(slices.Clone(named))) < len(named) {
+				t.Errorf("the second restore has named some twice, which would be made twice: %v", named[:min(40, len(named))])
+			}
+			if unnamed := slices.DeleteFunc(want, func(id string) bool { return slices.Contains(named, id) }); len(unnamed) > 0 {
+				t.Errorf("the second restore has not named %v", unnamed)
+			}
 		})
 	}
 }

@@ -100,7 +100,7 @@ func RunGateway(stop context.Context, config GatewayConfig) error {
 		}
 	}
 	config.CheckCatalog = func(c *catalog.Catalog) error { return errors.Join(checkCatalog(c), config.checkApprovers(c)) }
-	config.ReadID = readID
+	config.ReadID, config.CheckDatabasesDiffer = readID, checkDatabasesDiffer
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, heap.Limit())
 	workers := workerdriver.New()
 	config.Workers = workers

@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -80,9 +81,9 @@ func (m *Machine) takeLoss(loss *wire.Lacking) {
 		}
 		m.parkLost(database, c, reason)
 	}
-	behind := slices.Clone(loss.Behind)
+	behind, named := slices.Clone(loss.Behind), append(m.tail.Name(loss), m.tail.NameSurplus(loss)...)
 	for _, r := range lacked {
-		if r.Lane != "" && r.In(behind) == nil {
+		if (r.Lane != "" || r.Number == 0) && r.In(behind) == nil { // the audit has judged the floor's own statements
 			behind = append(behind, r)
 		}
 	}
@@ -90,6 +91,9 @@ func (m *Machine) takeLoss(loss *wire.Lacking) {
 		news, forgotten := m.tail.Report(r, r.In(lacked) != nil)
 		if news {
 			m.intents.EndLane(r.Lane, r.Incarnation, m.lossTrouble(database))
+		}
+		if forgotten > 0 && r.Lane != "" && losses.KeepsMarks(m.log) {
+			forgotten = min(forgotten, m.numbersBeforeParked(database, r, named))
 		}
 		if forgotten == 0 {
 			continue
@@ -102,13 +106,36 @@ func (m *Machine) takeLoss(loss *wire.Lacking) {
 			park(older, beyondTailAtLevel5(r, forgotten))
 		}
 	}
-	for _, c := range append(m.tail.Name(loss), m.tail.NameSurplus(loss)...) {
+	for _, c := range named {
 		park(c, m.whyParked(database, c))
 	}
 	if m.losses.Get(database) != nil {
 		m.losses.NoteServer(database, loss.Server, blank)
 		m.intents.Bar(database, m.lossTrouble(database))
 	}
+}
+
+// numbersBeforeParked counts a lane's numbers from r to the first whose commit is parked, or among those about to be.
+// A replay has put that back in the tail, and with it all the later ones. Otherwise:
+//
+//	A is replayed, and the tail drops its first entry     an older backup is restored
+//	`sluice lost` names A, whose writes a person makes    the replay makes them too
+func (m *Machine) numbersBeforeParked(database string, r *wire.Reach, named []*wire.Confirmed) uint64 {
+	parked, count := slices.Clone(named), uint64(math.MaxUint64)
+	for _, effect := range m.losses.Get(database).GetEffects() {
+		parked = append(parked, m.outbox.Parked(effect).GetLinks().GetLost())
+	}
+	for _, lost := range parked {
+		if lost.GetWorkflow() == "" || lost.Surplus {
+			continue
+		}
+		for _, c := range append([]*wire.Confirmed{lost}, lost.Copies...) {
+			if c.Lane == r.Lane && c.Incarnation == r.Incarnation && c.Number > r.Number {
+				count = min(count, c.Number-r.Number-1)
+			}
+		}
+	}
+	return count
 }
 
 // whyParked tells nobody to repeat anything. Only a replay does, once it has looked again.
@@ -131,8 +158,11 @@ func (m *Machine) whyParked(database string, c *wire.Confirmed) string {
 // blankReason is for a database whose tables of Sluice's show no commit: see relay/blank.go.
 func blankReason(c *wire.Confirmed) string {
 	const doubt = ", and Sluice's tables in the database show no commit. They may have been dropped, so the writes may be there: see `sluice replay --help`"
-	if c.Workflow == "" {
+	switch {
+	case c.Workflow == "":
 		return "more workflows have committed before those that are parked" + doubt
+	case !c.Pass.Writes():
+		return "this is only a change to the workflow's reservation, which has none of its writes. Leave it to the replay: see `sluice replay --help`"
 	}
 	return "it committed" + doubt
 }
@@ -195,11 +225,12 @@ func (m *Machine) replay(command uint64, step *wire.Replay) *wire.Reply {
 		return &wire.Reply{}
 	}
 	row := m.losses.Number(step.Database, next)
+	lost := m.outbox.Parked(row.Current).GetLinks().GetLost()
 	return &wire.Reply{Replay: &wire.ReplayReply{
 		Incarnation: row.Incarnation, Number: row.Decided + 1, AfterId: row.DecidedId,
-		Effect: row.Current, Intent: m.outbox.Parked(row.Current).GetLinks().GetLost(),
+		Effect: row.Current, Intent: lost, PromiseIsOpen: m.intents.IsOpen(lost.GetPass()),
 		Ordered: row.Ordered, Overtaken: row.Ordered && slices.Index(row.Effects, row.Current) > 0,
-		Gaps: m.tail.GapsAfter(m.outbox.Parked(row.Current).GetLinks().GetLost()),
+		Gaps: m.tail.GapsAfter(lost),
 	}}
 }
 
@@ -341,7 +372,7 @@ func (m *Machine) rememberMended(e *wire.Effect, step *wire.Replay) {
 	case lost.Surplus:
 		m.tail.Contest(lost.NameFor(lost, e.Service), lost)
 	case lost.Workflow == "" && step.Step == wire.Replay_REPLAYED && m.doubtsBlankDatabases(): // on an operator's word
-		m.tail.Require(e.Service, mark)
+		m.tail.Vouch(e.Service, lost, mark)
 	case lost.Workflow == "": // it stands for all that is beyond the tail
 		m.tail.Require(lost.NameFor(lost, e.Service), lost)
 	default:

@@ -20,10 +20,11 @@ import (
 type admin struct {
 	api.UnimplementedAdminServer
 	Watch
-	gateway      *gateway.Gateway
-	checkCatalog func(*catalog.Catalog) error
-	readID       func(context.Context, time.Time, *catalog.Service) (id uint64, answered bool)
-	dev          bool // as in Config
+	gateway              *gateway.Gateway
+	checkCatalog         func(*catalog.Catalog) error
+	checkDatabasesDiffer func(context.Context, *catalog.Catalog) error
+	readID               func(context.Context, time.Time, *catalog.Service) (id uint64, answered bool)
+	dev                  bool // as in Config
 }
 
 func (a admin) GetStatus(ctx context.Context, r *api.GetStatusRequest) (*api.Status, error) {

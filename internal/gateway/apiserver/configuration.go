@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 
 	"sluice/api"
 	"sluice/internal/catalog"
@@ -57,6 +58,9 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 	configure := &wire.Configure{Request: r, Settings: tools.Settings()}
 	if !r.ParkUnroutable {
 		err = before.CheckDocumentsStay(tools)
+	}
+	if err == nil && slices.ContainsFunc(tools.Databases(), func(s *catalog.Service) bool { return isNewDatabase(s, before) }) {
+		err = a.checkDatabasesDiffer(ctx, tools)
 	}
 	if err != nil {
 		return nil, api.Errorf(api.Error_INVALID, "%s", validText(err.Error()))

@@ -17,7 +17,7 @@ func (a admin) showIDs(ctx context.Context, before, next *catalog.Catalog, setti
 	var asking sync.WaitGroup
 	var changed bool
 	for _, service := range next.Databases() {
-		if old := before.Services[service.Name]; old != nil && old.HasLane && old.Postgres.URLDigest == service.Postgres.URLDigest {
+		if !isNewDatabase(service, before) {
 			continue
 		}
 		changed = true
@@ -33,4 +33,10 @@ func (a admin) showIDs(ctx context.Context, before, next *catalog.Catalog, setti
 		}
 	}
 	asking.Wait()
+}
+
+// isNewDatabase reports whether a service has a new name or a new url.
+func isNewDatabase(service *catalog.Service, before *catalog.Catalog) bool {
+	old := before.Services[service.Name]
+	return old == nil || !old.HasLane || old.Postgres.URLDigest != service.Postgres.URLDigest
 }

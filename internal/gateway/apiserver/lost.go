@@ -74,7 +74,11 @@ func describeLostWrites(tools *catalog.Catalog, database string, lost *wire.Conf
 			writes = append(writes, map[string]any{"tool": payload.Tool, "arguments": json.RawMessage(payload.Arguments)})
 		}
 	}
-	text, _ := json.Marshal(map[string]any{"writes": writes}) // the values were checked at their calls
+	label := "writes"
+	if !lost.Pass.Writes() { // and nobody must make them, or look for them
+		label = "reservation_for"
+	}
+	text, _ := json.Marshal(map[string]any{label: writes}) // the values were checked at their calls
 	return text
 }
 

@@ -43,6 +43,8 @@ type Config struct {
 	CheckCatalog func(*catalog.Catalog) error
 	// ReadID returns the id of the database that a service of such a configuration leads to, or 0 if that has none.
 	ReadID func(context.Context, time.Time, *catalog.Service) (id uint64, answered bool)
+	// CheckDatabasesDiffer refuses one in which two services lead to one database, as far as those answer.
+	CheckDatabasesDiffer func(context.Context, *catalog.Catalog) error
 	// Drivers has those of the gateway's services. It may be nil.
 	Drivers *drivers.Set
 	// Workers is the gateway's driver for hosted functions.
@@ -127,7 +129,8 @@ func Serve(stop context.Context, g *gateway.Gateway, sched *scheduler.Scheduler,
 
 func (s *server) register(registrar grpc.ServiceRegistrar) {
 	api.RegisterSluiceServer(registrar, s)
-	api.RegisterAdminServer(registrar, admin{gateway: s.gateway, checkCatalog: s.CheckCatalog, readID: s.ReadID, dev: s.Dev, Watch: s.Watch})
+	api.RegisterAdminServer(registrar, admin{gateway: s.gateway, checkCatalog: s.CheckCatalog, readID: s.ReadID,
+		checkDatabasesDiffer: s.CheckDatabasesDiffer, dev: s.Dev, Watch: s.Watch})
 }
 
 func (s *server) routes() http.Handler {

@@ -66,6 +66,9 @@ func (a admin) checkStored(ctx context.Context, level uint32) error {
 	}
 	unstated := errors.Join(tools.CheckStatedAt("the configuration", level), catalog.CheckStatedFunctions(tools.Declarations))
 	if unstated == nil {
+		unstated = a.checkDatabasesDiffer(ctx, tools)
+	}
+	if unstated == nil {
 		return nil
 	}
 	return api.Errorf(api.Error_INVALID, "the cluster is at level %d, and its upgrade waits for what follows. Mend the file with `sluice config apply`. "+

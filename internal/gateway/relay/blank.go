@@ -71,7 +71,7 @@ func (c *Relay) wordOn(ctx context.Context, database, firstMissing string) (oper
 		return operatorsWord{}, err
 	}
 	if e.GetService() != database {
-		return operatorsWord{}, api.Errorf(api.Error_INVALID, "effect %d is not parked as lost in %.100q. If a replay has passed it, the first missing commit is now the oldest", effect, database)
+		return operatorsWord{}, api.Errorf(api.Error_INVALID, "effect %d is not parked as lost in %.100q. Look again at those that are, and name the oldest that is missing", effect, database)
 	}
 	return operatorsWord{given: true, firstMissing: e.Links.Lost.Place}, nil
 }
@@ -85,7 +85,24 @@ func (c *Relay) LostEffect(ctx context.Context, effect uint64) (*wire.Effect, er
 	return reply.Parked[0], nil
 }
 
-// vouchesFor reports whether the operator has said that the database has an entry's writes.
-func (r replayer) vouchesFor(c *wire.Confirmed) bool {
-	return c != nil && !c.Surplus && c.Place < r.word.firstMissing && (c.Workflow != "" || r.takesWordOnOlderCommits())
+// covers reports whether an entry comes before the first that the operator has missed.
+func (w operatorsWord) covers(c *wire.Confirmed) bool { return c.GetPlace() < w.firstMissing }
+
+// vouchesFor reports whether an entry is only recorded again, since the operator has said that the database has its writes.
+//
+// No row shows a person whether a reservation was made or released, and either is harmless to repeat. So those need no word, and take none.
+// Only a promise that has ended is left out, since its last pass may be vouched for, and would then release nothing. Otherwise:
+//
+//	A is promised the last unit, and its call leaves     a backup is restored, which has every write     B takes that unit
+func (r replayer) vouchesFor(next *wire.ReplayReply) bool {
+	switch c := next.Intent; {
+	case c == nil, c.Surplus:
+		return false
+	case !c.Pass.Writes():
+		return c.Pass.Kind == wire.Pass_PROMISE && !next.PromiseIsOpen && (r.word.covers(c) || r.lacksWord())
+	default:
+		return r.word.covers(c) && (c.Workflow != "" || r.takesWordOnOlderCommits())
+	}
 }
+
+func (r replayer) lacksWord() bool { return r.blank && !r.word.given }

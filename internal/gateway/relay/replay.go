@@ -126,7 +126,7 @@ func (r replayer) replayAll(ctx context.Context, replayer, only uint64, counts *
 			return err
 		}
 		switch {
-		case step.Step == wire.Replay_FOUND, step.Step == wire.Replay_REPLAYED && r.vouchesFor(next.Intent):
+		case step.Step == wire.Replay_FOUND, step.Step == wire.Replay_REPLAYED && r.vouchesFor(next):
 			counts.Found++
 		case step.Step == wire.Replay_REPLAYED:
 			counts.Replayed++
@@ -185,13 +185,13 @@ func (r replayer) plan(ctx context.Context, next *wire.ReplayReply, step *wire.R
 		step.Reason = "an attempt did not commit, and the database has its writes: remove them, and resolve it as done"
 	case c.Surplus, found != nil:
 		step.Step, step.Found = wire.Replay_FOUND, found
-	case r.vouchesFor(c) && c.Key != "": // no resend may repeat it
+	case r.vouchesFor(next) && c.Key != "": // no resend may repeat it
 		answer := r.StoreAnswer(ctx, r.deadline(), c.Key, []byte(emptyResult))
 		step.Step, step.Found = wire.Replay_FOUND, &wire.Confirmed{Server: answer.Server, Key: c.Key, KeyEndsWallMs: c.KeyEndsWallMs}
 		return nil, r.errorOf(answer)
-	case r.vouchesFor(c):
+	case r.vouchesFor(next):
 		step.Step = wire.Replay_REPLAYED
-	case r.blank && !r.word.given && c.IsIntent() && (c.Workflow != "" || r.takesWordOnOlderCommits()):
+	case r.lacksWord() && c.IsIntent() && c.Pass.Writes() && (c.Workflow != "" || r.takesWordOnOlderCommits()):
 		step.Reason = blankReason
 	case c.Workflow == "": // it stands for all that is beyond the tail, and keeps its reason
 	case !c.IsIntent(): // its key may have expired, or have been deleted
@@ -222,7 +222,7 @@ func (r replayer) replayOne(ctx context.Context, next *wire.ReplayReply) (_ *wir
 		intent.Replay = &driver.Replay{Overwritten: next.Intent.GetOverwritten(), Inexact: r.inexact}
 	}
 	intent.Revoked = len(intent.Steps) == 0 // it must use its number all the same, and an earlier try may have applied it
-	if step.Step == wire.Replay_REPLAYED && r.vouchesFor(next.Intent) {
+	if step.Step == wire.Replay_REPLAYED && r.vouchesFor(next) {
 		intent.Revoked, intent.Pass = false, r.passOf(nil) // the database accepts no steps, and so has a record of the entry again
 	}
 	batch := &driver.Batch{
@@ -237,13 +237,15 @@ func (r replayer) replayOne(ctx context.Context, next *wire.ReplayReply) (_ *wir
 	} else if answer.Kind != driver.Done {
 		return nil, r.errorOf(answer)
 	}
+	// Nothing is lost with a promise. Its second pass is judged by itself, and parked if it must be. Nor is anything with a release that the operator has found.
+	mayFail := intent.Pass.Kind == wire.Pass_PROMISE || intent.Pass.Kind == wire.Pass_RELEASE && r.word.covers(next.Intent)
 	switch v := verdicts[0]; {
 	case v.Kind == wire.Verdict_ACCEPTED:
 		step.Step = wire.Replay_REPLAYED
-	case intent.Revoked && (intent.Pass.Kind != wire.Pass_PROMISE || step.Step != wire.Replay_KEPT || next.Intent.GetSurplus()):
+	case intent.Revoked && (!mayFail || step.Step != wire.Replay_KEPT || next.Intent.GetSurplus()):
 	case v.Kind == wire.Verdict_BUSY, v.Kind == wire.Verdict_REVOKED && !intent.Revoked, v.Retryable:
 		step.Step, step.Reason = wire.Replay_AGAIN, v.Reason
-	case intent.Pass.Kind == wire.Pass_PROMISE: // Nothing is lost with it. Its second pass is judged by itself, and parked if it must be.
+	case mayFail:
 		step.Step = wire.Replay_REPLAYED
 	case v.Kind == wire.Verdict_STALE:
 		step.Reason = cmp.Or(nameOfStep(intent.Steps, v.Step), "something that it read") + " has changed"

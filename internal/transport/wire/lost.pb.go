@@ -1363,10 +1363,11 @@ type ReplayReply struct {
 	Number        uint64                 `protobuf:"varint,3,opt,name=number,proto3" json:"number,omitempty"` // 0 at the end
 	AfterId       uint64                 `protobuf:"varint,4,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
 	Effect        uint64                 `protobuf:"varint,5,opt,name=effect,proto3" json:"effect,omitempty"`
-	Intent        *Confirmed             `protobuf:"bytes,6,opt,name=intent,proto3" json:"intent,omitempty"`           // not set if an operator has resolved the effect since it got its number
-	Ordered       bool                   `protobuf:"varint,7100,opt,name=ordered,proto3" json:"ordered,omitempty"`     // as in LossRow
-	Overtaken     bool                   `protobuf:"varint,7101,opt,name=overtaken,proto3" json:"overtaken,omitempty"` // an older loss has been named since the intent got its number, so it must not be applied now
-	Gaps          []*Gap                 `protobuf:"bytes,7102,rep,name=gaps,proto3" json:"gaps,omitempty"`            // those since the intent committed
+	Intent        *Confirmed             `protobuf:"bytes,6,opt,name=intent,proto3" json:"intent,omitempty"`                                           // not set if an operator has resolved the effect since it got its number
+	Ordered       bool                   `protobuf:"varint,7100,opt,name=ordered,proto3" json:"ordered,omitempty"`                                     // as in LossRow
+	Overtaken     bool                   `protobuf:"varint,7101,opt,name=overtaken,proto3" json:"overtaken,omitempty"`                                 // an older loss has been named since the intent got its number, so it must not be applied now
+	Gaps          []*Gap                 `protobuf:"bytes,7102,rep,name=gaps,proto3" json:"gaps,omitempty"`                                            // those since the intent committed
+	PromiseIsOpen bool                   `protobuf:"varint,11600,opt,name=promise_is_open,json=promiseIsOpen,proto3" json:"promise_is_open,omitempty"` // the intent is the first pass of a promise that has not ended
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1476,6 +1477,13 @@ func (x *ReplayReply) GetGaps() []*Gap {
 		return x.Gaps
 	}
 	return nil
+}
+
+func (x *ReplayReply) GetPromiseIsOpen() bool {
+	if x != nil {
+		return x.PromiseIsOpen
+	}
+	return false
 }
 
 // EndedLane is a lane that must be closed before a replay, with the intents that are parked in it.
@@ -1938,6 +1946,7 @@ type HistoryRow struct {
 	Routes        []string               `protobuf:"bytes,8602,rep,name=routes,proto3" json:"routes,omitempty"`                        // that its own service had last. Only level 5 keeps them
 	Id            uint64                 `protobuf:"fixed64,10501,opt,name=id,proto3" json:"id,omitempty"`                             // the one that its database stores, or 0
 	Earlier       []*Reach               `protobuf:"bytes,10500,rep,name=earlier,proto3" json:"earlier,omitempty"`                     // the last floor in each other lane that has written to it
+	Vouched       []*Confirmed           `protobuf:"bytes,11600,rep,name=vouched,proto3" json:"vouched,omitempty"`                     // the losses beyond the tail that an operator has said it has, each under its mark in a replay's lane
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2024,6 +2033,13 @@ func (x *HistoryRow) GetId() uint64 {
 func (x *HistoryRow) GetEarlier() []*Reach {
 	if x != nil {
 		return x.Earlier
+	}
+	return nil
+}
+
+func (x *HistoryRow) GetVouched() []*Confirmed {
+	if x != nil {
+		return x.Vouched
 	}
 	return nil
 }
@@ -2404,7 +2420,7 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\bDIVERGED\x10\a\x12\r\n" +
 	"\bWITHDRAW\x10\xbc7\x12\r\n" +
 	"\bRECEIPTS\x10\xbd7\x12\f\n" +
-	"\aMARKERS\x10\xb0T\"\xed\x02\n" +
+	"\aMARKERS\x10\xb0T\"\x96\x03\n" +
 	"\vReplayReply\x12,\n" +
 	"\x05lanes\x18\x01 \x03(\v2\x16.sluice.wire.EndedLaneR\x05lanes\x12\x1a\n" +
 	"\breplayer\x18\a \x01(\x06R\breplayer\x12\x16\n" +
@@ -2416,7 +2432,8 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\x06intent\x18\x06 \x01(\v2\x16.sluice.wire.ConfirmedR\x06intent\x12\x19\n" +
 	"\aordered\x18\xbc7 \x01(\bR\aordered\x12\x1d\n" +
 	"\tovertaken\x18\xbd7 \x01(\bR\tovertaken\x12%\n" +
-	"\x04gaps\x18\xbe7 \x03(\v2\x10.sluice.wire.GapR\x04gaps\"\xa2\x02\n" +
+	"\x04gaps\x18\xbe7 \x03(\v2\x10.sluice.wire.GapR\x04gaps\x12'\n" +
+	"\x0fpromise_is_open\x18\xd0Z \x01(\bR\rpromiseIsOpen\"\xa2\x02\n" +
 	"\tEndedLane\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
@@ -2468,7 +2485,7 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"\tCAUGHT_UP\x10\x01\x12\n" +
 	"\n" +
 	"\x06BEHIND\x10\x02\x12\x12\n" +
-	"\x0eTOO_FAR_BEHIND\x10\x03\"\xad\x02\n" +
+	"\x0eTOO_FAR_BEHIND\x10\x03\"\xe0\x02\n" +
 	"\n" +
 	"HistoryRow\x12(\n" +
 	"\x05floor\x18\x01 \x01(\v2\x12.sluice.wire.FloorR\x05floor\x124\n" +
@@ -2481,7 +2498,8 @@ const file_internal_transport_wire_lost_proto_rawDesc = "" +
 	"renamed_to\x18\x99C \x01(\tR\trenamedTo\x12\x17\n" +
 	"\x06routes\x18\x9aC \x03(\tR\x06routes\x12\x0f\n" +
 	"\x02id\x18\x85R \x01(\x06R\x02id\x12-\n" +
-	"\aearlier\x18\x84R \x03(\v2\x12.sluice.wire.ReachR\aearlierB\r\n" +
+	"\aearlier\x18\x84R \x03(\v2\x12.sluice.wire.ReachR\aearlier\x121\n" +
+	"\avouched\x18\xd0Z \x03(\v2\x16.sluice.wire.ConfirmedR\avouchedB\r\n" +
 	"\v_replicated\"=\n" +
 	"\x03Gap\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x12\n" +
@@ -2578,11 +2596,12 @@ var file_internal_transport_wire_lost_proto_depIdxs = []int32{
 	19, // 34: sluice.wire.HistoryRow.floor:type_name -> sluice.wire.Floor
 	2,  // 35: sluice.wire.HistoryRow.contested:type_name -> sluice.wire.Confirmed
 	5,  // 36: sluice.wire.HistoryRow.earlier:type_name -> sluice.wire.Reach
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	2,  // 37: sluice.wire.HistoryRow.vouched:type_name -> sluice.wire.Confirmed
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_lost_proto_init() }

@@ -51,6 +51,19 @@ func appliedInLane(seal *wire.Seal, held *wire.Held) bool {
 	return held.Decided && laneOf(seal) != "" && !isPromise(seal)
 }
 
+// IsOpen reports whether a pass is the first of a promise that has not ended. It looks at every pending intent, so it is only for a replay.
+func (in *Table) IsOpen(pass *wire.Pass) bool {
+	if pass.GetKind() != wire.Pass_PROMISE {
+		return false
+	}
+	for intent := range in.rows.All() {
+		if intent.Promise.GetId() == pass.Promise {
+			return true
+		}
+	}
+	return false
+}
+
 // passOf returns nil for an ordinary intent.
 func passOf(intent *wire.PendingIntent) *wire.Pass {
 	p := intent.Promise

@@ -75,6 +75,7 @@ func (t *Tail) Lower(loss *wire.Lacking) (lacked []*wire.Reach) {
 	}
 	if len(lacked) > 0 && loss.Has != nil {
 		floor.Reaches = wire.Copy(loss.Has).Reaches
+		lacked = append(lacked, t.recallVouched(t.history(loss.Database), loss.Has.Reaches)...)
 		lacked = append(lacked, lowerEarlier(t.history(loss.Database), loss.Has.Reaches)...)
 	}
 	isLacked := func(c *wire.Confirmed) bool { return slices.Contains(loss.Keys, c.Key) }

@@ -1,10 +1,12 @@
 package losses
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/cluster"
 )
 
 // What the tail has dropped cannot be replayed, but the homes can name it: see txn/outcome/marks.go.
@@ -54,4 +56,36 @@ func lowerEarlier(h *wire.HistoryRow, has []*wire.Reach) (lacked []*wire.Reach) 
 		}
 	}
 	return lacked
+}
+
+// Vouch takes an operator's word that a database has the commits that an entry stands for, which a replay has recorded under a mark.
+func (t *Tail) Vouch(database string, older, mark *wire.Confirmed) {
+	t.Require(database, mark)
+	h, vouched := t.editHistory(database), older.Mark().Under(mark)
+	vouched.FormerName, vouched.Copies[0].Server = older.FormerName, older.Older.GetServer()
+	h.Vouched = cluster.KeepLast(h.Vouched, vouched, keptReaches)
+}
+
+// recallVouched has a database that lacks such a mark show those commits themselves again.
+// Statements have no numbers to show, so it returns their servers, each with the number 0. Otherwise:
+//
+//	a migration drops Sluice's tables, and the operator says that A is there     a backup from before A is restored
+//	A has been reported once, and the tail has dropped it                        the replay succeeds, and nobody hears of A
+func (t *Tail) recallVouched(h *wire.HistoryRow, has []*wire.Reach) (servers []*wire.Reach) {
+	h.Vouched = slices.DeleteFunc(h.Vouched, func(v *wire.Confirmed) bool {
+		if v.ReachIn(h.Floor.Database).In(has).GetNumber() >= v.Number {
+			return false
+		}
+		switch r := v.Copies[0].ReachIn(cmp.Or(v.FormerName, h.Floor.Database)); {
+		case r.Lane == "":
+			r.Number, servers = 0, append(servers, r)
+		case v.FormerName == "":
+			h.Earlier = raise(h.Earlier, r)
+		default: // the next audit of that name finds it
+			floor := t.editHistory(v.FormerName).Floor
+			floor.Reaches = raise(floor.Reaches, r)
+		}
+		return true
+	})
+	return servers
 }
