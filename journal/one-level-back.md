@@ -60,4 +60,5 @@ It also followed the changelog on three nodes under load, with a worker of 0.4.0
 That found [quotes that fail after it](bugs/finished-upgrade-fails-every-quote.md), and [changes that a busy cluster refused](bugs/busy-cluster-cannot-mend-its-file.md).
 The changelog also said to restart first and to make the changes afterwards, although most refusals start with a gateway's restart.
 
-Withheld commits, `sluice open`, the refusals of old data and of old workers, and short disks were only read. Nothing was found there.
+A restored backup of 0.4.0 took no work before `sluice open`, also through a gateway that restarted meanwhile. But [workers could not start](bugs/closed-cluster-stops-its-workers.md).
+Withheld commits, the refusals of old data and of old workers, and short disks were only read. Nothing was found there.

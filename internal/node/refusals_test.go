@@ -51,7 +51,11 @@ func TestARestoredClusterTakesNoWorkUntilItIsOpened(t *testing.T) {
 	} {
 		c.curl(method, body).fails(http.StatusServiceUnavailable, "UNAVAILABLE", "sluice open")
 	}
-	if refusal := c.bareWorker("w", wire.Level).take(0, &api.Offer{}).GetError(); !refusal.GetRetryable() {
+	worker := c.bareWorker("w", wire.Level)
+	if refusal := worker.take(0, &api.Offer{}).GetError(); refusal != nil {
+		t.Errorf("a worker that starts gets %v", refusal)
+	}
+	if refusal := worker.take(1, &api.Offer{}).GetError(); !refusal.GetRetryable() {
 		t.Errorf("a worker gets %v", refusal)
 	}
 	c.curl("GetOutcome", "{'workflow':'before'}").has("state", "COMMITTED")

@@ -155,7 +155,8 @@ func (st *stream) take(r *api.Take) ([]*api.Assignment, error) {
 	if st.takes.Add(1) > maxTakes {
 		return nil, api.Errorf(api.Error_OVERLOADED, "this stream has %d Takes that are not answered yet", maxTakes)
 	}
-	if err := st.checkOpen(); err != nil {
+	// A worker starts with a Take for no slots. It must be able to, since an operator may resend to its functions before `sluice open`.
+	if err := st.checkOpen(); err != nil && r.Slots > 0 {
 		return nil, err
 	}
 	owner := st.caller.Owner()
