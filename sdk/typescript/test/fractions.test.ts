@@ -35,6 +35,7 @@ test("a schema chooses between a number and the digits", async () => {
 test("an ExactNumber does not lose its digits unnoticed", () => {
   assert.throws(() => (paid as any) - 3 * (each as any), /decimal library/);
   assert.throws(() => structuredClone({ paid }), /ExactNumber/);
+  assert.equal(JSON.stringify({ paid }), '{"paid":100.1}');
   assert.equal(JSON.stringify([new ExactNumber("0.10000000000000000001")]), '["0.10000000000000000001"]');
 });
 
@@ -49,6 +50,40 @@ test("a record that is copied through JSON.stringify still has numbers", async (
 test("a choice of a union gets its numbers though a member is left to catch", async () => {
   const Quote = z.object({ each: z.number(), currency: z.string().catch("USD") });
   assert.deepEqual(await parse(Quote.nullable().catch(null), { each }), { each: 11.06, currency: "USD" });
+});
+
+const renamed = <T extends z.ZodType>(schema: T) => z.preprocess((old: any) => ({ ...old, each: old.price }), schema);
+
+test("no schema replaces a number for being an ExactNumber", async () => {
+  const orZero = z.number().catch(0);
+  const schemas: z.ZodType[] = [
+    renamed(z.object({ each: orZero })),
+    renamed(z.looseObject({ each: orZero })),
+    renamed(z.object({ each: z.coerce.number().catch(0) })),
+    renamed(z.object({ each: z.number() })).nullable().catch(null),
+    renamed(z.union([z.object({ each: z.number() }), z.object({})])),
+    renamed(z.object({ each: orZero, id: z.number().default(Math.random), paid: z.coerce.string() })),
+    renamed(z.object({ each: orZero, paid: z.instanceof(ExactNumber) })),
+    renamed(z.object({ each: orZero })).refine(async () => true),
+    z.preprocess((old: any) => ((old.each = old.price), delete old.price, old), z.object({ each: orZero })),
+    z.object({ price: z.unknown().pipe(orZero) }),
+    z.object({ price: z.unknown().transform((price) => (typeof price === "number" ? price : 0)) }),
+  ];
+  for (const [i, schema] of schemas.entries()) await assert.rejects(parse(schema, { price: each, paid }), /put another value in its place/, `schema ${i}`);
+  await assert.rejects(parse(orZero, new ExactNumber("0.10000000000000000001")), /put another value in its place/);
+});
+
+test("a schema may convert, keep or ignore an ExactNumber", async () => {
+  const cases: [z.ZodType, unknown][] = [
+    [z.preprocess((old: any) => ({ each: Number(old.price.text) }), z.object({ each: z.number().catch(0) })), { each: 11.06 }],
+    [renamed(z.object({ each: z.coerce.string().catch("0") })), { each: "11.06" }],
+    [z.object({ price: z.string().catch("none") }), { price: "none" }],
+    [z.object({ price: z.any().transform((price) => Number(price.text) > 5) }), { price: true }],
+    [z.object({ price: z.instanceof(ExactNumber) }).nullable().catch(null), { price: each }],
+    [z.any().transform((all) => new Map(Object.entries(all))), new Map(Object.entries({ price: each, paid }))],
+  ];
+  for (const [schema, made] of cases) assert.deepEqual(await parse(schema, { price: each, paid }), made);
+  await parse(z.object({ id: z.number().default(Math.random) }), { paid });
 });
 
 test("a number and an ExactNumber with no type each reach other code as they were", async () => {

@@ -4,9 +4,14 @@ import { ExactNumber, fitsANumber, isObject, markedFloat } from "./json.js";
 
 type Outline = Record<string, unknown> | undefined;
 
+const isExact = (part: unknown) => part instanceof ExactNumber;
+
+export function holdsExact(value: unknown): boolean {
+  return holds(value, isExact);
+}
+
 /** Takes a value that a schema is about to parse, and makes a number of each ExactNumber for which the schema wants one. */
 export function asTyped(value: unknown, outline: () => Outline): unknown {
-  const isExact = (part: unknown) => part instanceof ExactNumber;
   return mapFractions(value, outline, isExact, ({ text }, wantsNumber) => (wantsNumber && fitsANumber(text) ? Number(text) : undefined));
 }
 

@@ -1,7 +1,11 @@
 import { isDeepStrictEqual } from "node:util";
-import { asTyped, withMarks } from "./fractions.js";
+import { asTyped, holdsExact, withMarks } from "./fractions.js";
 import { freezeShared } from "./frozen.js";
 import { snapshot } from "./json.js";
+import { refuseReplaced } from "./replaced.js";
+import type { Issue, Validated } from "./validated.js";
+
+export type { Issue, Validated };
 
 /**
  * A type that can check a value and describe itself as JSON Schema. It is the part of Standard Schema
@@ -13,13 +17,6 @@ export interface Schema<Input = unknown, Output = Input> {
     validate(value: unknown): Validated<Output> | Promise<Validated<Output>>;
     readonly jsonSchema: { input(options: { readonly target: string; readonly libraryOptions?: Record<string, unknown> }): Record<string, unknown> };
   };
-}
-
-export type Validated<T> = { readonly value: T; readonly issues?: undefined } | { readonly issues: readonly Issue[] };
-
-export interface Issue {
-  readonly message: string;
-  readonly path?: readonly (PropertyKey | { readonly key: PropertyKey })[];
 }
 
 /** Returns the JSON Schema of what a schema accepts. */
@@ -48,7 +45,9 @@ export function outlineOf(schema: Schema<any, unknown>): Record<string, unknown>
 
 /** Gives a schema a value, with numbers where it asks for them. */
 export function validate<T>(schema: Schema<any, T>, value: unknown): Validated<T> | Promise<Validated<T>> {
-  return schema["~standard"].validate(asTyped(value, () => outlineOf(schema)));
+  const typed = asTyped(value, () => outlineOf(schema));
+  const ask = (given: unknown) => schema["~standard"].validate(given);
+  return holdsExact(typed) ? refuseReplaced(typed, ask) : ask(typed);
 }
 
 /** Prepares an input for its trip to a worker, whose schema must make of it what this one does. */
