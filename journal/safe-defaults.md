@@ -58,4 +58,5 @@ Nothing at run time. About 250 files of tests and examples needed a line. `absen
 A reader who had not written these rules found one fault, in what a placeholder may quote: [two workers could disagree about a function's result](bugs/result-changes-in-a-rolling-deploy.md).
 The refusals of this page and [of statements on a collection's table](one-path-to-a-table.md) were only read, and nothing was found. The tests of a read's resources, `key_lifetime`, two services, credentials, quotes and a collection's table each fail with their rule taken out.
 Python sends a result with aliases under the names that its schema promises.
-One gap is left: a credential that a tool's own `request.headers` spells out, or takes from an argument, is not counted as one.
+A credential in a tool's own `request.headers` was at first not counted. Now the headers and query of every request are, by their names: see `TestARequestsOwnCredentialsNeedAVerifiedServerToo`.
+The name alone would refuse every `Idempotency-Key`, `key` and `page_token`, so those pass if a call fills them in. A path has no names, and in a body `token` and `key` are mostly data, so neither is judged.

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"net/netip"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"sluice/internal/catalog/template"
 )
 
 // These are the parts of CheckStated that judge where services are. No line quotes a URL, which may be a secret.
@@ -68,7 +71,7 @@ func (c *Catalog) exposedCredentials() (mistakes []string) {
 				add("url", "add sslmode=verify-full, with sslrootcert for a private authority")
 			}
 		}
-		if isPlainAndRemote(service.HTTP.URL) && service.sendsCredentials() {
+		if isPlainAndRemote(service.HTTP.URL) && (service.sendsCredentials() || slices.ContainsFunc(c.everyRequest(service), (*Request).sendsCredentials)) {
 			add("url", "use https://")
 		}
 		if oauth := service.HTTP.Access.OAuth; oauth != nil {
@@ -88,6 +91,38 @@ func (s *Service) sendsCredentials() bool {
 		}
 	}
 	return s.HTTP.Access.OAuth != nil || s.HTTP.Access.TokenFile != "" || slices.ContainsFunc(append(keysIn(s.HTTP.URL), s.Credentials...), isGiven)
+}
+
+// everyRequest may have nil entries.
+func (c *Catalog) everyRequest(service *Service) []*Request {
+	requests := []*Request{service.HTTP.Lookup, service.HTTP.Decide}
+	for _, tool := range c.Tools {
+		if tool.Service == service {
+			requests = append(requests, tool.Request, tool.Undo)
+		}
+	}
+	for _, records := range c.Records {
+		if records.Service == service {
+			requests = append(requests, records.Load, records.Store)
+		}
+	}
+	return requests
+}
+
+func (r *Request) sendsCredentials() bool {
+	return r != nil && slices.ContainsFunc(slices.Concat(r.Headers, r.Query), Parameter.isCredential)
+}
+
+// addressPattern matches the names that only say which record, page or call is meant, if a call fills them in.
+var addressPattern = regexp.MustCompile(`(?i)^key$|idempotency|page|partition`)
+
+func (p Parameter) isCredential() bool {
+	isSluicesOwn := func(hole template.Hole) bool {
+		return slices.Contains([]string{"@key", "@undo_key", "@record"}, hole.Name)
+	}
+	holes := p.Value.Holes()
+	isAddress := len(holes) > 0 && addressPattern.MatchString(p.Name) || slices.ContainsFunc(holes, isSluicesOwn)
+	return keyPattern.MatchString(p.Name) && !isAddress
 }
 
 func isUnverified(host *pgconn.FallbackConfig) bool {

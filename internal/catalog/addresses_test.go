@@ -74,3 +74,30 @@ func TestCredentialsLeaveTheMachineOnlyForAVerifiedServer(t *testing.T) {
 		}
 	}
 }
+
+func TestARequestsOwnCredentialsNeedAVerifiedServerToo(t *testing.T) {
+	const undone = "[tools.t]\nservice = 's'\ntier = 'reversible'\nundo_leaves_trace = false\nresources = []\nrequest.path = '/'\nundo.path = '/'\n" + anyArguments
+	const lookup = "lookup.path = '/{@key}'\nlookup.found.body.a = 1\nlookup.not_seen.body.a = 2\n"
+	for rest, isExposed := range map[string]bool{
+		undone + "request.headers.Authorization = 'Bearer hunter2'": true,
+		undone + "request.headers.X-Api-Key = '{theirs}'":           true,
+		undone + "request.query.key = 'hunter2'":                    true,
+		undone + "request.query.access_token = '{theirs}'":          true,
+		undone + "undo.headers.Cookie = '{@result.session}'":        true,
+		lookup + "lookup.headers.Authorization = 'hunter2'":         true,
+		undone + "request.headers.X-Request-Key = '{@key}'":         false,
+		undone + "request.headers.Idempotency-Key = '{order}'":      false,
+		undone + "request.query.key = '{key}'":                      false,
+		undone + "request.query.page_token = '{next}'":              false,
+	} {
+		err := parseStated(t, keyedService, rest).CheckStated("f")
+		if (err != nil) != isExposed || isExposed && (!strings.Contains(err.Error(), "without verified TLS") || strings.Contains(err.Error(), "hunter2")) {
+			t.Errorf("%s: %v", rest, err)
+		}
+		for _, safe := range []string{keyedService + "trust_network = true", strings.Replace(keyedService, "http:", "https:", 1)} {
+			if err := parseStated(t, safe, rest).CheckStated("f"); err != nil {
+				t.Errorf("%s\n%s: %v", safe, rest, err)
+			}
+		}
+	}
+}
