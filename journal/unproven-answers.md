@@ -71,4 +71,4 @@ What is left:
 
 - With reads and a 429 for everything, commits were refused late in 5 of 80 runs (93 to 177 were taken, against 75). At most 12 keys aged, against 31 with 401s. So only the refusal is late.
 - Two refusals of a read agree if their statuses do, and the workflow gets the words of the first. Comparing the words would fail every service whose errors quote the request.
-- After 429s for one tool, the learned rate can take over five minutes to drain the backlog. `TestAShutoutAgesOnlyItsProbesKeysAndRefusesCommits` waits for five, and so fails in about one run of 150. That was so before these fixes too.
+- While one tool gets only 429s, [its service's other requests may be slowed](bugs/shutout-leaves-a-low-rate.md). That ends soon after the shutout.

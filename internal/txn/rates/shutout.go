@@ -36,6 +36,10 @@ func (t *Table) hearShutout(service string, news *wire.ShutoutNews, nowUs int64)
 	case i >= 0 && news.Event == wire.ShutoutNews_ANSWERED:
 		row := t.edit(service, 0)
 		row.Shutouts = slices.DeleteFunc(row.Shutouts, isIt)
+		// Its 429s came at any rate, so the cuts that they caused confirm no ceiling. Otherwise:
+		//
+		//	one tool is shut out, and reads are taken     each cut finds the reads' 0.15 a second     the backlog drains at that for minutes
+		row.Confirmed = 0
 	case i >= 0 && news.Event == wire.ShutoutNews_FIRST_SEND:
 		return permitFirstSend(t.edit(service, 0).Shutouts[i], news, nowUs)
 	}
