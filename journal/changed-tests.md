@@ -548,7 +548,7 @@ A second reader, who wrote none of these changes, compared each with its form in
 | The other two deleted scripts, and the undos' fixtures | As strict. Each case is a quick test now, or is refused when it is declared, which a test asserts |
 | test_long_numbers.py, test_values.py, test_agent_values.py, `long_number_breaks_a_sound_tool`, and Go's tests of values, with the two of floats that were deleted | As exact, about the new types. The script's `Any` has moved to test_agent_values.py |
 | The scenarios' runners | They report an exact number as a float, so the scenarios do not show its type. Each SDK's own tests do |
-| `JSON.stringify` in fractions.test.ts | The reader changed it, since [it expected a fault](exact-decimals.md#the-attempt-to-break-it). That change has had no second reader |
+| `JSON.stringify` in fractions.test.ts | The reader changed it, since [it expected a fault](exact-decimals.md#the-attempt-to-break-it). Another reader found the change right, and [made it stricter](#five-late-changes) |
 
 ## The tests of safe defaults, statements outside the lane, and callers
 
@@ -595,3 +595,15 @@ A reader who had not written [those changes](what-a-database-has.md) went throug
 | `loss_reaches_beyond_the_tail` | Only the words differ, and the count is the same |
 
 That reader changed one test, which has had no second reader. `TestNoRunWritesToADatabaseThroughOneServiceAndUsesItThroughAnother` reaches its twin through a relay that is down at the start, and not through PgBouncer, since that file is now refused.
+
+## Five late changes
+
+A reader who had written none of them checked these.
+
+| test | verdict |
+| --- | --- |
+| `TestAStandbyThatFollowsACopyOfThisRunConfirmsNothing` | Stricter. It wants the same wait, and now also beside a backup's stream and beside a sound standby. Its slot only keeps the log for that standby |
+| the subscriber in `TestNothingGetsRoundTheGuard` | Stricter. A forged row of the catalog let any replica's session pass, which was the bug. A real subscription must now get both deletes through, and another session neither |
+| `JSON.stringify` in fractions.test.ts | Right, since the old line expected a string for a number. But a short fraction was then checked only through a record, so the line is back with the right value |
+| "abort bars an id" in `operator_test.go` | As exact: it pins the words and the request. No case had an id that commits before its bar, and one now does |
+| `TestWhoeverFollowsAHeldVerdictCommitsAfterIt` | As strict, and needed: a row that "first" only reads stays locked. The statement now reads a row that "first" does not write, so no conflict orders the two. All three stories fail with both `verdict-passes-a-held-one` and `seal-passes-a-late-intent`. One failed with the first alone, and none with the second, since either rule can stop a follower. Each of those mutants has a script of its own |

@@ -11,6 +11,7 @@ A fix whose entry records no attempt to break it has had none.
 | real-day-collapses, peak-day-collapses | [Such a host](bugs/overfull-database-collapses.md#what-is-not-shown) commits less when it is offered more. The peak day has not been run again |
 | the trials `chaos` and `homes` | At e5696c85, with the seed 904417 on a host that withheld 40% of its CPU, they broke no rule of safety. But they drained only after 236 and 303 s, where the limit is 150, and nothing accounted for 563 and 531 deadlines. Neither has been run since |
 | [two-databases-meets-deadlines](bugs/unnamed-rows-convoy.md) | Nothing accounted for 57 deadlines among the 16,752 workflows of the trial `two_databases` |
+| a convoy in the trial `single` | Seen once, with the seed 7 on four crowded cores. Five workflows met their deadlines behind one hot record. Its claimant waited 37 s for a second record, which a younger workflow took between its repairs |
 | result-collector-thrashes, sick-gateway-unexplained-stall | Starved nodes waste work, or stall |
 | [a worker that dials during a flood](flaky-tests.md#a-worker-that-could-not-join-after-a-flood) | In one test it had not joined 30 s after the flood had ended |
 | a row that another program keeps updating | At e5696c85, workflows that read it took up to 263 s. With no fault, 3 of 91 met their deadlines. Two of those were waiting for a rest, which [no longer uses up a default deadline](bugs/rest-uses-up-a-readers-deadline.md). The load has not been run again |

@@ -177,6 +177,10 @@ w has failed: cancelled: r
 			false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
 w is barred, so no attempt of it can commit. The log had none open: if you expected one, check the id and the cluster.
 [{"workflow":"w","attempt":0,"reason":"r","stepless":false,"for_good":true}] <nil>`},
+		{"abort comes too late to bar an id", map[string]string{"Steer": "NOT_FOUND", "Abort": `state:COMMITTED epoch:8`},
+			false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
+w committed at epoch 8, with the result null
+[{"workflow":"w","attempt":0,"reason":"r","stepless":false,"for_good":true}] "w" committed before it could be aborted`},
 		{"abort needs an id", map[string]string{"ListWorkflows": twoAttempts}, false, func(o op) error { return o.Abort(ctx, "", "") }, `
 [] the workflow id is empty`},
 		{"tools", map[string]string{"ListTools": `tools{name:"get" tier:"read" description:"Read." schema_json:'{"properties":{"key":{},"at":{}},"required":["key"]}'}`},
