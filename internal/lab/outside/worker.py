@@ -10,6 +10,7 @@ import time
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 import sluice
 
@@ -64,7 +65,7 @@ def h_swap(key: str, n: int, memo: str) -> dict:
 
 
 @app.irreversible(dedupe="key", key_lifetime=86400, never_refuses=True, **CELL)
-def h_set(key: str, n: int, memo: str) -> dict:
+def h_set(key: str, n: int, memo: str) -> Any:  # a dict would disagree with Go's, which has an id
     return post("/host/h_set", key=key, n=n, memo=memo)
 
 
@@ -74,12 +75,12 @@ def h_poke(key: str, n: int, memo: str) -> dict:
 
 
 @app.irreversible(dedupe="none", resources=[], never_refuses=True, timeout=3)
-def h_once(key: str, n: int, memo: str) -> dict:
+def h_once(key: str, n: int, memo: str) -> Any:
     return post("/bare/h_once", key=key, n=n, memo=memo)
 
 
 @app.irreversible(dedupe="key", key_lifetime=86400, remembers_refusals=True, decides=True, **CELL)
-def h_pay(key: str, n: int, memo: str) -> dict:
+def h_pay(key: str, n: int, memo: str) -> Any:
     return post("/host/h_pay", key=key, n=n, memo=memo)
 
 
