@@ -39,6 +39,7 @@ def story():
         c.apply(
             config + f'[schedules.nightly]\ncron="{tick.minute} {tick.hour} * * *"\nzone="UTC"\nworkflow="invoices"\n'
         )
+        until("the tick is set, so the backup has it", lambda: f"{tick:%FT%H:%M}:00Z" in c.cli("schedules").text)
     backup = c.backup()
     assert not s.applied
     run = until("the invoices", lambda: s.applied, 80)[0]["body"]["run"]
