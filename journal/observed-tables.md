@@ -59,6 +59,7 @@ A table that the role may neither read nor lock has only the first proof. Such a
 
 A reversible statement has a transaction to itself, so its locks show whether it has used a collection's table. It is then refused before it commits.
 Locks alone were built first. They missed a read in a block whose error was caught, and took a locking read for a foreign key's check. Now a table may be scanned once for each row that is written at the other end of a foreign key.
+Beside unread code, only [the lookups that must have happened](#the-attempt-to-break-it) are allowed for.
 An irreversible statement is owed by then. It goes by its text, in which `EXECUTE` may write any table.
 
 ## What still goes by the text
@@ -72,6 +73,21 @@ Three guesses have left them: that an `EXECUTE` trigger only keeps a history, th
 - `dblink` is another session, and so another program.
 
 [The conditions](../docs/conditions.md#code-in-postgresql) state these.
+
+## A trigger that was just added
+
+This gap is open. For a second, and then for the rest of an attempt, a gateway judges a statement by tables that the new trigger is not among.
+
+A reversible call's use of a collection is safe, since the server reports it. But its result lists what it has overwritten only if the session's own description is missing or has unread code.
+So a new trigger that can be read may overwrite a snapshot's table unseen. A deciding call is not observed at all.
+
+| how it could be closed | what it takes |
+| --- | --- |
+| every reversible call lists its tables | 0.6 to 5 ms a call. The counters take a trigger's add for an overwrite, so workflows that commit today would fail |
+| **the verdict carries its schema's stamp** | `Tables` returns the stamp that it was read under, and the call's payload keeps it. A session commits only under its own stamp, so comparing the two costs no query. If they differ, the statement is observed: a reversible one lists its tables, and a deciding one is refused before it commits if it has used a collection's table or overwritten a snapshot's |
+
+The second is the better. It adds to what the log stores, so it needs a protocol level, and a deciding call must also carry its snapshots' tables.
+Neither helps an irreversible statement. The trigger may be added after the commit, when the statement is owed: to run it overwrites the table, and to refuse it leaves the workflow half done.
 
 ## Cost
 
@@ -118,8 +134,15 @@ A locking read and a foreign key's lookup look alike to the server, which left a
 | a table whose rows unread code has only locked | verdict |
 | --- | --- |
 | never needs a proof | the first rule, and a missed row |
-| always needs one | weighed only. An audited insert with a foreign key that may be null would lock a large parent table on any busy server |
-| **needs one if any function or view has a locking clause** | chosen. A clause that is put together at run time is a stated condition |
+| needs one if any function or view has a locking clause | the second rule. It missed `'... FOR ' \|\| 'SHARE'`. It remains for deferred triggers whose code can all be read |
+| **needs one, unless foreign keys must have made all its scans** | chosen |
+
+A lookup must have happened for each row of the statement's own `INSERT` and each key that cannot be null. PostgreSQL skips it if an earlier trigger has deleted the row, so overwritten rows of that table are subtracted.
+A reversible statement's use of a collection is judged alike. Its counters span all its tries, so its rows are added up over them.
+
+**What users lose.** Beside `EXECUTE`, a key that may be null, an updated key and an audit table's own key count as locking reads. On a busy server such a write is made twice, and it locks a parent of over 8 MiB. That was not timed.
+If the parent is a collection's table, a reversible statement is refused. An audit insert with no foreign key locks nothing, as before.
+A `RETURNING` of the key's columns could count the keys that are not null, and would spare most of this. It was not built.
 
 A description of code used to hold for 5 s. To read the code's version around each write would cost a query, and a function that makes a table would never see the same version twice.
 But a session already commits only while the schema's stamp is the one that it was opened with. So the stamp now covers what a write may fire, and each description is filed under it.

@@ -221,10 +221,12 @@ func TestNoTriggerOfAReversibleStatementUsesACollectionsTable(t *testing.T) {
 	db, c := startWithSlots(t)
 	for _, tool := range []string{"now_orders", "now_later"} {
 		w := c.begin(tool)
-		w.call(tool, "{'sql':'UPDATE lines SET wallet = NULL; UPDATE lines SET wallet = $$bob$$'}").has("answer.kind", "OK")
+		w.call(tool, "{'sql':'UPDATE lines SET wallet = NULL'}").has("answer.kind", "OK")
 		for _, sql := range []string{
 			"SELECT cents FROM wallets", "SELECT cents FROM wallets FOR SHARE", "UPDATE wallets SET cents = 1", "TRUNCATE wallets CASCADE",
 			"DO $$BEGIN PERFORM 1 / (cents - cents) FROM wallets; EXCEPTION WHEN division_by_zero THEN END$$",
+			// The server reports the same of these two.
+			"UPDATE lines SET wallet = NULL; SELECT cents FROM wallets FOR SHARE", "UPDATE lines SET wallet = $$bob$$",
 		} {
 			if refusal := w.call(tool, "{'sql':'"+sql+"'}").Raw; !strings.Contains(refusal, "the collection wallets outside the commit") {
 				t.Errorf("%s gets %s", sql, refusal)

@@ -32,8 +32,9 @@ const (
 		'Indexed', ARRAY(SELECT attname FROM pg_index JOIN pg_attribute ON (attrelid, attnum) = (indrelid, indkey[0]) WHERE indrelid = c.oid AND indpred IS NULL))
 		FROM pg_class c, LATERAL (SELECT c.oid || ARRAY` + partitionsSQL + `) parts (family) WHERE oid = $1`
 
-	// defersCodeSQL is true if the check of the deferred constraints may run a trigger of the user's.
-	defersCodeSQL = `SELECT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgdeferrable AND NOT tgisinternal AND NOT ` + ownTriggerSQL + `)`
+	// deferredCodeSQL calls each trigger of the user's that the check of the deferred constraints may run. What it returns is never run.
+	deferredCodeSQL = `SELECT 'SELECT ' || pg_catalog.string_agg(DISTINCT pg_catalog.quote_ident(proname) || '()', ', ')
+		FROM pg_catalog.pg_trigger JOIN pg_catalog.pg_proc p ON p.oid = tgfoid WHERE tgdeferrable AND NOT tgisinternal AND NOT ` + ownTriggerSQL
 
 	// lockingPattern finds a locking clause. It means the same to Go and to PostgreSQL.
 	lockingPattern = `(?i)for\s+(no\s+)?(key\s+)?(update|share)`
@@ -53,14 +54,6 @@ var (
 	altering      = regexp.MustCompile(`(?i)\b(alter|truncate|drop|index|reindex|cluster)\b`)
 	lockingClause = regexp.MustCompile(lockingPattern)
 )
-
-// buildsALockingRead reports whether some code runs strings, and has one with a locking clause.
-func buildsALockingRead(body string) bool {
-	statements := sqltext.Statements(body)
-	return slices.ContainsFunc(statements, sqltext.Text.IsOpaque) && slices.ContainsFunc(statements, func(t sqltext.Text) bool {
-		return t.LockingReads() == nil && lockingClause.MatchString(t.String())
-	})
-}
 
 // mayAlter reports whether a function may do what no open cursor on its table allows. Its strings count only if it may run them.
 func mayAlter(body string) bool {
@@ -107,7 +100,7 @@ func (s *sources) hiddenTargets(statement code, types []uint32, sites []site) (*
 	s.eachWrite(statement, write{}, func(w write) {
 		switch {
 		case w.table == nil:
-			found.unread = true
+			found.unread, found.code.runs = true, true
 		case !w.table.Stored:
 		case w.Searches() && slices.Contains(sites, w.site):
 			searches = append(searches, w)
@@ -123,7 +116,7 @@ func (s *sources) hiddenTargets(statement code, types []uint32, sites []site) (*
 		if own[0].Searches() {
 			found.locked = own[0].table.OID
 		} else if own[0].Verb == sqltext.Insert {
-			found.parents = own[0].table.Parents
+			found.filled, found.parents = own[0].table.OID, own[0].table.Parents
 		}
 	}
 	found.alters = slices.ContainsFunc(s.bodies, mayAlter)
@@ -145,10 +138,8 @@ func (s *sources) hiddenTargets(statement code, types []uint32, sites []site) (*
 	switch {
 	case found.unread:
 		texts := append(s.bodies, statement.String())
-		found.rows, found.code = nil, unreadCode{
-			catches: slices.ContainsFunc(texts, handlingErrors.MatchString), locksRows: slices.ContainsFunc(texts, lockingClause.MatchString),
-			buildsALockingRead: slices.ContainsFunc(texts, buildsALockingRead),
-		}
+		found.rows = nil
+		found.code.catches, found.code.locksRows = slices.ContainsFunc(texts, handlingErrors.MatchString), slices.ContainsFunc(texts, lockingClause.MatchString)
 		return found, found.code.ask(s.ctx, s.send)
 	case found.rows == nil:
 		return nil, nil
@@ -259,13 +250,17 @@ func (d describer) deferredTargets(ctx context.Context, send sender) (*hiddenTar
 	if known := d.knownTargets(checkConstraintsSQL); known != nil {
 		return known.hidden, nil
 	}
-	var defers string
-	if _, err := send(ctx, query{sql: defersCodeSQL, onRow: scan(&defers)}); err != nil {
+	var calls string
+	if _, err := send(ctx, query{sql: deferredCodeSQL, onRow: scan(&calls)}); err != nil {
 		return nil, err
 	}
 	known := &targets{described: time.Now()}
-	if defers == "t" {
-		known.hidden = &hiddenTargets{unread: true}
+	if calls != "" {
+		shown, err := findHiddenTargets(ctx, send, calls, nil, inCode)
+		if err != nil {
+			return nil, err
+		}
+		known.hidden = &hiddenTargets{unread: true, code: unreadCode{runs: shown.runsUnreadCode()}}
 		if err := known.hidden.code.ask(ctx, send); err != nil {
 			return nil, err
 		}

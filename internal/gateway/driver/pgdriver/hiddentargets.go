@@ -55,14 +55,24 @@ type hiddenTargets struct {
 	barred  []uint32 // the tables in which any scan but a foreign key's has the write refused (onepath.go)
 	locked  uint32   // the table that the write itself scans, for rows that were locked before
 	parents []uint32 // the tables in which a foreign key looks up each row that the write itself inserts
+	filled  uint32   // the table into which it inserts them
 }
 
 // unreadCode is what a write may do if its text does not show all. It may then call any function.
 type unreadCode struct {
+	runs      bool // some code has no text, and may make a locking read of any table
 	catches   bool // an error
-	locksRows bool // with a locking read
-	// buildsALockingRead says that a string with a locking clause is among those which the write's own code may run.
-	buildsALockingRead bool
+	locksRows bool // with a locking read that a text shows
+}
+
+func (h *hiddenTargets) runsUnreadCode() bool { return h != nil && h.code.runs }
+
+// lookedUp returns how many of the rows that the write itself has inserted were surely looked up. A foreign key skips a row that is gone.
+func (h *hiddenTargets) lookedUp(o *observation, inserted int64) int64 {
+	if t := o.tables[h.filled]; t != nil {
+		inserted -= t.overwritten
+	}
+	return max(inserted, 0)
 }
 
 // barring returns the targets of a write that may not use some tables.
@@ -167,7 +177,7 @@ func (t *try) observedRows(ctx context.Context, observed *observation) (found []
 	if count := t.bound.count; count != nil && *count > 0 {
 		harmless[t.locked]++
 		for _, parent := range t.parents {
-			harmless[parent] += *count
+			harmless[parent] += t.lookedUp(observed, *count)
 		}
 	}
 	for _, oid := range observed.searched(harmless, t.code) {

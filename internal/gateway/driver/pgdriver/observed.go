@@ -151,7 +151,7 @@ func (o *observation) overwritten(own string, ownRows int64) (names []string) {
 func (o *observation) searched(harmless map[uint32]int64, code unreadCode) []uint32 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(o.tables)), func(oid uint32) bool {
 		t := o.tables[oid]
-		mayMissRows := t.written || !t.locked || code.catches || t.rowsLocked && code.locksRows
+		mayMissRows := t.written || !t.locked || code.catches || t.rowsLocked && (code.runs || code.locksRows)
 		return !mayMissRows || t.foreign || t.isView || o.isCounted(t) && t.scans <= harmless[oid]
 	})
 }

@@ -13,13 +13,15 @@ import (
 const collectionTablesSQL = `SELECT to_json(ARRAY(SELECT json_build_object('Collection', key, 'OID', root.oid::int8,
 		'Linked', ARRAY(SELECT coalesce(pg_partition_root(other)::oid, other)::int8
 			FROM pg_constraint, LATERAL (VALUES (conrelid, confrelid), (confrelid, conrelid)) ends (own, other)
-			WHERE contype = 'f' AND conparentid = 0 AND own IN (id, root.oid)))
+			WHERE contype = 'f' AND conparentid = 0 AND own IN (id, root.oid)),
+		'Bound', ARRAY(SELECT conrelid::int8 FROM pg_constraint WHERE confrelid IN (id, root.oid) AND ` + looksUpEveryRowSQL + `))
 	FROM json_each_text($1::json), LATERAL (SELECT to_regclass(value)::oid) named (id), ` + rootOfSQL + ` ORDER BY key))`
 
 type collectionTable struct {
 	Collection string
 	OID        uint32
 	Linked     []uint32 // the table at the other end of each foreign key, which may look here once for each row that is written there
+	Bound      []uint32 // those of them whose key must look here for each new row
 }
 
 // askCollectionTables must come before the statement, which may set a search path.
@@ -42,14 +44,22 @@ func (tables collectionTables) oids() (oids []uint32) {
 }
 
 // check fails if a statement with a transaction of its own has used one of the tables.
-// A foreign key need not use its allowance, and its lookup shows as any locking read does. So code that builds such a read gets none.
-func (tables collectionTables) check(tool *catalog.Tool, o *observation, hidden *hiddenTargets) error {
-	allowsLookups := hidden == nil || !hidden.code.buildsALockingRead
+// A foreign key need not use its allowance, and its lookup shows as any locking read does. So beside unread code, only the lookups
+// that must have happened are allowed for. rows is the statement's own count, over all its tries.
+func (tables collectionTables) check(tool *catalog.Tool, o *observation, hidden *hiddenTargets, rows int64) error {
 	for _, table := range tables {
 		var lookups int64
-		for _, oid := range table.Linked {
-			if other := o.tables[oid]; other != nil && allowsLookups {
-				lookups += other.inserted + other.overwritten
+		if hidden.runsUnreadCode() {
+			for _, oid := range table.Bound {
+				if oid == hidden.filled {
+					lookups += hidden.lookedUp(o, rows)
+				}
+			}
+		} else {
+			for _, oid := range table.Linked {
+				if other := o.tables[oid]; other != nil {
+					lookups += other.inserted + other.overwritten
+				}
 			}
 		}
 		if t := o.tables[table.OID]; t != nil && (t.opened || t.scans > lookups) {

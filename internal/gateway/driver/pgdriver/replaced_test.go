@@ -78,6 +78,7 @@ func rareTakes(sql string) (schema string) {
 		"take_if_told":    "EXECUTE 'SELECT min(k) FROM (SELECT k FROM stock WHERE passes(k) FOR SHARE) s' INTO seen; IF seen > '' THEN PERFORM take_dynamically($1); END IF",
 		"note_if_locked":  "SELECT k INTO seen FROM stock WHERE passes(k) FOR SHARE; IF FOUND THEN INSERT INTO noted VALUES ($1); END IF",
 		"note_if_joined":  "SELECT k INTO seen FROM (SELECT 1) one JOIN stock s ON passes(k) FOR KEY SHARE OF s; IF FOUND THEN INSERT INTO noted VALUES ($1); END IF",
+		"note_if_pieced":  "EXECUTE 'SELECT k FROM stock WHERE passes(k) FOR ' || 'SHARE' INTO seen; IF seen > '' THEN INSERT INTO noted VALUES ($1); END IF",
 		"note_if_passing": "FOR seen IN SELECT k FROM passing LIMIT 1 FOR UPDATE LOOP INSERT INTO noted VALUES ($1); END LOOP",
 	} {
 		if strings.Contains(sql, name) {
@@ -89,6 +90,11 @@ func rareTakes(sql string) (schema string) {
 
 // deferredTake makes its trigger only for the statement that fires it, since any such trigger has all of a database's writes observed.
 func deferredTake(sql string) string {
+	if strings.Contains(sql, "later_note_if_pieced") {
+		return `CREATE TABLE later_note_if_pieced (n int);
+			CREATE FUNCTION noting() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM note_if_pieced(new.n); RETURN NULL; END';
+			CREATE CONSTRAINT TRIGGER later AFTER INSERT ON later_note_if_pieced INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION noting();`
+	}
 	if !strings.Contains(sql, "later_takes") {
 		return ""
 	}
@@ -224,11 +230,12 @@ func TestCodeThatCannotBeReadMissesNoRowThatIsDeletedAndInsertedAgain(t *testing
 
 func TestAFunctionsLockingReadMissesNoRowThatIsDeletedAndInsertedAgain(t *testing.T) {
 	cases := map[string]func(*lab){}
-	for _, function := range []string{"take_if_locked", "take_if_told", "note_if_locked", "note_if_joined", "note_if_passing"} {
+	for _, function := range []string{"take_if_locked", "take_if_told", "note_if_locked", "note_if_joined", "note_if_pieced", "note_if_passing"} {
 		for _, tier := range []string{"bufferable", "irreversible"} {
 			cases[function+", "+tier] = func(l *lab) { replaceDuring(l, tier, "SELECT "+function+"($1)") }
 		}
 	}
+	cases["deferred"] = func(l *lab) { replaceDuring(l, "irreversible", "INSERT INTO later_note_if_pieced VALUES ($1)") }
 	runAll(t, cases)
 }
 
@@ -312,7 +319,7 @@ func TestATriggerMayCreateTheTableThatItWrites(t *testing.T) {
 
 func TestAProofIsNotTakenForAReversibleStatementsUseOfACollection(t *testing.T) {
 	runAll(t, map[string]func(*lab){"to which its row refers": func(l *lab) {
-		l.start(stockSchema+`CREATE TABLE noise (n int); CREATE TABLE lines (k text REFERENCES stock); CREATE TABLE audit (k text);`+
+		l.start(stockSchema+`CREATE TABLE noise (n int); CREATE TABLE lines (k text NOT NULL REFERENCES stock DEFERRABLE); CREATE TABLE audit (k text);`+
 			trigger("audited", "AFTER INSERT ON lines", "BEGIN EXECUTE 'INSERT INTO audit VALUES ($1)' USING new.k; EXCEPTION WHEN disk_full THEN END;"+awaitNoise),
 			stockConfig+statement("line", "reversible", "INSERT INTO lines VALUES ('a')", "[tools.line.undo]\nsql = 'DELETE FROM lines'"))
 		keepCommitting(l, "INSERT INTO noise SELECT 1 FROM pg_sleep(0.001)")
@@ -323,16 +330,42 @@ func TestAProofIsNotTakenForAReversibleStatementsUseOfACollection(t *testing.T) 
 	}})
 }
 
-// The foreign key may look once in stock, but does not, since its column is null.
+// The foreign key may look once in stock, but does not, since its column is null or its row is gone.
 func TestAForeignKeyHidesNoLockingReadOfACollection(t *testing.T) {
-	runAll(t, map[string]func(*lab){"by a reversible statement": func(l *lab) {
-		l.start(stockSchema+"CREATE TABLE lines (k text REFERENCES stock, n int);"+
-			trigger("counted", "BEFORE INSERT ON lines", "EXECUTE 'SELECT n FROM stock WHERE k = ''a'' FOR SHARE' INTO new.n"),
-			stockConfig+statement("line", "reversible", "INSERT INTO lines VALUES (NULL)", "[tools.line.undo]\nsql = 'DELETE FROM lines'"))
-		if answer := l.driver.Send(l.Context(), soon(), l.call("line", "{}").Call); !strings.Contains(answer.Reason, "the collection stock outside the commit") {
+	const pieced = "EXECUTE 'SELECT n FROM stock WHERE k = ''a'' FOR ' || 'SHARE' INTO new.n"
+	story := func(column, value, code string) func(*lab) {
+		return func(l *lab) {
+			l.start(stockSchema+"CREATE TABLE lines (k text "+column+" REFERENCES stock, n int);"+code,
+				stockConfig+statement("line", "reversible", "INSERT INTO lines VALUES ("+value+")", "[tools.line.undo]\nsql = 'DELETE FROM lines'"))
+			if answer := l.driver.Send(l.Context(), soon(), l.call("line", "{}").Call); !strings.Contains(answer.Reason, "the collection stock outside the commit") {
+				l.Fatalf("got %v", answer)
+			}
+			l.want("SELECT count(*) FROM lines", "0")
+		}
+	}
+	counted := func(body string) string { return trigger("counted", "BEFORE INSERT ON lines", body) }
+	runAll(t, map[string]func(*lab){
+		"by a reversible statement": story("", "NULL", counted("EXECUTE 'SELECT n FROM stock WHERE k = ''a'' FOR SHARE' INTO new.n")),
+		"put together from pieces":  story("", "NULL", counted(pieced)),
+		"beside a true lookup":      story("NOT NULL", "'a'", counted(pieced)),
+		"in a function that only EXECUTE names": story("", "NULL", counted("EXECUTE 'SELECT peek()' INTO new.n")+
+			"CREATE FUNCTION peek() RETURNS int LANGUAGE sql AS $$ SELECT n FROM stock WHERE k = 'a' FOR SHARE $$;"),
+		"after deleting the new row": story("NOT NULL", "'a'", `CREATE FUNCTION early() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN DELETE FROM lines; `+pieced+`; RETURN NULL; END $$;
+			CREATE TRIGGER "Ahead of the lookup" AFTER INSERT ON lines FOR EACH ROW EXECUTE FUNCTION early();`),
+	})
+}
+
+// On a busy server the trigger's UPDATE is made twice, and the foreign key's lookup with it.
+func TestEachTryOfAReversibleInsertMayLookUpACollection(t *testing.T) {
+	runAll(t, map[string]func(*lab){"on a busy server": func(l *lab) {
+		l.start(stockSchema+`CREATE TABLE noise (n int); CREATE TABLE lines (k text NOT NULL REFERENCES stock); CREATE TABLE total AS SELECT 0 n;`+
+			trigger("counted", "AFTER INSERT ON lines", "EXECUTE 'UPDATE total SET n = n + 1';"+awaitNoise),
+			stockConfig+statement("line", "reversible", "INSERT INTO lines VALUES ('a'), ('b')", "[tools.line.undo]\nsql = 'DELETE FROM lines'"))
+		keepCommitting(l, "INSERT INTO noise SELECT 1 FROM pg_sleep(0.001)")
+		if answer := l.driver.Send(l.Context(), soon(), l.call("line", "{}").Call); answer.Kind != driver.Done {
 			l.Fatalf("got %v", answer)
 		}
-		l.want("SELECT count(*) FROM lines", "0")
+		l.want("SELECT n FROM total", "2")
 	}})
 }
 

@@ -30,12 +30,15 @@ const (
 				OR pronargs > 0 AND '.' || proname IN (SELECT json_array_elements_text($1::json))
 				OR p.oid IN (SELECT oprcode FROM pg_operator WHERE oid >= 16384 UNION ALL SELECT castfunc FROM pg_cast WHERE oid >= 16384))))`
 
+	// looksUpEveryRowSQL is true of a constraint that is a foreign key, and is checked for each new row.
+	looksUpEveryRowSQL = `contype = 'f' AND conparentid = 0
+		AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = conrelid AND attnum = ANY (conkey) AND NOT attnotnull)
+		AND EXISTS (SELECT FROM pg_trigger WHERE tgconstraint = pg_constraint.oid AND tgrelid = conrelid AND tgtype & 4 <> 0 AND tgenabled = 'O')`
+
 	// namedRelationsSQL returns a relation for each that is named in $1.
 	namedRelationsSQL = `SELECT to_json(ARRAY(SELECT json_build_object('OID', c.oid::int8, 'Name', relname, 'Root', ` + rootNameSQL + `,
 		'Opaque', relkind = 'f' OR relkind = 'r' AND relhassubclass, 'Stored', relkind IN ('r', 'p'),
-		'Parents', ARRAY(SELECT confrelid::int8 FROM pg_constraint WHERE conrelid = c.oid AND contype = 'f' AND conparentid = 0 AND NOT condeferrable
-			AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attnum = ANY (conkey) AND NOT attnotnull)
-			AND EXISTS (SELECT FROM pg_trigger WHERE tgconstraint = pg_constraint.oid AND tgrelid = c.oid AND tgtype & 4 <> 0 AND tgenabled = 'O')),
+		'Parents', ARRAY(SELECT confrelid::int8 FROM pg_constraint WHERE conrelid = c.oid AND NOT condeferrable AND ` + looksUpEveryRowSQL + `),
 		'Expressions', ARRAY(SELECT pg_get_expr(tree, c.oid) FROM (SELECT adbin FROM pg_attrdef WHERE adrelid = c.oid
 			UNION ALL SELECT conbin FROM pg_constraint WHERE conrelid = c.oid) expressions (tree) WHERE tree::text ~ 'funcid [0-9]{5}'),
 		'Columns', (SELECT json_object_agg(attnum, attname) FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped),

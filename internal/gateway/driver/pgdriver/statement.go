@@ -157,7 +157,7 @@ func (d describer) writeReversibly(ctx context.Context, send sender, call *drive
 	if _, err := send(ctx, observed.end()...); err != nil {
 		return nil, err
 	}
-	if err := collections.check(call.Tool, &observed, known.hidden); err != nil || !lists {
+	if err := collections.check(call.Tool, &observed, known.hidden, into.undone+into.count); err != nil || !lists {
 		return nil, err
 	}
 	return &wire.TableNames{Names: observed.overwritten("", 0)}, nil
@@ -166,7 +166,7 @@ func (d describer) writeReversibly(ctx context.Context, send sender, call *drive
 // writeAlone makes a statement that has a transaction to itself, and runs the deferred triggers that it fires.
 func (d describer) writeAlone(ctx context.Context, send sender, call *driver.Call, q query, into *result, barred ...uint32) (*targets, error) {
 	known, err := d.writeTargets(ctx, send, call.Request().Statement, q, func() []query {
-		into.list = nil
+		into.list, into.undone, into.count = nil, into.undone+into.count, 0
 		return []query{q}
 	}, barred...)
 	if err != nil || checkCount(call, into.count) != nil {
@@ -185,6 +185,7 @@ type result struct {
 	names  []string // of its columns
 	list   []byte
 	count  int64
+	undone int64 // the counts of tries that were rolled back
 	// verbatim is for a search of documents. They may be written back, so nothing in them is taken for a secret.
 	verbatim bool
 }
