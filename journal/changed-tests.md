@@ -594,7 +594,8 @@ A reader who had not written [those changes](what-a-database-has.md) went throug
 | the "two steps" refusal | As strict. Its old case is now allowed, and a new test demands that the loss is found after it |
 | `loss_reaches_beyond_the_tail` | Only the words differ, and the count is the same |
 
-That reader changed one test, which has had no second reader. `TestNoRunWritesToADatabaseThroughOneServiceAndUsesItThroughAnother` reaches its twin through a relay that is down at the start, and not through PgBouncer, since that file is now refused.
+That reader changed one test. `TestNoRunWritesToADatabaseThroughOneServiceAndUsesItThroughAnother` reaches its twin through a relay that is down at the start, and not through PgBouncer, since that file is now refused.
+A second reader found it as strict: its three calls and their assertions are the same, and the two urls still differ. It commits nothing, so no id exists, and only the run's own check can refuse it. It no longer shows that a pooler is seen through, but that query is the server's to answer.
 
 ## Five late changes
 

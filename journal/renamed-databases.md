@@ -33,4 +33,15 @@ An id is not enough by itself. A dump from before the id lacks it, so a service 
 **Cost.** Each gateway asks each database one more question a second. A change of a url waits up to 3 s for the new one.
 
 **The attempt to break it,** by a model that had not written it. No id exists before a first commit, so a first file could give one database two services, and [the second read past a loss](bugs/second-address-reads-past-a-loss.md).
-Chains of renames, a rename back, swapped urls and a reused name held, by reading. One gap stays: a service is dropped, its database is restored to before it had an id, and it comes back under another name. It is then a new database to Sluice.
+Chains of renames, a rename back, swapped urls and a reused name held, by reading.
+
+## A database that comes back without its id
+
+A service is dropped, its database is restored to before it had an id, and it comes back under another name. Sluice takes it for a new database, which is [a condition](../docs/conditions.md).
+Its old url does not help, once the log knows its id.
+
+If the backup is from before Sluice first reached the database, and the url is new, no runtime can tell. In one history, `db` commits, is dropped, and its backup is loaded on a new server that is added as `main`.
+In the other, `db` is dropped and keeps its commits, and the same backup seeds a second shop, `main`. The log, the file and every answer of `main` are the same. To bar the first is to bar every new database after any drop.
+
+The rest could be closed, and is not. A backup from between the first commit and the id has lane rows under the dropped name, which the gateway could report with the id.
+An old url could count in `Tail.Heirs` when it shows no id, with `--park-unroutable` for a database that really is new. Both change what replicas decide.

@@ -3,8 +3,10 @@
 package node_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,4 +55,52 @@ func TestTwoAddressesOfOneDatabaseAreRefusedBeforeAnyCommit(t *testing.T) {
 		must(t, c.apply(false, twin, ""))
 		c.await("it finishes", func() bool { return c.curl("Upgrade", "{}").Get("level").Int() == wire.Level })
 	})
+}
+
+func TestASecondAddressThatWasDownAtFirstReadsPastNoLoss(t *testing.T) {
+	t.Parallel()
+	const refusal = "service twin leads to the database of service db"
+	db, c := pgtest.Start(t), prepare(t)
+	db.Run(t, lossySchema)
+	var isUp atomic.Bool
+	var tries int
+	twin := "\n[services.twin]\ndriver = 'postgres'\nretry_timeout = '1s'\nurl = '" + db.Tap(t, func([]byte, bool) bool { return isUp.Load() }) + "'\n" +
+		"[tools.total]\nservice = 'twin'\ntier = 'read'\nisolation = 'snapshot'\nresources = ['total']\nrequest.sql = 'SELECT sum(n) AS n FROM counts'\n"
+	c.text += strings.NewReplacer("DB", "db", "URL", db.URL).Replace(lossyConfig) + twin
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	c.commitAll("first", "db_add", "{'key':'a','n':1}")
+	awaitRefusal := func(isLost bool) {
+		c.await("the twin is refused", func() bool {
+			tries++
+			w := c.begin(fmt.Sprint("reads-", tries))
+			reply := w.call("total", "{}")
+			if reply.Get("answer.kind").Str == "OK" {
+				if isLost {
+					t.Fatalf("the twin has read past the loss: %s", reply.Raw)
+				}
+				w.commit()
+			}
+			return strings.Contains(reply.Raw, refusal)
+		})
+	}
+	isUp.Store(true)
+	awaitRefusal(false) // so the log has the id
+
+	isUp.Store(false)
+	must(t, c.apply(false)) // which makes the gateways forget what they have compared
+	dump := db.Dump(t)
+	c.commitAll("lost", "db_add", "{'key':'a','n':5}")
+	db.Restore(t, dump)
+	c.awaitLost("['lost']")
+	isUp.Store(true)
+	awaitRefusal(true)
+	db.Run(t, "DELETE FROM sluice_progress WHERE lane LIKE 'id #%'") // as a restore to before the id would
+	awaitRefusal(true)
+
+	// The first service is mended as ever.
+	c.replay("db").has("replayed", "1")
+	c.awaitCommit("db_add", "{'key':'a','n':1}")
+	must(t, c.apply(false, twin, ""))
+	c.wantCounts(db, "a,7;b,0")
 }

@@ -207,7 +207,11 @@ func (e *retryLoop) askLane(ctx context.Context, name string, b *laneBatch) ([]*
 	if b.more != nil {
 		b.Grow = func() { e.grow(b) }
 	}
-	verdicts, answer := e.driver.(driver.Decider).Decide(ctx, e.deadline(), writeSet)
+	var verdicts []*wire.Verdict
+	answer := e.checkUnshared(ctx, e.deadline())
+	if answer.Kind == driver.Done {
+		verdicts, answer = e.driver.(driver.Decider).Decide(ctx, e.deadline(), writeSet)
+	}
 	if answer.Kind == driver.Mismatch || answer.Behind {
 		e.audited.Clear()
 	}

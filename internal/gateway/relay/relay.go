@@ -64,6 +64,7 @@ type Relay struct {
 	floors         *atomic.Value // a []*wire.Floor
 
 	sameDatabase sync.Map // by a pair of URLs
+	sharesID     sync.Map // by a comparison
 }
 
 // New returns a Relay.

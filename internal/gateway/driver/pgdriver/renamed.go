@@ -13,8 +13,10 @@ import (
 var _ driver.Renamable = (*Driver)(nil)
 
 // A database's id is a note (notes.go), so a standby, a backup and a dump have it too. If there are several, the oldest counts.
+// Gateways take turns to give it, or each would tell the log its own.
 const (
-	giveIDSQL = `INSERT INTO sluice_progress (lane, intent_id) SELECT 'id' || ` + noteEndSQL + `, $1::numeric ON CONFLICT DO NOTHING`
+	lockIDSQL = `SELECT pg_advisory_xact_lock(hashtext('sluice_id'), 0)`
+	giveIDSQL = `INSERT INTO sluice_progress (lane, intent_id) SELECT 'id' || ` + noteEndSQL + `, $1::numeric WHERE NOT EXISTS (` + idSQL + `)`
 	idSQL     = `SELECT intent_id FROM sluice_progress WHERE starts_with(lane, 'id #') ORDER BY lane COLLATE "C" LIMIT 1`
 )
 
@@ -25,7 +27,7 @@ func (d *Driver) ID(ctx context.Context, deadline time.Time, give bool) (id uint
 	read := query{sql: idSQL, onRow: func(_ []pgconn.FieldDescription, c [][]byte) { id = parseNumber(c[0]) }}
 	err := d.ask(ctx, read)
 	if err == nil && id == 0 && give {
-		err = d.ask(ctx, query{sql: giveIDSQL, params: texts(number(rand.Uint64() | 1))}, read, query{sql: flushOnlySQL})
+		err = d.ask(ctx, query{sql: lockIDSQL}, query{sql: giveIDSQL, params: texts(number(rand.Uint64() | 1))}, read, query{sql: flushOnlySQL})
 	}
 	if err != nil && !hasCode(err, undefinedTable) {
 		return 0, d.failed(driver.Retry, err)

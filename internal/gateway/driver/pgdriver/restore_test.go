@@ -7,6 +7,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
@@ -185,4 +186,33 @@ func TestADatabaseThatIsRestoredWithoutOurTablesIsBehind(t *testing.T) {
 			replay(l)
 		},
 	})
+}
+
+func TestTwoWhoGiveAnIDAtOnceGiveOne(t *testing.T) {
+	l := newLab(t, pgtest.Start(t))
+	l.start("CREATE TABLE wallets AS SELECT 0 AS n", statement("deposit", "bufferable", "UPDATE wallets SET n = n + 1", ""))
+	l.one("accepted", l.call("deposit", "{}"))
+	input, pipe := io.Pipe()
+	defer pipe.Close()
+	ended, ids := make(chan error, 1), make(chan uint64, 2)
+	go func() { ended <- l.db.Psql(l, input) }()
+	_, err := io.WriteString(pipe, "BEGIN;\nLOCK sluice_progress IN SHARE MODE;\n")
+	l.must(err)
+	const locks = "SELECT count(*) FROM pg_locks JOIN pg_database d ON d.oid = database WHERE datname = current_database() AND "
+	l.await(func() bool {
+		return l.db.Text(l, locks+"relation = 'sluice_progress'::regclass AND mode = 'ShareLock' AND granted") == "1"
+	})
+	for range 2 {
+		go func() {
+			id, _ := l.driver.ID(l.Context(), time.Now().Add(time.Minute), true)
+			ids <- id
+		}()
+	}
+	l.await(func() bool { return l.db.Text(l, locks+"NOT granted") == "2" })
+	pipe.Close()
+	l.must(<-ended)
+	if a, b := <-ids, <-ids; a != b || a == 0 {
+		t.Errorf("the ids are %d and %d", a, b)
+	}
+	l.want("SELECT count(*) FROM sluice_progress WHERE lane LIKE 'id #%'", "1")
 }
