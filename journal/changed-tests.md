@@ -608,3 +608,11 @@ A reader who had written none of them checked these.
 | `JSON.stringify` in fractions.test.ts | Right, since the old line expected a string for a number. But a short fraction was then checked only through a record, so the line is back with the right value |
 | "abort bars an id" in `operator_test.go` | As exact: it pins the words and the request. No case had an id that commits before its bar, and one now does |
 | `TestWhoeverFollowsAHeldVerdictCommitsAfterIt` | As strict, and needed: a row that "first" only reads stays locked. The statement now reads a row that "first" does not write, so no conflict orders the two. All three stories fail with both `verdict-passes-a-held-one` and `seal-passes-a-late-intent`. One failed with the first alone, and none with the second, since either rule can stop a follower. Each of those mutants has a script of its own |
+
+## A last second reading before level 6
+
+| test | verdict |
+| --- | --- |
+| `TestARestoredClusterTakesNoWorkUntilItIsOpened` | As strict. A `Take` for no slots grants nothing, and one with a slot must still be refused |
+| `TestNoTriggerOfAReversibleStatementUsesACollectionsTable` | Stricter. A disguised `FOR SHARE` is now refused, and so is the update of a key that the server reports alike |
+| `done_is_refused_for_a_restored_tick.py` | As strict. It waits for the schedule's first due time before its backup, and its assertions are the same |

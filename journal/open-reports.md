@@ -32,6 +32,7 @@ Models that tested e5696c85 saw these, most of them once, and had no time for a 
 | --- | --- |
 | [function-reorders-its-writes](bugs/function-reorders-its-writes.md) | In a function with over 32 writes, a constraint can refuse the commit for want of a put that was left out. It is only a refusal before any effect: the whole workflow aborts, and the same writes commit outside a transactional function |
 | [go-schema-is-not-its-json](bugs/go-schema-is-not-its-json.md) | A call with a nil embedded pointer still fails its schema. It is only a refusal before any effect: the function does not run, and the error names the missing members |
+| a schedule that was just added | If a backup is taken before the schedule's first due time is logged, which takes about 250 ms, a tick of the lost time is neither parked nor run again after a restore |
 
 [The verdicts](verdicts.md) say which promises have not been tried, and why.
 
