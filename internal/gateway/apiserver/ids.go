@@ -13,24 +13,27 @@ import (
 const idPatience = 3 * time.Second
 
 // showIDs has the next settings say which database each new name or url leads to: see txn/renamed.go.
+// The present databases get their ids first, or one that has only just committed would show none under its new url.
 func (a admin) showIDs(ctx context.Context, before, next *catalog.Catalog, settings *wire.Settings) {
 	var asking sync.WaitGroup
-	var changed bool
+	var added []*catalog.Service
 	for _, service := range next.Databases() {
-		if !isNewDatabase(service, before) {
-			continue
+		if isNewDatabase(service, before) {
+			added = append(added, service)
 		}
-		changed = true
+	}
+	for _, service := range before.Databases() {
+		if len(added) > 0 || next.Services[service.Name] == nil {
+			asking.Go(func() { a.gateway.Relay.Identify(ctx, service.Name) })
+		}
+	}
+	asking.Wait()
+	for _, service := range added {
 		asking.Go(func() {
 			if id, answered := a.readID(ctx, time.Now().Add(idPatience), service); answered {
 				settings.Service(service.Name).ShownId = &id
 			}
 		})
-	}
-	for _, service := range before.Databases() {
-		if changed || next.Services[service.Name] == nil {
-			asking.Go(func() { a.gateway.Relay.Identify(ctx, service.Name) })
-		}
 	}
 	asking.Wait()
 }
