@@ -68,7 +68,7 @@ An irreversible statement is owed by then. It goes by its text, in which `EXECUT
 Three guesses have left them: that an `EXECUTE` trigger only keeps a history, that C writes nothing, and that a function's name is followed by a bracket. Defaults and checks are now followed too.
 
 - A function that is declared `IMMUTABLE`, or one in C that is not `VOLATILE`, is taken to write nothing.
-- A gateway believes what a text shows for a second, and then for the rest of an attempt.
+- An irreversible statement is judged by what its text showed before the commit.
 - An undo is owed, so what its unread code does to a collection's table counts as another program's write.
 - `dblink` is another session, and so another program.
 
@@ -76,18 +76,19 @@ Three guesses have left them: that an `EXECUTE` trigger only keeps a history, th
 
 ## A trigger that was just added
 
-This gap is open. For a second, and then for the rest of an attempt, a gateway judges a statement by tables that the new trigger is not among.
+For a second, and then for the rest of an attempt, a gateway judges a statement by tables that the new trigger is not among. That [lost an update](bugs/new-trigger-overwrites-a-snapshot.md).
 
-A reversible call's use of a collection is safe, since the server reports it. But its result lists what it has overwritten only if the session's own description is missing or has unread code.
-So a new trigger that can be read may overwrite a snapshot's table unseen. A deciding call is not observed at all.
-
-| how it could be closed | what it takes |
+| how to close it | verdict |
 | --- | --- |
-| every reversible call lists its tables | 0.6 to 5 ms a call. The counters take a trigger's add for an overwrite, so workflows that commit today would fail |
-| **the verdict carries its schema's stamp** | `Tables` returns the stamp that it was read under, and the call's payload keeps it. A session commits only under its own stamp, so comparing the two costs no query. If they differ, the statement is observed: a reversible one lists its tables, and a deciding one is refused before it commits if it has used a collection's table or overwritten a snapshot's |
+| ask again at the commit | it misses a trigger that has been dropped again |
+| every reversible call is observed | 0.6 to 5 ms a call. The counters take a trigger's add for an overwrite, so sound workflows would fail |
+| the gateway's verdict carries its schema's stamp, and a statement is observed if that differs | the first plan. Each payload grows, and a migration of any table makes sound workflows fail |
+| **the session reads the text itself** | chosen. It commits only under its own stamp, so one description for each stamp is exact, and costs no query after the first |
 
-The second is the better. It adds to what the log stores, so it needs a protocol level, and a deciding call must also carry its snapshots' tables.
-Neither helps an irreversible statement. The trigger may be added after the commit, when the statement is owed: to run it overwrites the table, and to refuse it leaves the workflow half done.
+A reversible call's result now always lists its tables: by that text, or by the counters where the text does not show them. A deciding call is told the tables to spare, and is refused before it commits if it may overwrite one or has used a collection's table.
+A promise's first pass is observed as an ordinary step is. The last session of a request whose statement ages each one has no stamp to rest on, and is always observed.
+
+Nothing helps an irreversible statement. The trigger may be added after the commit, when the statement is owed: to run it overwrites the table, and to refuse it leaves the workflow half done.
 
 ## Cost
 

@@ -2,7 +2,6 @@ package driver
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"sluice/internal/catalog"
@@ -177,16 +176,8 @@ type Step struct {
 
 	// Spares lists the tables, by name, in which a write may update or delete no row. AnyTable stands for all.
 	// Otherwise the intent is stale, and its verdict says what the write has overwritten. In OwnTable, the step's own rows do not count.
-	Spares   []string
+	Spares   TableSet
 	OwnTable string
-}
-
-// AnyTable is the name that stands for all the tables of a database.
-const AnyTable = ""
-
-// MustSpare reports whether a table is among the step's Spares.
-func (s *Step) MustSpare(table string) bool {
-	return slices.Contains(s.Spares, table) || slices.Contains(s.Spares, AnyTable)
 }
 
 // ReadsCommitted reports whether the step repeats a read or a search on the committed state, before the intent's writes.

@@ -66,7 +66,8 @@ type Call struct {
 	Strings   wire.Payload_Strings
 	Floor     Floor // for a Replicated driver
 
-	ListsTables bool // it is a snapshot's read, or a reversible call: see Answer.Tables
+	ListsTables bool     // it is a snapshot's read, or a reversible call: see Answer.Tables
+	Spares      TableSet // a deciding call is refused if it may update or delete a row of one of these
 
 	Undo   bool   // send the call's compensation, and not the call
 	Result []byte // in an undo, what the call returned

@@ -22,3 +22,14 @@ func (t Tables) MayChange(other Tables) bool {
 	}
 	return !t.Known || !other.Known || slices.ContainsFunc(written, func(table string) bool { return slices.Contains(other.Used, table) })
 }
+
+// TableSet has the names of some tables of a database.
+type TableSet []string
+
+// AnyTable is the name that stands for all of them.
+const AnyTable = ""
+
+// Has reports whether a table is in the set.
+func (s TableSet) Has(table string) bool {
+	return slices.Contains(s, table) || slices.Contains(s, AnyTable)
+}

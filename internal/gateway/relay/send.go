@@ -119,6 +119,7 @@ func (c *Relay) callOf(effect *wire.Effect) (*driver.Call, error) {
 	}
 	call := &driver.Call{
 		ListsTables: tool.Tier == catalog.Reversible && c.logKeepsTables(),
+		Spares:      payload.Spares,
 		Tool:        tool,
 		Arguments:   payload.Arguments,
 		Key:         spellKey(c.config.Cluster, c.config.Catalog, effect, payload.KeyForm),

@@ -295,6 +295,9 @@ func (t *Attempt) payload(c *Call, referenced ...string) []byte {
 	if len(referenced) > 0 {
 		payload.ReferencedPaths = referenced
 	}
+	if c.Tool.Decides && c.isSQL() {
+		payload.Spares = t.tablesToSpare(c)
+	}
 	return encode(payload)
 }
 

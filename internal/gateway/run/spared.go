@@ -13,8 +13,9 @@ import (
 // no list of columns, shows them to be apart. Only a write's own rows may be left out: a record that the run has got, or rows to which it adds.
 //
 // The database says which tables the read has used. The lane says which a write overwrites, when it makes that write: each step is told
-// which tables to spare, and one that does not sends the seal back. A write that the lane cannot stop in time goes by its text.
-// Code that does not show its tables then overwrites them all, unless it is a reversible call whose database has listed them.
+// which tables to spare, and one that does not sends the seal back. A write that the lane cannot stop in time goes by its text,
+// and code that does not show its tables then overwrites them all. That text may be outdated. So a reversible call's result lists its tables,
+// and a deciding call and a promise's first pass are told which to spare too.
 
 // withHolds returns some calls, and their holds as calls of their own.
 func withHolds(calls ...*Call) (all []*Call) {
@@ -85,10 +86,10 @@ func (t *Attempt) restsOn(c *Call, read *snapshotRead) bool {
 	overwritten := t.overwrote[c.Tool.Name]
 	switch {
 	case t.isObserved(c):
-	case tables.Known:
-		overwritten = tables.Overwritten
 	case reported != nil:
 		overwritten = reported.Names
+	case tables.Known:
+		overwritten = slices.Concat(overwritten, tables.Overwritten)
 	default:
 		overwritten = []string{driver.AnyTable}
 	}
@@ -115,17 +116,21 @@ func (t *Attempt) spareSeenTables(calls []*Call, steps *wire.Steps) {
 		return
 	}
 	for i, c := range calls {
-		var tables []string
-		for _, read := range t.seen {
-			if read.state != unchanged && t.knowsOnlyFrom(c, read) {
-				tables = append(tables, read.tables...)
-			}
-		}
-		if len(tables) > 0 && t.isObserved(c) {
-			slices.Sort(tables)
-			steps.Steps[i].Spares, steps.Steps[i].OwnTable = slices.Compact(tables), t.tables[c.Tool].Own
+		if tables := t.tablesToSpare(c); len(tables) > 0 && c.Tool.InLane() {
+			steps.Steps[i].Spares, steps.Steps[i].OwnTable = tables, t.tables[c.Tool].Own
 		}
 	}
+}
+
+// tablesToSpare returns those of the reads that c follows, and that will not be validated.
+func (t *Attempt) tablesToSpare(c *Call) (tables []string) {
+	for _, read := range t.seen {
+		if read.state != unchanged && t.knowsOnlyFrom(c, read) && t.runner.observesTables() {
+			tables = append(tables, read.tables...)
+		}
+	}
+	slices.Sort(tables)
+	return slices.Compact(tables)
 }
 
 // noteOverwritten takes the tables in a verdict on c, and reports whether any is news. They count for every call of its tool.

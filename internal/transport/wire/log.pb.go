@@ -9783,6 +9783,7 @@ type Payload struct {
 	KeyForm         KeyForm                `protobuf:"varint,1190,opt,name=key_form,json=keyForm,proto3,enum=sluice.wire.KeyForm" json:"key_form,omitempty"`
 	Submits         string                 `protobuf:"bytes,7400,opt,name=submits,proto3" json:"submits,omitempty"`                                        // of a failed read with no tool: the id whose home did not answer its lookup
 	ReferencedPaths []string               `protobuf:"bytes,8300,rep,name=referenced_paths,json=referencedPaths,proto3" json:"referenced_paths,omitempty"` // as in Held
+	Spares          []string               `protobuf:"bytes,12800,rep,name=spares,proto3" json:"spares,omitempty"`                                         // of a deciding SQL call: as in Step
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -9862,6 +9863,13 @@ func (x *Payload) GetSubmits() string {
 func (x *Payload) GetReferencedPaths() []string {
 	if x != nil {
 		return x.ReferencedPaths
+	}
+	return nil
+}
+
+func (x *Payload) GetSpares() []string {
+	if x != nil {
+		return x.Spares
 	}
 	return nil
 }
@@ -13147,7 +13155,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x04send\x18\x02 \x01(\v2\x11.sluice.wire.SendR\x04send\"5\n" +
 	"\x05Grant\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\tR\x06worker\x12\x14\n" +
-	"\x05owner\x18\x02 \x01(\tR\x05owner\"\xb9\x02\n" +
+	"\x05owner\x18\x02 \x01(\tR\x05owner\"\xd2\x02\n" +
 	"\aPayload\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1c\n" +
 	"\targuments\x18\x02 \x01(\fR\targuments\x12\x12\n" +
@@ -13155,7 +13163,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\astrings\x18\xae\b \x01(\x0e2\x1c.sluice.wire.Payload.StringsR\astrings\x120\n" +
 	"\bkey_form\x18\xa6\t \x01(\x0e2\x14.sluice.wire.KeyFormR\akeyForm\x12\x19\n" +
 	"\asubmits\x18\xe89 \x01(\tR\asubmits\x12*\n" +
-	"\x10referenced_paths\x18\xec@ \x03(\tR\x0freferencedPaths\"6\n" +
+	"\x10referenced_paths\x18\xec@ \x03(\tR\x0freferencedPaths\x12\x17\n" +
+	"\x06spares\x18\x80d \x03(\tR\x06spares\"6\n" +
 	"\aStrings\x12\x10\n" +
 	"\fREAD_AS_JSON\x10\x00\x12\b\n" +
 	"\x04KEPT\x10\x01\x12\x0f\n" +

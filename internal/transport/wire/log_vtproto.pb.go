@@ -10549,6 +10549,19 @@ func (m *Payload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Spares) > 0 {
+		for iNdEx := len(m.Spares) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Spares[iNdEx])
+			copy(dAtA[i:], m.Spares[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Spares[iNdEx])))
+			i--
+			dAtA[i] = 0x6
+			i--
+			dAtA[i] = 0xa0
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if len(m.ReferencedPaths) > 0 {
 		for iNdEx := len(m.ReferencedPaths) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.ReferencedPaths[iNdEx])
@@ -17404,6 +17417,12 @@ func (m *Payload) SizeVT() (n int) {
 	}
 	if len(m.ReferencedPaths) > 0 {
 		for _, s := range m.ReferencedPaths {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Spares) > 0 {
+		for _, s := range m.Spares {
 			l = len(s)
 			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -42437,6 +42456,38 @@ func (m *Payload) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ReferencedPaths = append(m.ReferencedPaths, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 12800:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spares", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Spares = append(m.Spares, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -80,6 +80,7 @@ type Driver struct {
 
 	reaches         surveys[driver.Reach]
 	tablesUsed      surveys[*driver.Tables]
+	stampedTables   sync.Map // a tool's statements to their describedTables
 	columnsReturned surveys[[]string]
 	silent          surveys[bool] // see neverNotifies
 

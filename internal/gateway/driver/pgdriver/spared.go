@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
 )
 
 // A step that follows a snapshot must spare the tables that the snapshot has read (I52). If it overwrites one, its intent is
@@ -22,8 +23,10 @@ func (e overwroteError) Error() string {
 func (e overwroteError) Unwrap() error { return errStale }
 
 // mustSpare reports whether a step must be observed. A write to a plain table changes only its own row, which its gateway has judged.
+// A promise's second pass is owed, so only its first can be stopped.
 func (a *attempt) mustSpare(step int) bool {
-	return len(a.Steps[step].Spares) > 0 && a.Replay == nil && (a.uses[step] == nil || !a.uses[step].Plain)
+	isOwed := a.Replay != nil || a.Pass.Kind == wire.Pass_APPLY || a.Pass.Kind == wire.Pass_RELEASE
+	return len(a.Steps[step].Spares) > 0 && !isOwed && (a.uses[step] == nil || !a.uses[step].Plain)
 }
 
 func (a *attempt) mustSpareAny() bool {
@@ -49,7 +52,7 @@ func (o *observation) checkSpared(step *driver.Step, rows int64) error {
 		return nil
 	}
 	overwritten := o.overwritten(step.OwnTable, rows)
-	if slices.ContainsFunc(overwritten, step.MustSpare) {
+	if slices.ContainsFunc(overwritten, step.Spares.Has) {
 		return overwroteError(overwritten)
 	}
 	return nil

@@ -55,7 +55,7 @@ func (d *Driver) sendOnce(ctx context.Context, deadline time.Time, call *driver.
 	}
 	defer release()
 	run := func(ctx context.Context, tx pgx.Tx) (driver.Answer, error) {
-		answer, err := d.run(ctx, tx.Conn().PgConn(), call)
+		answer, err := d.run(ctx, tx.Conn().PgConn(), call, mayAge)
 		return answer, judge(err)
 	}
 	if call.Tool.Tier == catalog.Read {
@@ -93,7 +93,8 @@ func (d *Driver) sendOnce(ctx context.Context, deadline time.Time, call *driver.
 //
 // The statement is parsed anew each time, for the reason that query.parseAgain gives. Parsing
 // locks its tables until the transaction ends, so the types that are inferred then still hold when it runs.
-func (d *Driver) run(ctx context.Context, conn *pgconn.PgConn, call *driver.Call) (driver.Answer, error) {
+// stamped says that the transaction commits only if its session has not aged.
+func (d *Driver) run(ctx context.Context, conn *pgconn.PgConn, call *driver.Call, stamped bool) (driver.Answer, error) {
 	types, err := d.describe(ctx, sendOn(conn), call.Request().Statement.SQL)
 	if err != nil {
 		return driver.Answer{}, err
@@ -113,8 +114,8 @@ func (d *Driver) run(ctx context.Context, conn *pgconn.PgConn, call *driver.Call
 	q.parseAgain, q.types, q.onTypes = true, types.oids, nil
 	var tables *wire.TableNames
 	switch {
-	case call.Tool.Tier == catalog.Reversible && !call.Undo: // any other write is owed, and cannot be refused any more
-		tables, err = d.describerOn(conn).writeReversibly(ctx, sendOn(conn), call, q, result)
+	case (call.Tool.Tier == catalog.Reversible || call.Tool.Decides) && !call.Undo: // any other write is owed, and cannot be refused any more
+		tables, err = d.describerOn(conn).writeRefusably(ctx, sendOn(conn), call, q, result, stamped)
 	case call.Tool.Tier != catalog.Read:
 		_, err = d.describerOn(conn).writeAlone(ctx, sendOn(conn), call, q, result)
 	case call.ListsTables:
@@ -131,36 +132,6 @@ func (d *Driver) run(ctx context.Context, conn *pgconn.PgConn, call *driver.Call
 		return d.failed(driver.Refused, err), nil
 	}
 	return driver.Answer{Kind: driver.Done, Value: result.value(), Tables: tables}, nil
-}
-
-// writeReversibly also returns the tables that the statement has overwritten, if the call asks for them.
-func (d describer) writeReversibly(ctx context.Context, send sender, call *driver.Call, q query, into *result) (*wire.TableNames, error) {
-	known := d.knownTargets(call.Request().Statement.SQL)
-	lists := call.ListsTables && (known == nil || known.hidden != nil && known.hidden.unread) // or else its text shows them
-	if !lists && len(d.service.Postgres.Collections) == 0 {
-		_, err := d.writeAlone(ctx, send, call, q, into)
-		return nil, err
-	}
-	var observed observation
-	var described string
-	if _, err := send(ctx, withoutWorkers, d.askCollectionTables(&described), observed.begin()); err != nil {
-		return nil, err
-	}
-	var collections collectionTables
-	if err := json.Unmarshal([]byte(described), &collections); err != nil {
-		return nil, err
-	}
-	known, err := d.writeAlone(ctx, send, call, q, into, collections.oids()...)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := send(ctx, observed.end()...); err != nil {
-		return nil, err
-	}
-	if err := collections.check(call.Tool, &observed, known.hidden, into.undone+into.count); err != nil || !lists {
-		return nil, err
-	}
-	return &wire.TableNames{Names: observed.overwritten("", 0)}, nil
 }
 
 // writeAlone makes a statement that has a transaction to itself, and runs the deferred triggers that it fires.

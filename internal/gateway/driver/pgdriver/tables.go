@@ -18,10 +18,7 @@ import (
 
 // Tables implements driver.Surveyor.
 func (d *Driver) Tables(ctx context.Context, deadline time.Time, tool *catalog.Tool) (driver.Tables, driver.Answer) {
-	statements := []string{statementLike(tool)}
-	if tool.Undo != nil && tool.Undo.Statement != nil {
-		statements = append(statements, tool.Undo.Statement.SQL)
-	}
+	statements := statementsOf(tool)
 	found := d.tablesUsed.get(ctx, deadline, d, fmt.Sprint(tool.Records != nil, jsonList(statements)), func(ctx context.Context, conn *pgconn.PgConn) (*driver.Tables, error) {
 		s := sourcesOn(ctx, conn)
 		return s.tablesOf(statements, tool.Records != nil), s.err
@@ -30,6 +27,39 @@ func (d *Driver) Tables(ctx context.Context, deadline time.Time, tool *catalog.T
 		return driver.Tables{}, driver.Answer{Kind: driver.Retry, Reason: "its catalog has not said which tables " + tool.Name + " uses"}
 	}
 	return *found, driver.Answer{Kind: driver.Done}
+}
+
+// describedTables are a tool's tables under one stamp of the schema.
+type describedTables struct {
+	schema string
+	*driver.Tables
+}
+
+// describeTables is Tables for the code of one session.
+func (d describer) describeTables(ctx context.Context, send sender, tool *catalog.Tool) (*driver.Tables, error) {
+	statements := statementsOf(tool)
+	subject := jsonList(statements)
+	if cached, ok := d.stampedTables.Load(subject); ok && cached.(describedTables).schema == d.schema {
+		return cached.(describedTables).Tables, nil
+	}
+	s := newSources(ctx, send)
+	tables := s.tablesOf(statements, false)
+	if s.err != nil {
+		return nil, s.err
+	}
+	slices.Sort(tables.Overwritten)
+	tables.Overwritten = slices.Compact(tables.Overwritten)
+	d.stampedTables.Store(subject, describedTables{d.schema, tables})
+	return tables, nil
+}
+
+// statementsOf returns a tool's statement, and that of its undo if it has one.
+func statementsOf(tool *catalog.Tool) []string {
+	statements := []string{statementLike(tool)}
+	if tool.Undo != nil && tool.Undo.Statement != nil {
+		statements = append(statements, tool.Undo.Statement.SQL)
+	}
+	return statements
 }
 
 // statementLike returns a tool's statement, or one that uses the same tables as a tool on records does.
@@ -56,7 +86,7 @@ func statementLike(tool *catalog.Tool) string {
 		table, strings.Join(columns[:len(key)], ", "), strings.Join(params, ", "), strings.Join(columns[len(key):], ", "), where)
 }
 
-// tablesOf takes a tool's statement, and that of its undo if it has one.
+// tablesOf takes what statementsOf returns.
 func (s *sources) tablesOf(statements []string, ofRecords bool) *driver.Tables {
 	tables := &driver.Tables{Known: true}
 	for i, sql := range statements {

@@ -17,7 +17,7 @@ import (
 
 // typesSQL is an expression that changes with any of the user's columns, types, enums' labels, functions and schemas, and with a
 // table's name. For the sake of a describer, it also changes with whatever a write may fire. Temporary ones do not count.
-// It is empty, and costs little, while the user has no function in SQL or in a procedural language, and no trigger, view or rule.
+// While the user has no function in SQL or in a procedural language, and no trigger, view or rule, it costs little and has only the keys that cascade.
 const typesSQL = `CASE WHEN EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND proname <> 'sluice_unexpected'
 		AND prolang IN (SELECT oid FROM pg_language WHERE lanispl))
 		OR EXISTS (SELECT FROM pg_trigger WHERE NOT tgisinternal)
@@ -37,7 +37,7 @@ const typesSQL = `CASE WHEN EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND p
 						AND (contype = 'f' AND (confupdtype, confdeltype) <> ('a', 'a') OR contype = 'c' AND oid IN ` + callersSQL + `)) fired (owner, id)
 			UNION ALL SELECT pronamespace, xmin, 0 FROM pg_proc WHERE oid >= 16384) parts (schema, written_by, name)
 		JOIN pg_namespace n ON n.oid = schema WHERE NOT starts_with(nspname, 'pg_'))
-	ELSE '' END`
+	ELSE (SELECT concat(sum(oid::int8)) FROM pg_constraint WHERE contype = 'f' AND conislocal AND (confupdtype, confdeltype) <> ('a', 'a')) END`
 
 // callersSQL finds all that calls a function of the user's.
 const callersSQL = `(SELECT objid FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid >= 16384)`

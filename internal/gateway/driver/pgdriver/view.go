@@ -118,7 +118,7 @@ func (v *view) read(ctx context.Context, deadline time.Time, request func(contex
 func (v *view) Send(ctx context.Context, deadline time.Time, call *driver.Call) driver.Answer {
 	v.driver.settingReaders.note(driver.Step{Call: call})
 	return v.read(ctx, deadline, func(ctx context.Context, session *pgconn.PgConn) (driver.Answer, error) {
-		answer, err := v.driver.run(ctx, session, call)
+		answer, err := v.driver.run(ctx, session, call, false)
 		if err != nil && !v.driver.doubtsPlans(err) {
 			if refusal, refused := v.driver.refusal(err, pgx.ReadOnly); refused {
 				return refusal, nil
