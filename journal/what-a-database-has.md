@@ -68,7 +68,6 @@ A message also said that the first missing commit "is now the oldest" once a rep
 
 These held: the shop's own script takes one unit for one sold, and the guard refuses to drop the pins under an open promise. A loss that spans the switch to level 6 is counted whole, and named from the switch on.
 
-**Left.** Writes from beyond the tail that were made by hand and called `done` can be lost in turn. Once the tail has dropped their receipt too, an effect says that the loss may reach further back, but `sluice lost` does not name them again. That was read, and not run.
-It is [a condition](../docs/conditions.md), and could be closed, since the homes keep the marks for `id_memory`. The history would keep the effect's search under its receipt, as `Tail.Vouch` keeps one under a replay's number, and an audit that misses the receipt would park that search again.
-A receipt is a key and has no number, so the audit must ask for each such key, and those keys must not expire before the marks.
-A dump that has `held` and lacks the pins keeps those units held, so the manual says to reset the column.
+Writes from beyond the tail that were made by hand could be [lost again, unnamed](bugs/writes-by-hand-are-lost-unnamed.md).
+
+**Left.** A dump that has `held` and lacks the pins keeps those units held, so the manual says to reset the column.

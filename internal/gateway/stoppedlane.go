@@ -19,6 +19,8 @@ func (g *Gateway) PrepareResolution(ctx context.Context, r *api.ResolveRequest) 
 		switch e := lost[0]; {
 		case r.Action == api.ResolveRequest_RETRY:
 			return true, g.retryLost(ctx, e, r)
+		case r.Action == api.ResolveRequest_DONE && e.Links.Lost.Older != nil:
+			return false, g.Relay.LeaveNumberedReceipt(ctx, e)
 		case r.Action == api.ResolveRequest_DONE && e.Workflow != "" && !e.Links.Lost.Surplus:
 			return false, g.Relay.LeaveReceipts(ctx, e.Id, []string{e.Service}, e.Links.Lost, r.ResultJson)
 		}

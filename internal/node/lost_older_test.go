@@ -63,11 +63,12 @@ func TestEveryLostCommitIsNamed(t *testing.T) {
 	t.Parallel()
 	const large = "[tools.west_file]\nservice = 'west'\nresources = ['files']\nrequest = { sql = 'INSERT INTO notes VALUES (left($1, 1))', params = ['{text}'] }\n"
 	for name, test := range map[string]struct {
-		runtime []string
-		homes   uint32
+		runtime     []string
+		homes       uint32
+		firstByHand int
 	}{
-		"by tombstones":               {nil, 0},
-		"in homes, with no tombstone": {[]string{"outcome_memory = '1h'", "id_memory = '1h'"}, 2},
+		"by tombstones":               {nil, 0, 0},
+		"in homes, with no tombstone": {[]string{"outcome_memory = '1h'", "id_memory = '1h'"}, 2, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -100,11 +101,17 @@ func TestEveryLostCommitIsNamed(t *testing.T) {
 			}
 			c.wantNoCommit("west_add", add)
 
-			// The operator's word ends those effects too, and the database is not asked for them again.
+			// The writes of every other such effect are made by hand.
+			for i, effect := range older {
+				if i%2 == test.firstByHand {
+					c.curl("Resolve", fmt.Sprintf("{'action':'DONE','round':1,'effect':%d}", effect)).has("code", "")
+				}
+			}
+			// The operator's word ends the rest too, and the database is not asked for them again.
 			c.replayFrom("west", "none").has("stopped", "", "kept", "0")
 			c.awaitCommit("west_add", add)
 
-			// That word is lost with its record.
+			// Both are lost with their records.
 			databases["west"].Restore(t, dump)
 			named, _ = c.allNamed()
 			if slices.Sort(named); len(slices.Compact(slices.Clone(named))) < len(named) {

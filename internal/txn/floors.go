@@ -89,6 +89,10 @@ func (m *Machine) rememberReceipts(e *wire.Effect, result *wire.Result) {
 		return
 	}
 	for _, receipt := range e.Links.Receipts {
+		if made.Older != nil {
+			m.tail.Vouch(e.Service, made, receipt)
+			continue
+		}
 		for _, database := range receipt.Databases {
 			m.rememberIn(database, made.Under(receipt))
 		}

@@ -180,10 +180,7 @@ func (c *Relay) storeAndLog(ctx context.Context, step *wire.Replay, databases []
 			return err
 		}
 		ends := db.TimeOfDay(db.now()).Add(db.service.KeyLifetime - db.service.ClockError)
-		answer := db.checkTimeline(ctx)
-		for answer.Kind != driver.Done && db.sleep(ctx, firstBackoff) == nil { // an old primary may still answer
-			answer = db.checkTimeline(ctx)
-		}
+		answer := db.awaitTimeline(ctx)
 		if answer.Kind == driver.Done {
 			answer = db.StoreAnswer(ctx, db.deadline(), key, []byte(cmp.Or(result, emptyResult)))
 		}
@@ -194,6 +191,15 @@ func (c *Relay) storeAndLog(ctx context.Context, step *wire.Replay, databases []
 	}
 	_, err := c.logReplay(ctx, step)
 	return err
+}
+
+// awaitTimeline precedes the storing of a receipt, since an old primary may still answer.
+func (db databaseClient) awaitTimeline(ctx context.Context) driver.Answer {
+	answer := db.checkTimeline(ctx)
+	for answer.Kind != driver.Done && db.sleep(ctx, firstBackoff) == nil {
+		answer = db.checkTimeline(ctx)
+	}
+	return answer
 }
 
 func (c *Relay) receiptFor(made *wire.Confirmed) string {

@@ -58,7 +58,8 @@ func lowerEarlier(h *wire.HistoryRow, has []*wire.Reach) (lacked []*wire.Reach) 
 	return lacked
 }
 
-// Vouch takes an operator's word that a database has the commits that an entry stands for, which a replay has recorded under a mark.
+// Vouch takes an operator's word that a database has the commits that an entry stands for, or their writes made by hand.
+// A replay or a receipt has recorded that under a mark.
 func (t *Tail) Vouch(database string, older, mark *wire.Confirmed) {
 	t.Require(database, mark)
 	h, vouched := t.editHistory(database), older.Mark().Under(mark)
