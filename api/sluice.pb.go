@@ -7401,6 +7401,8 @@ type ReplicaHealth struct {
 	ApplyUs         int64                  `protobuf:"varint,5,opt,name=apply_us,json=applyUs,proto3" json:"apply_us,omitempty"` // of a batch of entries, likewise
 	Handovers       uint64                 `protobuf:"varint,6,opt,name=handovers,proto3" json:"handovers,omitempty"`            // how often it has given up the lead for being sick, since it started
 	SinceHandoverMs int64                  `protobuf:"varint,7,opt,name=since_handover_ms,json=sinceHandoverMs,proto3" json:"since_handover_ms,omitempty"`
+	BusyUs          int64                  `protobuf:"varint,12200,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"` // how long its applying thread has worked, since it started
+	LagUs           int64                  `protobuf:"varint,12201,opt,name=lag_us,json=lagUs,proto3" json:"lag_us,omitempty"`    // how long a committed entry lately waited for that thread
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -7480,6 +7482,20 @@ func (x *ReplicaHealth) GetHandovers() uint64 {
 func (x *ReplicaHealth) GetSinceHandoverMs() int64 {
 	if x != nil {
 		return x.SinceHandoverMs
+	}
+	return 0
+}
+
+func (x *ReplicaHealth) GetBusyUs() int64 {
+	if x != nil {
+		return x.BusyUs
+	}
+	return 0
+}
+
+func (x *ReplicaHealth) GetLagUs() int64 {
+	if x != nil {
+		return x.LagUs
 	}
 	return 0
 }
@@ -11680,7 +11696,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\bFOLLOWER\x10\x02\x12\n" +
 	"\n" +
 	"\x06LEADER\x10\x03\x12\x11\n" +
-	"\rWRONG_CLUSTER\x10d\"\xd8\x01\n" +
+	"\rWRONG_CLUSTER\x10d\"\x8a\x02\n" +
 	"\rReplicaHealth\x12\x12\n" +
 	"\x04sick\x18\x01 \x01(\bR\x04sick\x12\x1a\n" +
 	"\bgateways\x18\x02 \x01(\rR\bgateways\x12\x17\n" +
@@ -11688,7 +11704,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\bwrite_us\x18\x04 \x01(\x03R\awriteUs\x12\x19\n" +
 	"\bapply_us\x18\x05 \x01(\x03R\aapplyUs\x12\x1c\n" +
 	"\thandovers\x18\x06 \x01(\x04R\thandovers\x12*\n" +
-	"\x11since_handover_ms\x18\a \x01(\x03R\x0fsinceHandoverMs\"\x10\n" +
+	"\x11since_handover_ms\x18\a \x01(\x03R\x0fsinceHandoverMs\x12\x18\n" +
+	"\abusy_us\x18\xa8_ \x01(\x03R\x06busyUs\x12\x16\n" +
+	"\x06lag_us\x18\xa9_ \x01(\x03R\x05lagUs\"\x10\n" +
 	"\x0eUpgradeRequest\"'\n" +
 	"\x0fUpgradeResponse\x12\x14\n" +
 	"\x05level\x18\x01 \x01(\rR\x05level\"\x86\x01\n" +

@@ -6085,6 +6085,24 @@ func (m *ReplicaHealth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LagUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagUs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xfa
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.BusyUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusyUs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xfa
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.SinceHandoverMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SinceHandoverMs))
 		i--
@@ -11879,6 +11897,12 @@ func (m *ReplicaHealth) SizeVT() (n int) {
 	}
 	if m.SinceHandoverMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SinceHandoverMs))
+	}
+	if m.BusyUs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.BusyUs))
+	}
+	if m.LagUs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.LagUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -28003,6 +28027,44 @@ func (m *ReplicaHealth) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SinceHandoverMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusyUs", wireType)
+			}
+			m.BusyUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BusyUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagUs", wireType)
+			}
+			m.LagUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -50,6 +50,7 @@ func benchCommand() *cobra.Command {
 	flags.BoolVar(&options.LearnRates, "learn-rates", false, "leave the services' rates out of the configuration")
 	flags.DurationSliceVar(&rtts, "rtt", nil,
 		"add this round trip to every link (default: as the file says); with several `durations`, run once with each and count round trips")
+	databaseDelayFlag(cmd, &options)
 	reportFlags(cmd, &options)
 	flags.StringVar(&options.Out, "out", "", "keep the run's files in this `directory`")
 	flags.IntVar(&options.Gateways, "gateways", 0, "how many gateways to start (default: by the rate, and at least 2)")

@@ -7,10 +7,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
+	"time"
 
 	"sluice/internal/lab/figures"
 	"sluice/internal/lab/history"
+	"sluice/internal/lab/tape"
 	"sluice/internal/lab/testbuild"
 	"sluice/internal/lab/workload"
 )
@@ -45,6 +48,9 @@ func TestBenchKeepsEveryPromiseThroughALeaderKill(t *testing.T) {
 	}
 	if n := report.Workflows; report.Violations != 0 || report.InDoubt != 0 || n.Arrived != arrivals || n.Lost != 0 || n.Committed == 0 {
 		t.Errorf("of %d arrivals: %+v, %d violations, %d in doubt", arrivals, n, report.Violations, report.InDoubt)
+	}
+	if thread := report.PerCommit.Leader; thread.Micros <= 0 || thread.Busy > 1 || report.AttemptsPerWorkflow < 1 {
+		t.Errorf("the leader's thread is %+v, and a workflow made %v attempts", thread, report.AttemptsPerWorkflow)
 	}
 	manifest, err := history.ReadManifest(out)
 	must(err)
@@ -90,5 +96,27 @@ func TestSleepersOutlastKillsAndAnEmptyDisk(t *testing.T) {
 	bench := exec.CommandContext(t.Context(), testbuild.Sluice(t), "bench", "testdata/leader-kill.toml", "--seed", "1", "--asleep", "3000", "--stampede", "1000")
 	if output, err := bench.CombinedOutput(); err != nil || !regexp.MustCompile(`(?s)from an empty disk.*1000 fell due`).Match(output) {
 		t.Fatalf("%v: %v\n%s", bench, err, output)
+	}
+}
+
+func TestATapeReplaysTheLeadersCommits(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tape")
+	record := exec.CommandContext(t.Context(), testbuild.Sluice(t), "tape", "record", "testdata/leader-kill.toml", path, "--for", "2s")
+	if output, err := record.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	var sums []uint32
+	for range 2 {
+		result, err := tape.Play(path, tape.Options{Last: time.Hour, Kinds: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !strings.Contains(result.String(), "Command_Seal") {
+			t.Errorf("no seals among:\n%v", result)
+		}
+		sums = append(sums, result.Sum())
+	}
+	if sums[0] != sums[1] {
+		t.Errorf("two replays gave other replies: %x", sums)
 	}
 }

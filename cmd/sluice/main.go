@@ -52,7 +52,7 @@ func rootCommand() *cobra.Command {
 	addGroup(root, "Run a cluster:", serveCommand(), mcpCommand(), certsCommand(), tokenCommand(),
 		foundCommand(), replicaCommand(), readyCommand(), backupCommand(), restoreCommand(), recoverCommand(), resolvePreparedCommand())
 	addGroup(root, "See and steer it:", append(adminCommands(), recordsCommand())...)
-	addGroup(root, "Measure and check it:", benchCommand(), checkCommand(), simCommand(), cliffsCommand(), ageCommand())
+	addGroup(root, "Measure and check it:", benchCommand(), checkCommand(), simCommand(), cliffsCommand(), ageCommand(), tapeCommand())
 	addGroup(root, "The parts of a bench, for separate machines:",
 		collectCommand(), monitorCommand(), workerCommand(), stubCommand(), stubFrontendCommand(), stubConfigCommand(),
 		databaseCommand(), inZoneCommand())

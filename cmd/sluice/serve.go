@@ -20,6 +20,7 @@ import (
 	"sluice/internal/gateway"
 	"sluice/internal/gotune/threads"
 	"sluice/internal/lab/cluster"
+	"sluice/internal/lab/tape"
 	"sluice/internal/node"
 	"sluice/internal/replica"
 	"sluice/internal/transport/auth"
@@ -110,7 +111,7 @@ func (f *serveFlags) serve(ctx context.Context) error {
 	if f.replica.TLS, err = auth.FollowNodeTLS(ctx, f.certs); err != nil {
 		return fmt.Errorf("--certs: %w", err)
 	}
-	if err := errors.Join(f.divideFiles(), f.openDebug(), f.openReplica(), f.openGateway()); err != nil {
+	if err := errors.Join(f.divideFiles(), f.openDebug(), f.openTape(), f.openReplica(), f.openGateway()); err != nil {
 		return err
 	}
 	if f.gateway.Tokens != nil {
@@ -180,6 +181,13 @@ func (f *serveFlags) openDebug() error {
 	listener, err := listen("--debug-listen", f.debugListen, f.insecure, "profiles take no token, so keep them on loopback")
 	if err == nil {
 		go auth.HTTPServer(auth.OwnHostOnly(http.DefaultServeMux, "use a tunnel"), 0).Serve(listener)
+	}
+	return err
+}
+
+func (f *serveFlags) openTape() (err error) {
+	if dir := os.Getenv(tape.Variable); dir != "" && f.replica.Dir != "" && f.replica.Home == 0 {
+		f.replica.Tap, err = tape.NewRecorder(dir)
 	}
 	return err
 }

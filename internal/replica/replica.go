@@ -61,6 +61,8 @@ type Config struct {
 
 	// Vet may refuse a checkpoint, by panicking as Load would. It runs before the replica votes or writes, and must be quick.
 	Vet func(Store)
+	// Tap is for measurements.
+	Tap Tap
 
 	Locate     func(id uint64) string // where a peer is now, asked at each dial; by default, its entry in Peers
 	TLS        *tls.Config            // used to accept and to dial

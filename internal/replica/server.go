@@ -53,6 +53,7 @@ type server struct {
 	broken   bool
 	node     *core.Node
 	status   Status
+	lag      lagGauge
 	watchers map[*link.Conn]bool
 
 	gathered      []proposal // for the next entry
@@ -258,6 +259,7 @@ func (s *server) explain() {
 func (s *server) publish() {
 	old, now := s.status, s.node.Status()
 	s.status = now
+	s.lag.observe(now.Committed, now.Applied)
 	if now.Leader != old.Leader && now.Leader != 0 {
 		s.cfg.Logger.Info("new leader", "leader", now.Leader, "term", now.Term)
 	}
@@ -273,6 +275,7 @@ func (s *server) publish() {
 func (s *server) tellStatus(conn *link.Conn) {
 	status := s.status
 	status.Home, status.Level = s.cfg.Home, wire.Level
+	status.Busy, status.Lag = s.machine.busy.read(), s.lag.read()
 	conn.Put(link.Status, link.JSON(status))
 	conn.Flush()
 }

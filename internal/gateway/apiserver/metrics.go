@@ -99,11 +99,17 @@ func (s samples) health(of string, h *api.ReplicaHealth) {
 	if h != nil {
 		s.gauge(of+"_sick", "Whether it is much slower than another replica.", oneIf(h.Sick))
 		s.counter(of+"_handovers_total", "How often it has given up the lead for that.", h.Handovers)
+		s.put(prometheus.CounterValue, of+"_applying_seconds_total", "How long its one applying thread has worked. At a rate of 1 it is full.", float64(h.BusyUs)/1e6)
+		s.put(prometheus.GaugeValue, of+"_applying_lag_seconds", "How long a committed entry lately waited for that thread.", float64(h.LagUs)/1e6)
 	}
 }
 
 func (s samples) add(kind prometheus.ValueType, name, help string, n uint64) {
-	s.out <- prometheus.MustNewConstMetric(prometheus.NewDesc("sluice_"+name, help, nil, s.labels), kind, float64(n))
+	s.put(kind, name, help, float64(n))
+}
+
+func (s samples) put(kind prometheus.ValueType, name, help string, value float64) {
+	s.out <- prometheus.MustNewConstMetric(prometheus.NewDesc("sluice_"+name, help, nil, s.labels), kind, value)
 }
 
 func oneIf(yes bool) uint64 {

@@ -39,6 +39,7 @@ func (l *Link) describe(ctx context.Context, r *api.Replica) {
 	h := status.Health
 	r.Health = &api.ReplicaHealth{
 		Sick: h.Slow(), Gateways: h.Gateways, PingUs: h.Delay.Microseconds(), WriteUs: h.Write.Microseconds(), ApplyUs: h.Task.Microseconds(),
+		BusyUs: status.Busy.Microseconds(), LagUs: status.Lag.Microseconds(),
 	}
 	if status.Yields > 0 {
 		r.Health.Handovers, r.Health.SinceHandoverMs = status.Yields, status.SinceYield.Milliseconds()

@@ -55,6 +55,10 @@ type Options struct {
 	Sleepers  sleepers.Plan
 	// Progress is told how the run goes, and Results what it came to.
 	Progress, Results io.Writer
+	// DatabaseDelay is added to all that PostgreSQL sends to the gateways.
+	DatabaseDelay time.Duration
+
+	onlyLoad bool // stop when the load ends
 }
 
 // Run runs a workload and checks it. It fails if a promise was broken or a process died unasked.
@@ -180,6 +184,7 @@ func (r *run) record(ctx context.Context) (manifest history.Manifest, err error)
 	r.group.Pins, r.group.OldBinary = r.Pins, r.UpgradeFrom
 	r.network = cluster.NewNetwork(r.workload.RTT)
 	defer r.network.Close()
+	r.network.Delay(anyDatabase, r.DatabaseDelay)
 	if r.Synthetic != 0 {
 		if r.rig, err = r.newRig(); err != nil {
 			return manifest, err
@@ -279,6 +284,9 @@ func (r *run) play(ctx context.Context) (history.Manifest, error) {
 	r.display.say("")
 	manifest.Samples, manifest.Counters = samples, counters
 	manifest.Notes = append(manifest.Notes, probed...)
+	if r.onlyLoad {
+		return manifest, err
+	}
 	if err == nil && r.rig != nil {
 		err = r.rig.Stop(ctx)
 	}
@@ -309,6 +317,9 @@ func (r *run) loadAndSettle(ctx context.Context, manifest *history.Manifest) err
 	}
 	manifest.Faults, manifest.Stuck = record.Faults, record.Stuck
 	manifest.Notes = append(manifest.Notes, record.Notes...)
+	if r.onlyLoad {
+		return r.awaitEndOfLoad(ctx)
+	}
 	if err := r.awaitWorkers(ctx); err != nil {
 		return err
 	}

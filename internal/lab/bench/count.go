@@ -33,6 +33,10 @@ func (r *run) countProcesses(ctx context.Context) (all []history.ProcessCounts) 
 	for _, p := range processes {
 		counts := history.ProcessCounts{Name: p.Name, Role: string(p.Role), CPU: p.Usage().CPU}
 		counts.Writes, counts.WrittenBytes, counts.Switches = p.Counts()
+		if p.Role == cluster.Replica {
+			status := cluster.StatusOf(ctx, p)
+			counts.Applying, counts.Leads = status.Busy, status.Leading
+		}
 		all = append(all, counts)
 	}
 	for i, p := range processes { // This is slower, so it comes last.

@@ -240,7 +240,7 @@ func LeaderOf(ctx context.Context, replicas []*Process) *Process {
 	statuses := make([]replica.Status, len(replicas))
 	var asking sync.WaitGroup
 	for i, p := range replicas {
-		asking.Go(func() { statuses[i] = statusOf(ctx, p) })
+		asking.Go(func() { statuses[i] = StatusOf(ctx, p) })
 	}
 	asking.Wait()
 
@@ -257,7 +257,7 @@ func LeaderOf(ctx context.Context, replicas []*Process) *Process {
 // CaughtUp reports whether a replica says that it has all it needs to vote again, or a gateway that it is ready.
 func (c *Cluster) CaughtUp(ctx context.Context, p *Process) bool {
 	if p.Role != Gateway {
-		return statusOf(ctx, p).CaughtUp
+		return StatusOf(ctx, p).CaughtUp
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
@@ -265,8 +265,8 @@ func (c *Cluster) CaughtUp(ctx context.Context, p *Process) bool {
 	return answersOK(ctx, web, url)
 }
 
-// statusOf returns the zero status for a replica that does not answer.
-func statusOf(ctx context.Context, p *Process) replica.Status {
+// StatusOf returns the zero status for a replica that does not answer.
+func StatusOf(ctx context.Context, p *Process) replica.Status {
 	if !p.Running() {
 		return replica.Status{}
 	}

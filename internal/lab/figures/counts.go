@@ -13,6 +13,15 @@ import (
 type PerCommit struct {
 	Commands float64          `json:"log_commands"`
 	Roles    map[string]*Work `json:"roles"` // each is the sum over the role's processes
+	// These are the applying threads of the orderer's leader and of its busier follower.
+	Leader   Thread `json:"leader_thread"`
+	Follower Thread `json:"follower_thread"`
+}
+
+// Thread is how long a replica's applying thread was held, by the clock. So it includes any wait for a core.
+type Thread struct {
+	Micros float64 `json:"us"`
+	Busy   float64 `json:"busy_share"`
 }
 
 // Work is what some processes did for each commit.
@@ -49,6 +58,12 @@ func (t *tally) perCommit() PerCommit {
 		work.WrittenKB += each(from.WrittenBytes, to.WrittenBytes) / 1000
 		work.Switches += each(from.Switches, to.Switches)
 		work.AllocatedKB += each(from.Allocated, to.Allocated) / 1000
+		thread := Thread{each(uint64(from.Applying), uint64(to.Applying)) / 1000, float64(to.Applying-from.Applying) / float64(last.At.Sub(first.At))}
+		if to.Leads {
+			per.Leader = thread
+		} else if thread.Micros > per.Follower.Micros {
+			per.Follower = thread
+		}
 	}
 	return per
 }
@@ -66,4 +81,8 @@ func (p PerCommit) write(w io.Writer) {
 		fmt.Fprintf(w, "%ss\t%.2f\t%.1f\t%.1f\t%.1f\t%s\n", role, work.CPU, work.Writes, work.WrittenKB, work.Switches, allocated)
 	}
 	fmt.Fprintf(w, "%.1f log commands\n", p.Commands)
+	if p.Leader.Micros > 0 {
+		fmt.Fprintf(w, "applying thread: %.0f µs in the leader (%.0f%% busy), %.0f µs in a follower (%.0f%%)\n",
+			p.Leader.Micros, 100*p.Leader.Busy, p.Follower.Micros, 100*p.Follower.Busy)
+	}
 }

@@ -35,6 +35,8 @@ type Report struct {
 	Held       *Held             `json:"held,omitempty"`     // of a ramp
 	Machines   []Machine         `json:"machines,omitempty"` // between the warm-up and the end of the load
 
+	AttemptsPerWorkflow float64 `json:"attempts_per_workflow"`
+
 	CPU             CPU       `json:"cpu_ms_per_workflow"`
 	PerCommit       PerCommit `json:"per_commit"`
 	PeakOpen        int       `json:"peak_open"`

@@ -77,6 +77,7 @@ func (r *Report) writeShapes(w io.Writer) {
 
 func (r *Report) writeRun(w io.Writer) {
 	fmt.Fprintf(w, "CPU per commit\t%.2f ms in the runtime, %.2f ms in the workers\n", r.CPU.Runtime, r.CPU.Workers)
+	fmt.Fprintf(w, "attempts\t%.3f a workflow\n", r.AttemptsPerWorkflow)
 	fmt.Fprintf(w, "peaks\t%d open, %d held effects, %.0f MB\n", r.PeakOpen, r.PeakHeldEffects, r.PeakRSSMB)
 	if r.RSSRiseMB > 0 {
 		fmt.Fprintf(w, "memory\tno process rose by more than %.0f MB after the first fault\n", r.RSSRiseMB)

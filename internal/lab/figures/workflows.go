@@ -30,6 +30,7 @@ type tally struct {
 	lastEffect             history.Time
 
 	pausesOnKilled, pausesRepeated int
+	attempts                       int
 
 	fullStop history.Fault // the last fault on all replicas that has a Recovery
 }
@@ -100,6 +101,7 @@ func (t *tally) add(w *history.Workflow, delivery check.Delivery) {
 	if t.Held != nil {
 		t.addToRamp(w, wait.plain, waited)
 	}
+	t.attempts += int(w.End.Attempts)
 	t.RepeatedModelSteps += int(w.End.RepeatedSteps)
 	finished, repeated := w.PausesOnKilledWorkers()
 	t.pausesOnKilled += finished
@@ -258,6 +260,7 @@ func (t *tally) second(at history.Time) *Second {
 
 func (t *tally) finishWorkflows() {
 	t.Group.finish()
+	t.AttemptsPerWorkflow = float64(t.attempts) / float64(max(t.Workflows.Arrived, 1))
 	t.finishParts()
 	for i := range t.Phases {
 		t.Phases[i].finish()

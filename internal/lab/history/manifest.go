@@ -125,6 +125,9 @@ type ProcessCounts struct {
 	WrittenBytes uint64        `json:"written_bytes"` // by those calls
 	Switches     uint64        `json:"switches"`      // context switches of all its threads
 	Allocated    uint64        `json:"allocated"`     // bytes; 0 if it is not known
+	// Of a replica of the orderer: how long its applying thread has worked, and whether it leads.
+	Applying time.Duration `json:"applying_ns,omitempty"`
+	Leads    bool          `json:"leads,omitempty"`
 }
 
 // Parked is an effect left for an operator, as the runtime lists it. The checker

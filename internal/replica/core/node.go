@@ -422,7 +422,7 @@ func (n *Node) Status() Status {
 		CaughtUp: n.voter && n.state.Lead != raft.None && n.applied.Index >= n.missed && n.applied.Term == n.log.promise.Term && !n.lags(),
 		Waiting:  n.waiting,
 
-		Health: n.health, Yields: n.yields, SinceYield: n.lastTick - n.yielded,
+		Committed: n.commit, Health: n.health, Yields: n.yields, SinceYield: n.lastTick - n.yielded,
 	}
 }
 

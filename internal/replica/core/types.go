@@ -119,6 +119,11 @@ type Status struct {
 	CaughtUp bool   // it votes, has a leader, and has applied what it had missed
 	Waiting  string // why it may not vote yet
 
+	Committed uint64 // as far as it knows
+	// Busy is how long the machine has worked since the replica started, and Lag how long a committed entry lately waited for it.
+	// Package replica fills them in.
+	Busy, Lag time.Duration
+
 	Health     Health
 	Yields     uint64        // how often this run of it has handed over for being slow,
 	SinceYield time.Duration // and how long ago it last did

@@ -1299,7 +1299,7 @@ class Replica(_message.Message):
     def __init__(self, id: _Optional[int] = ..., address: _Optional[str] = ..., state: _Optional[_Union[Replica.State, str]] = ..., reason: _Optional[str] = ..., term: _Optional[int] = ..., applied: _Optional[int] = ..., level: _Optional[int] = ..., health: _Optional[_Union[ReplicaHealth, _Mapping]] = ...) -> None: ...
 
 class ReplicaHealth(_message.Message):
-    __slots__ = ("sick", "gateways", "ping_us", "write_us", "apply_us", "handovers", "since_handover_ms")
+    __slots__ = ("sick", "gateways", "ping_us", "write_us", "apply_us", "handovers", "since_handover_ms", "busy_us", "lag_us")
     SICK_FIELD_NUMBER: _ClassVar[int]
     GATEWAYS_FIELD_NUMBER: _ClassVar[int]
     PING_US_FIELD_NUMBER: _ClassVar[int]
@@ -1307,6 +1307,8 @@ class ReplicaHealth(_message.Message):
     APPLY_US_FIELD_NUMBER: _ClassVar[int]
     HANDOVERS_FIELD_NUMBER: _ClassVar[int]
     SINCE_HANDOVER_MS_FIELD_NUMBER: _ClassVar[int]
+    BUSY_US_FIELD_NUMBER: _ClassVar[int]
+    LAG_US_FIELD_NUMBER: _ClassVar[int]
     sick: bool
     gateways: int
     ping_us: int
@@ -1314,7 +1316,9 @@ class ReplicaHealth(_message.Message):
     apply_us: int
     handovers: int
     since_handover_ms: int
-    def __init__(self, sick: bool = ..., gateways: _Optional[int] = ..., ping_us: _Optional[int] = ..., write_us: _Optional[int] = ..., apply_us: _Optional[int] = ..., handovers: _Optional[int] = ..., since_handover_ms: _Optional[int] = ...) -> None: ...
+    busy_us: int
+    lag_us: int
+    def __init__(self, sick: bool = ..., gateways: _Optional[int] = ..., ping_us: _Optional[int] = ..., write_us: _Optional[int] = ..., apply_us: _Optional[int] = ..., handovers: _Optional[int] = ..., since_handover_ms: _Optional[int] = ..., busy_us: _Optional[int] = ..., lag_us: _Optional[int] = ...) -> None: ...
 
 class UpgradeRequest(_message.Message):
     __slots__ = ()
