@@ -11,7 +11,6 @@ These can give a wrong answer or lose a write. They are among [the conditions](.
 | where | what is reported |
 | --- | --- |
 | two addresses of one database, if one was silent when the file was taken | The second service is stopped once it shows the first one's id. It escapes if the database is restored to before that id, if a commit is lost within seconds of the first, or if it only writes in a commit that another database coordinates |
-| a service that is dropped, and added again under another name | If its database was restored meanwhile to before it had an id, that counts as new |
 
 ## On a host that is short of CPU
 

@@ -37,11 +37,15 @@ Chains of renames, a rename back, swapped urls and a reused name held, by readin
 
 ## A database that comes back without its id
 
-A service is dropped, its database is restored to before it had an id, and it comes back under another name. Sluice takes it for a new database, which is [a condition](../docs/conditions.md).
-Its old url does not help, once the log knows its id.
+A service is dropped, its database is restored to before it had an id, and it comes back under another name. Sluice [took it for a new database](bugs/dropped-database-comes-back-as-new.md).
 
 If the backup is from before Sluice first reached the database, and the url is new, no runtime can tell. In one history, `db` commits, is dropped, and its backup is loaded on a new server that is added as `main`.
 In the other, `db` is dropped and keeps its commits, and the same backup seeds a second shop, `main`. The log, the file and every answer of `main` are the same. To bar the first is to bar every new database after any drop.
 
-The rest could be closed, and is not. A backup from between the first commit and the id has lane rows under the dropped name, which the gateway could report with the id.
-An old url could count in `Tail.Heirs` when it shows no id, with `--park-unroutable` for a database that really is new. Both change what replicas decide.
+| option | verdict |
+| --- | --- |
+| the gateway reports the names in the database's lane rows, with its id | It covers only a backup from between the first commit and the id, which is about a second |
+| an old url counts when it shows no id | It covers only a restore in place, and bars a new database at an old address |
+| **ask the operator: while a history belongs to nobody, a database that shows no known id is refused** | Chosen. It covers both, and the case that no runtime can tell too, with no new state or question |
+
+**Cost.** After any drop of a database that has committed, each new one needs `--park-unroutable`, once. A wrong word there is [a condition](../docs/conditions.md).

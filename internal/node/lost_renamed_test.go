@@ -100,6 +100,22 @@ func TestADroppedNameIsNotGivenToAnEmptyDatabase(t *testing.T) {
 	c.awaitCommit("db_add", "{'key':'a','n':1}")
 }
 
+func TestADroppedDatabaseThatHasLostItsIDIsNotTakenForNew(t *testing.T) {
+	c, databases := startLossy(t, "db")
+	db, whole := databases["db"], strings.NewReplacer("DB", "db", "URL", databases["db"].url).Replace(lossyConfig)
+	c.commitFirst()
+	dump := db.primary.Dump(t)
+	c.commitAll("lost", "db_add", "{'key':'a','n':5}")
+	must(t, c.apply(false, whole, ""))
+	db.primary.Restore(t, dump)
+	db.primary.Run(t, "DELETE FROM sluice_progress WHERE lane LIKE 'id #%'")
+	if err := c.apply(false, renaming("db", "ledger")...); err == nil || !strings.Contains(err.Error(), "add it as db") {
+		t.Fatalf("the change is answered with %v", err)
+	}
+	must(t, c.apply(true))
+	c.awaitLost("['lost']")
+}
+
 func TestARenameThatAHistoryCannotFollowIsRefused(t *testing.T) {
 	c, databases := startLossy(t, "db")
 	db := databases["db"]

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"sluice/api"
@@ -29,21 +30,21 @@ func (m *Machine) checkHistoriesStay(c *wire.Configure) (err *api.Error) {
 }
 
 func (m *Machine) checkHistoryStays(database string, c *wire.Configure) *api.Error {
-	heirs, keepsName := m.tail.Heirs(database, m.log.Settings, c.Settings), c.Settings.Service(database).GetUrl() != 0
+	heirs, namesake := m.tail.Heirs(database, m.log.Settings, c.Settings), m.tail.Namesake(database, c.Settings)
 	switch {
 	case len(heirs) == 1 && heirs[0] == database:
 		return nil
 	case !m.tail.HasCommitted(database) && m.losses.Get(database) == nil:
 		return nil
-	case len(heirs) > 0 && keepsName:
+	case len(heirs) > 0 && namesake == database:
 		return nameIsTaken(heirs[0], database)
 	case len(heirs) > 0:
 		return m.checkHistoryPasses(database, heirs)
 	case c.Request.ParkUnroutable:
 		return nil
-	case keepsName:
+	case namesake != "":
 		return api.Errorf(api.Error_INVALID, "a database has committed under the name %s, and this one does not show its id: give the new service another name. "+
-			"If it is that database, force it with --park-unroutable, and whatever it lacks is parked as lost", database)
+			"If it is that database, force it with --park-unroutable, and whatever it lacks is parked as lost", namesake)
 	}
 	return m.checkHistoryEnds(database, c.Settings)
 }
@@ -64,7 +65,9 @@ func (m *Machine) checkHistoryPasses(database string, heirs []string) *api.Error
 	return nil
 }
 
-// checkHistoryEnds refuses to leave a history to nobody while one of the next services may be its database.
+// checkHistoryEnds refuses to leave a history to nobody while one of the next services may be its database. A restore can take the id away, so otherwise:
+//
+//	A commits in "db", which is dropped     a backup from before A is restored, and added as "main"     B commits there, and A is not named
 func (m *Machine) checkHistoryEnds(database string, next *wire.Settings) *api.Error {
 	before, holder := m.log.Settings, m.tail.PresentName(database)
 	for _, s := range next.Services {
@@ -77,9 +80,23 @@ func (m *Machine) checkHistoryEnds(database string, next *wire.Settings) *api.Er
 			return api.Errorf(api.Error_INVALID, "this configuration drops service %s, and moves its tools to %s, which does not show its id. "+
 				"If that is the same database, change the url and the name in two steps, or a loss of its earlier commits would go unnoticed. "+
 				"If it is another, force it with --park-unroutable", holder, s.Name)
+		case m.isUnknownDatabase(s, next):
+			return api.Errorf(api.Error_INVALID, "service %[1]s may be a backup of the database that has committed as %[2]s, since a restore can take its id away. "+
+				"If it is, add it as %[2]s with --park-unroutable, so that whatever it lacks is parked as lost, and rename it afterwards. "+
+				"If it is another, force this file with --park-unroutable", s.Name, holder)
 		}
 	}
 	return nil
+}
+
+// isUnknownDatabase reports whether a service of the next settings has a new url, and need show no floor there.
+func (m *Machine) isUnknownDatabase(s *wire.ServiceLimits, next *wire.Settings) bool {
+	before := m.log.Settings
+	hasItsURL := func(other *wire.ServiceLimits) bool { return other.Url == s.Url }
+	mustShow := func(database string) bool {
+		return m.tail.HasCommitted(database) && slices.Contains(m.tail.Heirs(database, before, next), s.Name)
+	}
+	return !slices.ContainsFunc(before.Services, hasItsURL) && !slices.ContainsFunc(m.tail.Databases(), mustShow)
 }
 
 // checkOneServiceEach keeps a database from getting a second service, however its url is spelled. Otherwise:

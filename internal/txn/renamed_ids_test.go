@@ -29,6 +29,7 @@ func settingsOf(level uint32, services string) *wire.Settings {
 
 func TestAHistoryFollowsItsDatabasesID(t *testing.T) {
 	// Each service of the first file has committed. The result is the service that answers for "a", or a part of the last file's refusal.
+	// A file that starts with ! is forced.
 	for files, want := range map[string]string{
 		"a@1x:pay | l@2x:pay":                   "l",
 		"a@1x:pay | l@2x:buy | m@3x":            "m",
@@ -37,7 +38,16 @@ func TestAHistoryFollowsItsDatabasesID(t *testing.T) {
 		"a@1x:pay | l@1y:pay":                   "l",
 		"a@1x:pay | l@2x:pay | a@3x:pay":        "a",
 		"a@1x:pay |  | l@2x":                    "l",
-		"a@1x:pay |  | l@1y":                    "a",
+		"a@1x:pay |  | l@1y":                    "may be a backup",
+		"a@1x:pay |  | l@1:pay":                 "may be a backup",
+		"a@1x:pay |  | l@2:pay":                 "may be a backup",
+		"a@1x:pay | l@2:buy":                    "may be a backup",
+		"a@1x:pay | a@1? b@2 | b@2? | b@1":      "may be a backup",
+		"a@1x:pay | a@1? b@2 | b@2? | c@2":      "a",
+		"a@1x:pay b@2y | b@2? | c@3y":           "a",
+		"a@1x:pay |  | ! l@2 | l@2?:pay":        "a",
+		"a@1x:pay | l@1x |  | l@1":              "does not show its id: give",
+		"a@1x:pay | l@1x |  | ! l@1":            "l",
 		"a@1x:pay |  | a@2x:pay":                "a",
 		"a@1x:pay | b@2y:buy l@3x:pay":          "l",
 		"a@1x:pay | a@2y:pay":                   "a",
@@ -66,8 +76,9 @@ func TestAHistoryFollowsItsDatabasesID(t *testing.T) {
 				m.tail.NoteID(service.Name, service.GetShownId())
 			}
 			for i, file := range steps[1:] {
+				file, forced := strings.CutPrefix(file, " !")
 				next := settingsOf(wire.Level, file)
-				if err := m.checkHistoriesStay(&wire.Configure{Request: &api.ConfigureRequest{}, Settings: next}); err != nil {
+				if err := m.checkHistoriesStay(&wire.Configure{Request: &api.ConfigureRequest{ParkUnroutable: forced}, Settings: next}); err != nil {
 					if i+2 < len(steps) || len(want) == 1 || !strings.Contains(err.Message, want) {
 						t.Fatalf("%s is refused: %v", file, err)
 					}

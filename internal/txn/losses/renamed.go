@@ -52,6 +52,20 @@ func (t *Tail) Heirs(database string, before, next *wire.Settings) (heirs []stri
 	return heirs
 }
 
+// Namesake returns the service of the next settings that has a name under which a history's database was known, or "".
+// If that is no heir, only an operator's word makes it one.
+func (t *Tail) Namesake(database string, next *wire.Settings) string {
+	if next.Service(database).GetUrl() != 0 {
+		return database
+	}
+	for _, s := range next.Services {
+		if id := t.ID(database); s.Url != 0 && id != 0 && t.ID(s.Name) == id {
+			return s.Name
+		}
+	}
+	return ""
+}
+
 // IDAt returns the id of the database that a service of the next settings leads to, or 0.
 func (t *Tail) IDAt(s *wire.ServiceLimits, before *wire.Settings) uint64 {
 	if before.Service(s.Name).GetUrl() == 0 {
@@ -68,6 +82,9 @@ func (t *Tail) FollowRenames(before, next *wire.Settings, timelines *Timelines) 
 	}
 	for _, database := range t.Databases() {
 		h, heirs := t.editHistory(database), t.Heirs(database, before, next)
+		if namesake := t.Namesake(database, next); len(heirs) == 0 && namesake != "" {
+			heirs = []string{namesake}
+		}
 		switch {
 		case next.Service(database).GetUrl() != 0:
 			h.Url, h.RenamedTo = 0, ""
