@@ -1,9 +1,7 @@
 package submissions
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -76,37 +74,6 @@ func (s *Table) addQueue(name string) {
 	})
 }
 
-// holding is the submissions that one lease has been granted.
-type holding struct {
-	rows     map[*Row]bool
-	suspects int
-}
-
-func (s *Table) holding(lease uint64) *holding {
-	if s.held[lease] == nil {
-		s.held[lease] = &holding{rows: map[*Row]bool{}}
-	}
-	return s.held[lease]
-}
-
-func (h *holding) add(row *Row) {
-	h.rows[row] = true
-	if row.Lost >= suspectAfter {
-		h.suspects++
-	}
-}
-
-func (h *holding) remove(row *Row) {
-	delete(h.rows, row)
-	if row.Lost >= suspectAfter {
-		h.suspects--
-	}
-}
-
-func (h *holding) byGrant() []*Row {
-	return slices.SortedFunc(maps.Keys(h.rows), func(a, b *Row) int { return cmp.Compare(a.Grant, b.Grant) })
-}
-
 // Take makes a live lease's names known, and replies with the grants that it has not heard of.
 // If there are none it returns nil, and Dispatch replies.
 func (s *Table) Take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {
@@ -124,7 +91,7 @@ func (s *Table) Take(take *wire.Take, waiter *wire.Waiter) *wire.Reply {
 	s.setOffers(taker, r)
 	taker.Lease, taker.TimeoutUs, taker.Take = r.Lease, take.TimeoutUs, 0
 	taker.Most = take.Most
-	if s.retold[take.Owner] > maxRetold && taker.LastGrant > r.After && len(s.holding(r.Lease).rows) > 0 {
+	if s.retold[take.Owner] > maxRetold && taker.LastGrant > r.After && s.holding(r.Lease).len() > 0 {
 		if r.Slots == 0 {
 			return cluster.Failure(api.Error_OVERLOADED, "too many of this caller's workers are asking for their grants at once")
 		}
@@ -190,30 +157,6 @@ func (s *Table) makeRoom(owner string, names []string) bool {
 		return unused[q]
 	})
 	return true
-}
-
-// setOffers counts the new offers before it takes the old away, so a schema that is in both is live throughout.
-func (s *Table) setOffers(taker *wire.TakerRow, r *api.Take) {
-	next := &wire.TakerRow{Names: slices.Compact(slices.Sorted(slices.Values(r.Names))), Slots: r.Slots}
-	next.Offers = make([]*api.Offer, len(next.Names))
-	for i, name := range r.Names {
-		place, _ := slices.BinarySearch(next.Names, name)
-		next.Offers[place] = &api.Offer{}
-		if i < len(r.Offers) {
-			next.Offers[place] = wire.Copy(r.Offers[i])
-		}
-	}
-	s.wakeUnfit(next)
-	s.countTaker(next, +1)
-	s.countTaker(taker, -1)
-	taker.Names, taker.Offers, taker.Slots = next.Names, next.Offers, next.Slots
-}
-
-func (s *Table) countTaker(taker *wire.TakerRow, change int) {
-	for _, name := range taker.Names {
-		s.queue(name).users += change
-	}
-	s.countSchemas(taker, change)
 }
 
 // grantsAfter finds the grants whose reply may have been lost (W3). Without it:
@@ -283,36 +226,6 @@ func (s *Table) LoseLease(lease uint64, refusal *api.Error) {
 	s.takers.Delete(lease)
 }
 
-// Overdue returns, oldest first, the submissions whose grants have expired.
-func (s *Table) Overdue() (rows []*Row) {
-	for _, h := range s.held {
-		for row := range h.rows {
-			if row.ExpiresUs <= s.log.ClockUs {
-				rows = append(rows, row)
-			}
-		}
-	}
-	slices.SortFunc(rows, byBirth)
-	return rows
-}
-
-// batch is what one Dispatch has granted.
-type batch struct {
-	takers []*wire.TakerRow // in the order of their first grants
-	grants map[*wire.TakerRow][]*api.Assignment
-	bytes  map[*wire.TakerRow]int
-}
-
-// answer has a worker's Take answered at the end of the Dispatch.
-func (r *batch) answer(taker *wire.TakerRow) {
-	if r.grants == nil {
-		r.grants, r.bytes = map[*wire.TakerRow][]*api.Assignment{}, map[*wire.TakerRow]int{}
-	}
-	if _, listed := r.grants[taker]; !listed {
-		r.takers, r.grants[taker] = append(r.takers, taker), nil
-	}
-}
-
 // Dispatch grants the submissions that are due to the Takes that wait. Call it at the end of each entry.
 func (s *Table) Dispatch() {
 	if s.Len() == 0 {
@@ -320,9 +233,7 @@ func (s *Table) Dispatch() {
 	}
 	var r batch
 	s.grantInTurn(&r)
-	for _, taker := range r.takers {
-		s.owner.Tell(s.stopWaiting(taker), &wire.Reply{Assignments: r.grants[taker]})
-	}
+	s.tell(&r)
 }
 
 // firstDue returns the row whose turn it is among those of one rank in a line, or nil if none is due.
@@ -364,11 +275,11 @@ func (s *Table) hasRoom(r *batch, taker *wire.TakerRow, row *Row) bool {
 	if len(row.HandedBackBy) > 0 && !mayFit(row, offerOf(taker, row.Name).GetSchema()) {
 		return false
 	}
-	if taker.Most != 0 && len(r.grants[taker]) >= int(taker.Most) {
+	if taker.Most != 0 && r.grantsOf(taker) >= int(taker.Most) {
 		return false
 	}
 	h := s.holding(taker.Lease)
-	return len(h.rows) < int(taker.Slots) && (row.Lost < suspectAfter || h.suspects == 0) && r.bytes[taker] < wire.PageBytes
+	return h.len() < int(taker.Slots) && (row.Lost < suspectAfter || h.suspects == 0) && r.bytesOf(taker) < wire.PageBytes
 }
 
 // LacksSlot reports whether a workflow is a submission that waits for a worker, while its key or all that offer it are full.
@@ -382,7 +293,7 @@ func (s *Table) LacksSlot(workflow string) (full bool) {
 	}
 	for taker := range s.takers.All() {
 		if slices.Contains(taker.Names, row.Name) && taker.Slots > 0 {
-			if full = len(s.holding(taker.Lease).rows) >= int(taker.Slots); !full {
+			if full = s.holding(taker.Lease).len() >= int(taker.Slots); !full {
 				break
 			}
 		}
@@ -403,8 +314,5 @@ func (s *Table) grant(r *batch, row *Row, taker *wire.TakerRow) {
 		row.ExpiresUs, row.Attempted = s.log.ClockUs+taker.TimeoutUs+releaseWithinUs, false
 	})
 	s.takers.Edit(taker.Lease).LastGrant = row.Grant
-	r.answer(taker)
-	a := s.assignment(row)
-	r.grants[taker] = append(r.grants[taker], a)
-	r.bytes[taker] += a.SizeVT()
+	s.assign(r, taker, row)
 }
