@@ -4,14 +4,6 @@
 
 A fix whose entry records no attempt to break it has had none.
 
-## After a restore of a database
-
-These can give a wrong answer or lose a write. They are among [the conditions](../docs/conditions.md), but are not proved to be out of every runtime's reach. All were found by reading.
-
-| where | what is reported |
-| --- | --- |
-| two addresses of one database, if one was silent when the file was taken | The second service is stopped once it shows the first one's id. It escapes if the database is restored to before that id, if a commit is lost within seconds of the first, or if it only writes in a commit that another database coordinates |
-
 ## On a host that is short of CPU
 
 | name | what is reported |

@@ -41,15 +41,18 @@ owed = { service = "db", tier = "read", resources = ["line/{id}"], request = { s
 func startWithWallets(t *testing.T, moreTools string) (*pgtest.Database, *cluster) {
 	db, c := pgtest.Start(t), prepare(t)
 	db.Run(t, walletSchema)
-	var isUp atomic.Bool
-	if strings.Contains(moreTools, "$TWIN") { // another address of the same database, which is down while the file is checked
-		moreTools = strings.ReplaceAll(moreTools, "$TWIN", db.Tap(t, func([]byte, bool) bool { return isUp.Load() }))
+	var twin atomic.Pointer[pgtest.Database]
+	if strings.Contains(moreTools, "$TWIN") { // an address that leads to the same database only once the file has been checked
+		twin.Store(pgtest.Start(t))
+		moreTools = strings.ReplaceAll(moreTools, "$TWIN", db.TapTo(t, twin.Load, func([]byte, bool) bool { return true }))
 	}
 	c.text += "\n[services.db]\ndriver = 'postgres'\ntimeout = '2m'\nurl = '" + db.URL + "'\n" + walletTools + moreTools
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	c.status()
-	isUp.Store(true)
+	if twin.Swap(db) != nil {
+		c.restartGateways() // which ends their connections to the other server
+	}
 	return db, c
 }
 

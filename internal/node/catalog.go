@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"sluice/internal/gateway/apiserver"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/driver/drivers"
+	"sluice/internal/gateway/relay"
 )
 
 // maxConfigurationBytes keeps a configuration well within one message.
@@ -37,7 +39,13 @@ func (c GatewayConfig) join(ctx context.Context, config gateway.Config) (*gatewa
 		}
 	}
 	g, err := gateway.Join(ctx, config)
-	if errors.Is(err, errDatabasesUnasked) {
+	for errors.Is(err, errDatabasesUnasked) || errors.Is(err, apiserver.ErrUncompared) {
+		if errors.Is(err, apiserver.ErrUncompared) {
+			slog.Warn("a new cluster waits for the databases of its first file", "error", err)
+			if err := (relay.SystemClock{}).Sleep(ctx, compareEvery); err != nil {
+				return nil, err
+			}
+		}
 		config.CannotFound = checkDatabasesDiffer(ctx, config.Catalog)
 		g, err = gateway.Join(ctx, config)
 	}
@@ -83,11 +91,13 @@ func readID(ctx context.Context, deadline time.Time, service *catalog.Service) (
 	return id, answer.Kind == driver.Done
 }
 
-// locatePatience bounds the wait for a database, which may be down while the others are in use.
-const locatePatience = 3 * time.Second
+const (
+	locatePatience = 3 * time.Second // for one answer of a database
+	compareEvery   = time.Second     // while a first file waits for one
+)
 
 // checkDatabasesDiffer asks the servers what no file can show: whether two urls, such as a pooler's and its server's, lead to one database.
-// A loss bars one service, so otherwise:
+// It returns apiserver.ErrUncompared if it cannot tell. A loss bars one service, so otherwise:
 //
 //	A commits through "db", and a restore loses that     B reads through "reports", and mails what it finds
 func checkDatabasesDiffer(ctx context.Context, c *catalog.Catalog) error {
@@ -95,27 +105,49 @@ func checkDatabasesDiffer(ctx context.Context, c *catalog.Catalog) error {
 	if len(databases) < 2 {
 		return nil
 	}
-	var asking sync.WaitGroup
-	places := make([]string, len(databases))
-	for i, service := range databases {
-		asking.Go(func() { places[i] = locate(ctx, service) })
-	}
-	asking.Wait()
+	places, silence := locateAll(ctx, databases)
 	for i, place := range places {
 		if first := slices.Index(places, place); place != "" && first < i {
 			return fmt.Errorf("services.%s.url: leads to the database of services.%s, so a restore could go unnoticed by one of them; "+
 				"keep one service, and give it the tools and records of both", databases[i].Name, databases[first].Name)
 		}
 	}
-	return nil
+	if silence != nil {
+		return silence
+	}
+	// One database shows two places if its server restarts between the two answers.
+	again, silence := locateAll(ctx, databases)
+	if silence == nil && !slices.Equal(places, again) {
+		return fmt.Errorf("a database's server has just restarted, and %w", apiserver.ErrUncompared)
+	}
+	return silence
 }
 
-// locate returns "" if a database does not answer.
-func locate(ctx context.Context, service *catalog.Service) string {
+// locateAll gives "" as the place of a database that does not answer, and names the first such in its error.
+func locateAll(ctx context.Context, databases []*catalog.Service) (places []string, _ error) {
+	var asking sync.WaitGroup
+	places, failures := make([]string, len(databases)), make([]error, len(databases))
+	for i, service := range databases {
+		asking.Go(func() { places[i], failures[i] = locate(ctx, service) })
+	}
+	asking.Wait()
+	for i, err := range failures {
+		if err != nil {
+			return places, fmt.Errorf("services.%s does not answer (%v), and %w", databases[i].Name, err, apiserver.ErrUncompared)
+		}
+	}
+	return places, nil
+}
+
+func locate(ctx context.Context, service *catalog.Service) (place string, _ error) {
 	d, err := drivers.Open(service)
 	if err != nil {
-		return ""
+		return "", err
 	}
 	defer d.Close()
-	return string(d.(driver.Locator).Locate(ctx, time.Now().Add(locatePatience)).Value)
+	answer := d.(driver.Locator).Locate(ctx, time.Now().Add(locatePatience))
+	if answer.Kind != driver.Done {
+		return "", errors.New(answer.Reason)
+	}
+	return string(answer.Value), nil
 }

@@ -3,6 +3,7 @@
 package node_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -57,18 +58,87 @@ func TestTwoAddressesOfOneDatabaseAreRefusedBeforeAnyCommit(t *testing.T) {
 	})
 }
 
-func TestASecondAddressThatWasDownAtFirstReadsPastNoLoss(t *testing.T) {
+func TestAFileIsNotTakenUntilItsDatabasesHaveBeenCompared(t *testing.T) {
+	t.Parallel()
+	const silence = "services.twin does not answer"
+	// prepareWith returns a cluster whose file has only "db", and the text of a silent service at that database or another.
+	prepareWith := func(t *testing.T, parameters string) (c *cluster, db *pgtest.Database, twin string, isUp *atomic.Bool) {
+		t.Parallel()
+		c, db, isUp = prepare(t), pgtest.Start(t), new(atomic.Bool)
+		db.Run(t, lossySchema)
+		c.text += strings.NewReplacer("DB", "db", "URL", db.URL).Replace(lossyConfig)
+		return c, db, "\n[services.twin]\ndriver = 'postgres'\nurl = '" + db.Tap(t, func([]byte, bool) bool { return isUp.Load() }) + parameters + "'\n", isUp
+	}
+	wantError := func(t *testing.T, err error, text string) {
+		t.Helper()
+		if err == nil || !strings.Contains(err.Error(), text) {
+			t.Fatalf("got %v, want %q", err, text)
+		}
+	}
+	t.Run("a first file", func(t *testing.T) {
+		c, db, _, _ := prepareWith(t, "")
+		var dials atomic.Int32
+		twinned := prepare(t)
+		twinned.text = c.text + "\n[services.twin]\ndriver = 'postgres'\nurl = '" +
+			db.Tap(t, func([]byte, bool) bool { return dials.Add(1) > 2 }) + "'\n" // it is silent when it is first asked
+		twinned.configure()
+		c.configure()
+		c.beforeGateways = func() {
+			ctx, cancel := context.WithTimeout(t.Context(), maxWait)
+			defer cancel()
+			config := c.config
+			config.Catalog, config.Listener = twinned.config.Catalog, c.listen()
+			wantError(t, node.RunGateway(ctx, config), "services.twin.url: leads to the database of services.db")
+		}
+		c.launch(replica.Config{Found: true}, vfs.NewMem())
+	})
+	t.Run("the file of an upgrade", func(t *testing.T) {
+		c, _, twin, isUp := prepareWith(t, "&dbname=template1")
+		c.text += twin
+		c.configure()
+		c.launchAtLevel(5)
+		c.await("the upgrade is refused", func() bool { return strings.Contains(c.curl("Upgrade", "{}").Raw, silence) })
+		isUp.Store(true)
+		c.await("it finishes", func() bool { return c.curl("Upgrade", "{}").Get("level").Int() == wire.Level })
+	})
+	t.Run("a later file, and an outage after that", func(t *testing.T) {
+		c, db, twin, isUp := prepareWith(t, "&dbname=template1")
+		c.configure()
+		c.launch(replica.Config{Found: true}, vfs.NewMem())
+		c.text += twin
+		wantError(t, c.apply(false), silence)
+		isUp.Store(true)
+		must(t, c.apply(false))
+
+		isUp.Store(false)
+		c.restartGateways()
+		c.commitAll("during", "db_add", "{'key':'a','n':1}")
+		wantError(t, c.apply(false, db.URL, db.URL+"&dbname=template1"), silence) // which is the twin's database
+		must(t, c.apply(false, db.URL, db.Tap(t, func([]byte, bool) bool { return true })))
+		c.awaitCommit("db_add", "{'key':'a','n':1}")
+		c.wantCounts(db, "a,2;b,0")
+	})
+}
+
+func TestAnAddressThatComesToLeadToAnothersDatabaseReadsPastNoLoss(t *testing.T) {
 	t.Parallel()
 	const refusal = "service twin leads to the database of service db"
 	db, c := pgtest.Start(t), prepare(t)
 	db.Run(t, lossySchema)
 	var isUp atomic.Bool
 	var tries int
-	twin := "\n[services.twin]\ndriver = 'postgres'\nretry_timeout = '1s'\nurl = '" + db.Tap(t, func([]byte, bool) bool { return isUp.Load() }) + "'\n" +
+	var server atomic.Pointer[pgtest.Database]
+	server.Store(pgtest.Start(t))
+	isUp.Store(true)
+	twin := "\n[services.twin]\ndriver = 'postgres'\nretry_timeout = '1s'\nurl = '" + db.TapTo(t, server.Load, func([]byte, bool) bool { return isUp.Load() }) + "'\n" +
 		"[tools.total]\nservice = 'twin'\ntier = 'read'\nisolation = 'snapshot'\nresources = ['total']\nrequest.sql = 'SELECT sum(n) AS n FROM counts'\n"
 	c.text += strings.NewReplacer("DB", "db", "URL", db.URL).Replace(lossyConfig) + twin
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	c.status()
+	isUp.Store(false)
+	server.Store(db)
+	c.restartGateways() // which ends their connections to the first server
 	c.commitAll("first", "db_add", "{'key':'a','n':1}")
 	awaitRefusal := func(isLost bool) {
 		c.await("the twin is refused", func() bool {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"slices"
 
 	"sluice/api"
 	"sluice/internal/catalog"
@@ -59,8 +58,8 @@ func (a admin) Configure(ctx context.Context, r *api.ConfigureRequest) (*api.Con
 	if !r.ParkUnroutable {
 		err = before.CheckDocumentsStay(tools)
 	}
-	if err == nil && slices.ContainsFunc(tools.Databases(), func(s *catalog.Service) bool { return isNewDatabase(s, before) }) {
-		err = a.checkDatabasesDiffer(ctx, tools)
+	if err == nil {
+		err = a.compareNewDatabases(ctx, before, tools)
 	}
 	if err != nil {
 		return nil, api.Errorf(api.Error_INVALID, "%s", validText(err.Error()))

@@ -37,6 +37,12 @@ func (c *Relay) Identify(ctx context.Context, name string) {
 	}
 }
 
+// LoggedID returns the id that the log has for a service's database, or 0 if it has none or does not answer.
+func (c *Relay) LoggedID(ctx context.Context, name string) uint64 {
+	reply, _ := c.askAudit(ctx, &wire.Audit{Database: name, OnlyFloor: true})
+	return reply.GetFloor().GetId()
+}
+
 // comparison is of a service's database with the id of another service.
 type comparison struct {
 	service string
@@ -44,9 +50,9 @@ type comparison struct {
 }
 
 // checkUnshared precedes each request, and answers Done or Retry. A service counts as down while its database has another's id,
-// which the check of a file misses if one address is silent. A database is asked once for each id that the log has. Otherwise:
+// since an address can come to lead elsewhere after its file was checked. A database is asked once for each id that the log has. Otherwise:
 //
-//	"reports" is down when the file is taken     A commits through "db", and a restore loses that     B reads through "reports"
+//	a pooler sends "reports" to the database of "db"     A commits through "db", and a restore loses that     B reads through "reports"
 func (e *retryLoop) checkUnshared(ctx context.Context, deadline time.Time) driver.Answer {
 	renamable, ok := e.driver.(driver.Renamable)
 	if !ok || !e.service.Joins {

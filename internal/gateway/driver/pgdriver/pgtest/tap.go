@@ -10,6 +10,12 @@ import (
 // it reads before it passes that on. pass may wait, and breaks the connection by returning false.
 func (d *Database) Tap(t testing.TB, pass func(data []byte, toServer bool) bool) (url string) {
 	t.Helper()
+	return d.TapTo(t, func() *Database { return d }, pass)
+}
+
+// TapTo is Tap for an address that comes to lead elsewhere. It asks server at each new connection.
+func (d *Database) TapTo(t testing.TB, server func() *Database, pass func(data []byte, toServer bool) bool) (url string) {
+	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatalf("pgtest: %v", err)
@@ -25,13 +31,13 @@ func (d *Database) Tap(t testing.TB, pass func(data []byte, toServer bool) bool)
 	}
 	go func() {
 		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
-			server, err := net.Dial("tcp", d.Address)
+			upstream, err := net.Dial("tcp", server().Address)
 			if err != nil {
 				client.Close()
 				continue
 			}
-			go forward(client, server, true)
-			go forward(server, client, false)
+			go forward(client, upstream, true)
+			go forward(upstream, client, false)
 		}
 	}()
 	return strings.Replace(d.URL, d.Address, listener.Addr().String(), 1)
