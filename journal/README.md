@@ -152,3 +152,4 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [one-path-to-a-table](one-path-to-a-table.md) | why a statement outside the lane may not use a collection's table |
 | [safe-defaults](safe-defaults.md) | which silences and warnings became refusals, and why the other warnings stay |
 | [strict-checks](strict-checks.md) | thirty checks that excused too much, what each now demands, and what that found |
+| [starting-work](starting-work.md) | one rule for when submitted work starts; suspects after lost leases; what a backlog costs |

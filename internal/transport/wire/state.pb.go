@@ -1055,7 +1055,8 @@ type SubmissionRow struct {
 	Excused          bool                   `protobuf:"varint,431,opt,name=excused,proto3" json:"excused,omitempty"`                   // its present grant's attempt has been
 	Starts           uint32                 `protobuf:"varint,11,opt,name=starts,proto3" json:"starts,omitempty"`
 	Lost             uint32                 `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
-	Retries          uint32                 `protobuf:"varint,13,opt,name=retries,proto3" json:"retries,omitempty"` // in a row
+	Company          uint32                 `protobuf:"varint,12200,opt,name=company,proto3" json:"company,omitempty"` // of a suspect: see submissions/suspects.go
+	Retries          uint32                 `protobuf:"varint,13,opt,name=retries,proto3" json:"retries,omitempty"`    // in a row
 	Reason           string                 `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
 	Question         *api.Question          `protobuf:"bytes,15,opt,name=question,proto3" json:"question,omitempty"`
 	StepKeys         []byte                 `protobuf:"bytes,16,opt,name=step_keys,json=stepKeys,proto3" json:"step_keys,omitempty"` // one after another
@@ -1345,6 +1346,13 @@ func (x *SubmissionRow) GetStarts() uint32 {
 func (x *SubmissionRow) GetLost() uint32 {
 	if x != nil {
 		return x.Lost
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetCompany() uint32 {
+	if x != nil {
+		return x.Company
 	}
 	return 0
 }
@@ -7131,7 +7139,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x122\n" +
 	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12\x19\n" +
 	"\ayielded\x18\xae\x03 \x01(\tR\ayielded\x120\n" +
-	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\x84\x0e\n" +
+	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\x9f\x0e\n" +
 	"\rSubmissionRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1e\n" +
 	"\n" +
@@ -7179,7 +7187,8 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\ttimed_out\x18\xae\x03 \x01(\x04R\btimedOut\x12\x19\n" +
 	"\aexcused\x18\xaf\x03 \x01(\bR\aexcused\x12\x16\n" +
 	"\x06starts\x18\v \x01(\rR\x06starts\x12\x12\n" +
-	"\x04lost\x18\f \x01(\rR\x04lost\x12\x18\n" +
+	"\x04lost\x18\f \x01(\rR\x04lost\x12\x19\n" +
+	"\acompany\x18\xa8_ \x01(\rR\acompany\x12\x18\n" +
 	"\aretries\x18\r \x01(\rR\aretries\x12\x16\n" +
 	"\x06reason\x18\x0e \x01(\tR\x06reason\x12/\n" +
 	"\bquestion\x18\x0f \x01(\v2\x13.sluice.v1.QuestionR\bquestion\x12\x1b\n" +

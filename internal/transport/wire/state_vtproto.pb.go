@@ -920,6 +920,15 @@ func (m *SubmissionRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Company != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Company))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xfa
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.AbortedUnheard) > 0 {
 		for iNdEx := len(m.AbortedUnheard) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 4
@@ -7174,6 +7183,9 @@ func (m *SubmissionRow) SizeVT() (n int) {
 	if len(m.AbortedUnheard) > 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(len(m.AbortedUnheard)*4)) + len(m.AbortedUnheard)*4
 	}
+	if m.Company != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Company))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -12867,6 +12879,25 @@ func (m *SubmissionRow) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AbortedUnheard", wireType)
+			}
+		case 12200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Company", wireType)
+			}
+			m.Company = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Company |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

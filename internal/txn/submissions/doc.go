@@ -14,7 +14,7 @@
 //
 // transitions.go has a submission's states, and the table of the ways between them.
 //
-// A submission is a suspect once it has lost suspectAfter attempts with their workers, because it may be what kills them.
+// suspects.go finds the submission that kills its workers.
 //
 // The package decides nothing about attempts. That an id commits at most once follows from its outcome, as for any workflow.
 package submissions

@@ -1,7 +1,6 @@
 package submissions
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -45,7 +44,7 @@ func (q *queue) line(row *Row) *line {
 	if len(row.HandedBackBy) > 0 {
 		return q.handedBack
 	}
-	if row.Lost >= suspectAfter {
+	if isSuspect(row) {
 		return q.suspect
 	}
 	if row.Starts == 0 {
@@ -218,9 +217,7 @@ func (s *Table) LoseLease(lease uint64, refusal *api.Error) {
 	if waiter := s.stopWaiting(taker); waiter != nil {
 		s.owner.Tell(waiter, &wire.Reply{Error: refusal})
 	}
-	for _, row := range s.holding(lease).byGrant() {
-		s.Lose(row, fmt.Sprintf("its worker's lease %d expired", lease))
-	}
+	s.loseGrantsOf(lease)
 	delete(s.held, lease)
 	s.countTaker(taker, -1)
 	s.takers.Delete(lease)
@@ -269,8 +266,7 @@ func (s *Table) offer(r *batch, q *queue, row *Row) bool {
 	return true
 }
 
-// hasRoom reports whether a worker can be granted a submission. A worker gets only one suspect at a time. Otherwise
-// a workflow that kills its worker would be run beside the same harmless ones each time, and they would all be parked.
+// hasRoom reports whether a worker can be granted a submission.
 func (s *Table) hasRoom(r *batch, taker *wire.TakerRow, row *Row) bool {
 	if len(row.HandedBackBy) > 0 && !mayFit(row, offerOf(taker, row.Name).GetSchema()) {
 		return false
@@ -279,7 +275,7 @@ func (s *Table) hasRoom(r *batch, taker *wire.TakerRow, row *Row) bool {
 		return false
 	}
 	h := s.holding(taker.Lease)
-	return h.len() < int(taker.Slots) && (row.Lost < suspectAfter || h.suspects == 0) && r.bytesOf(taker) < wire.PageBytes
+	return h.len() < int(taker.Slots) && h.suspects.admits(row) && r.bytesOf(taker) < wire.PageBytes
 }
 
 // LacksSlot reports whether a workflow is a submission that waits for a worker, while its key or all that offer it are full.

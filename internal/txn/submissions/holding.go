@@ -9,7 +9,7 @@ import (
 // holding is the submissions that one lease has been granted.
 type holding struct {
 	rows     map[*Row]bool
-	suspects int
+	suspects suspects
 }
 
 func (s *Table) holding(lease uint64) *holding {
@@ -24,16 +24,12 @@ func (h *holding) len() int { return len(h.rows) }
 
 func (h *holding) add(row *Row) {
 	h.rows[row] = true
-	if row.Lost >= suspectAfter {
-		h.suspects++
-	}
+	h.suspects.count(row, +1)
 }
 
 func (h *holding) remove(row *Row) {
 	delete(h.rows, row)
-	if row.Lost >= suspectAfter {
-		h.suspects--
-	}
+	h.suspects.count(row, -1)
 }
 
 func (h *holding) byGrant() []*Row {

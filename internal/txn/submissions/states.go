@@ -66,7 +66,9 @@ func slowPauseMs(row *Row) int64 {
 }
 
 // Lose counts an attempt whose worker died or hung. The workflow may be the cause, so it is not run for ever.
-func (s *Table) Lose(row *Row, reason string) { s.lose(row, reason, "may be what stops its workers") }
+func (s *Table) Lose(row *Row, reason string) { s.lose(row, reason, stopsWorkers, 0) }
+
+const stopsWorkers = "may be what stops its workers"
 
 // TimeOut ends the grant of a submission whose attempt has run out of time. That is a loss, unless it was being kept waiting.
 func (s *Table) TimeOut(row *Row, reason string) {
@@ -110,15 +112,15 @@ func (s *Table) LoseToRecurrence(row *Row, reason string) {
 		s.rows.Edit(row.Workflow).LostBranch = reason
 		return
 	}
-	s.lose(row, reason, "makes no progress")
+	s.lose(row, reason, "makes no progress", 0)
 }
 
 // LoseRace ends a grant that has a lost branch, and no other that has committed.
-func (s *Table) LoseRace(row *Row) { s.lose(row, row.LostBranch, "makes no progress") }
+func (s *Table) LoseRace(row *Row) { s.lose(row, row.LostBranch, "makes no progress", 0) }
 
-func (s *Table) lose(row *Row, reason, suspicion string) {
+func (s *Table) lose(row *Row, reason, suspicion string, company uint32) {
 	lost := row.Lost + 1
-	change := func() { row.Lost, row.Reason, row.TimedOut = lost, reason, 0 }
+	change := func() { row.Lost, row.Company, row.Reason, row.TimedOut = lost, company, reason, 0 }
 	switch {
 	case lost >= loops.MaxLostAttempts:
 		reason = fmt.Sprintf("it has lost %d attempts, and %s. The last: %s", lost, suspicion, reason)

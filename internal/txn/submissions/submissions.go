@@ -18,8 +18,6 @@ const (
 	maxSubmissions = 1_000_000
 	// maxWatchers bounds the commands that wait for one submission. Those of lost gateways are never withdrawn.
 	maxWatchers = 16
-	// suspectAfter is the number of lost attempts from which a workflow may be what kills its workers.
-	suspectAfter = 2
 
 	firstRetryMs = 50
 	// maxRetryMs is short because a workflow that stays away loses its turn: its place on a waiting list,
