@@ -47,14 +47,12 @@ func (t *Tool) neverRefused() bool {
 func (t *Tool) parseDecides(in *table) {
 	// The switch brings a refusal before the commit, so that the rest of the workflow aborts with it. The gain was not measured. It is
 	// off because it needs a service that has a lookup or remembers refusals, and a workflow can make only one such call. Turn it on
-	// for a call that can be refused and has no hold. See journal/deciding-writes.md.
+	// for a call that can be refused and has no hold, or only a short one. See journal/deciding-writes.md.
 	t.Decides = in.flag("decides")
 	switch {
 	case !t.Decides:
 	case t.Tier != Irreversible:
 		in.failf("decides", "is for irreversible tools")
-	case in.has("hold"):
-		in.failf("decides", "is for a tool that has no hold, since a hold brings the no before the commit already")
 	case t.Service.Driver == DriverWorker && (t.Dedupe != DedupeKey || !t.Service.RemembersRefusals):
 		in.failf("decides", `needs dedupe = "key" and remembers_refusals, so that the function gives the same answer if it is run again`)
 	case t.Dedupe != DedupeLookup && (t.Dedupe != DedupeKey || !t.Service.RemembersRefusals):
@@ -85,6 +83,8 @@ func (t *Tool) halfDone() string {
 		return ""
 	case t.Tier == Reversible:
 		return "if the service refuses its undo, the effect stays after an abort and is parked; make sure that the undo is always accepted"
+	case t.hasShortHold():
+		return "if an outage outlasts its hold, it may be parked while the rest of the workflow stands; use decides = true"
 	case t.Hold != nil:
 		return "only if the service refuses it in spite of its hold; it is then parked, and the rest of the workflow stands"
 	case t.neverRefused():

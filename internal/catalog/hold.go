@@ -40,6 +40,12 @@ func (t *Tool) checkHoldLifetime(in *table) {
 	}
 }
 
+// hasShortHold reports whether an outage can end a purchase's hold, and yet be too short to park any other effect of its service.
+// A purchase commits in the first half of its hold's lifetime, and no effect is resent after key_lifetime.
+func (t *Tool) hasShortHold() bool {
+	return t.Hold != nil && t.Decider() == "" && t.Hold.Lifetime > 0 && t.Hold.Lifetime < 2*t.Service.KeyLifetime
+}
+
 func (s *Service) noteHold(lifetime time.Duration) {
 	if lifetime > 0 && (s.ShortestHold == 0 || lifetime < s.ShortestHold) {
 		s.ShortestHold = lifetime

@@ -14,6 +14,11 @@ func (c *Catalog) findKeysOfLevel6(file *table) {
 			}
 		}
 	})
+	file.each("tools", func(name string, t *table) {
+		if tool := c.Tools[name]; tool.Decides && tool.Hold != nil {
+			c.noteKeyOf(6, t.field("decides"))
+		}
+	})
 }
 
 // CheckStatedAt is CheckStated for a cluster at a level. At level 5 it asks for nothing that only a key of level 6 could say.

@@ -192,6 +192,9 @@ func (t *Tool) unstated() (missing []string) {
 		return missing
 	}
 	switch {
+	case t.hasShortHold() && t.refusal != mayRefuse:
+		add(tool, "must say what happens if an outage outlasts its hold, since tools.%s lasts less than twice the key_lifetime of service %s: "+
+			`tier = "irreversible" with decides = true commits only if the purchase is made. %s`, t.Hold.Name, t.Service.Name, orMayRefuse)
 	case !t.Held() || t.Decides || t.Hold != nil || t.refusal != unstated:
 	case t.Tier == Bufferable && t.Service.refusal != unstated:
 	default:

@@ -43,6 +43,10 @@ func TestEachStatementIsAskedFor(t *testing.T) {
 	const sqlLater = statement + anyArguments + "tier = 'irreversible'\nnever_refuses = true"
 	silent := strings.NewReplacer("key_lifetime = '24h'\n", "").Replace
 	withSchema := func(schema string) string { return strings.Replace(heldTool, anyArguments, schema, 1) }
+	const outlasts = "tools.t: must say what happens if an outage outlasts its hold"
+	purchase := func(word, lifetime string) string {
+		return heldTool + none + "hold = 'h'\n" + word + "\n" + strings.Replace(holdTool, "forever", lifetime, 1) + none + "late_undo = 'send'"
+	}
 	withAbsent := func(signs string) string {
 		return strings.Replace(storeTool, "{ status = [404], has = ['error'] }", "[{ "+signs+" }]", 1)
 	}
@@ -86,6 +90,11 @@ func TestEachStatementIsAskedFor(t *testing.T) {
 		{keyedService, heldTool + none + "never_refuses = true", nil},
 		{keyedService, heldTool + none + "decides = true", nil},
 		{keyedService, heldTool + none + "hold = 'h'\n" + holdTool + none, nil},
+		{keyedService, purchase("", "47h"), []string{outlasts}},
+		{keyedService, purchase("never_refuses = true", "47h"), []string{outlasts}},
+		{keyedService, purchase("", "48h"), nil},
+		{keyedService, purchase("decides = true", "1h"), nil},
+		{keyedService, purchase("may_refuse = true", "1h"), nil},
 		{plainService, heldTool + none + "dedupe = 'none'\nhold = 'h'\n" + holdTool + none + "retired = true", []string{dedupes}}, // it is still called
 		{plainService, heldTool + "retired = true\nhold = 'h'\n" + holdTool + "retired = true", nil},
 		{keyedService, heldTool + none + "tier = 'bufferable'", []string{refused}},

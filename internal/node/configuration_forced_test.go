@@ -26,6 +26,7 @@ undo = { path = "/stand", body = { key = "{@result.seat}" } }
 [tools.buy]
 service = "shop"
 hold = "keep"
+may_refuse = true
 schema.additionalProperties = true
 resources = ["berth/{key}"]
 request = { path = "/berths" }

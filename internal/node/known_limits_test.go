@@ -21,7 +21,7 @@ import (
 // startWithBriefHold launches a cluster whose hold lasts 6 s.
 func startWithBriefHold(t *testing.T) *cluster {
 	c := prepare(t)
-	c.configure(`lifetime = "forever"`, "lifetime = '6s'\nlate_undo = 'send'", `"/sit"`, `"/sit-with-id"`,
+	c.configure(`lifetime = "forever"`, "lifetime = '6s'\nlate_undo = 'send'", `hold = "sit"`, "hold = 'sit'\nmay_refuse = true", `"/sit"`, `"/sit-with-id"`,
 		`"/stand", body = { key = "{@result.seat}" }`, `"/stand-by-id", body = { hold = "{@result.hold}" }`)
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	return c

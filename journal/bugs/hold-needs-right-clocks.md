@@ -1,6 +1,6 @@
 # hold-needs-right-clocks: a purchase leaves on a hold that expired while no clock counted
 
-**Open.** Found by a model that read the documents.
+**Closed** by [letting the purchase decide](../short-holds.md). What follows is still true of a purchase that says `may_refuse`. Found by a model that read the documents.
 
 **How it shows.** The log has no leader for a hold's lifetime, and most replicas' clocks are put back by as much. The hold seems young, and its purchase is sent.
 
@@ -12,4 +12,4 @@
 | go by the gateways' monotonic clocks | they lose power too |
 | go by the venue's `Date` | that needs an answer from after the gap, and no request is known to be harmless |
 
-**Test.** `TestNoPurchaseLeavesOnAHoldThatExpiredWhileNoClockCounted` is expected to fail.
+**Test.** `TestAPurchaseThatDecidesOutlastsItsHold`, and `TestEachStatementIsAskedFor`.

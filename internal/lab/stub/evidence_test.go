@@ -14,7 +14,7 @@ import (
 const (
 	byLookup    = "carrier.dedupe = 'lookup'"
 	quickLookup = "services.carrier.clock_error = '0s'\n"
-	withHold    = "tools.book.hold = 'hold'\n"
+	withHold    = "tools.book.hold = 'hold'\ntools.book.never_refuses = 'REMOVE'\ntools.book.may_refuse = true\n"
 )
 
 func (a *agent) hold(subject string) {

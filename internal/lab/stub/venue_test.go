@@ -36,6 +36,7 @@ undo = { path = "/release", body = { cart = "{@result.cart}" } }
 service = "venue"
 resources = ["stock"]
 hold = "hold_item"
+may_refuse = true
 schema.additionalProperties = true
 request = { path = "/buy", body = { who = "{who}", cart = "{@hold.cart}" } }
 `

@@ -23,7 +23,7 @@ def test(rig):
 services.venue = {{ url = "{rig.serve(venue)}", timeout = "1s", dedupe = "key", key_lifetime = "24h", done.has = ["id"] }}
 [tools]
 hold = {{ service = "venue", tier = "reversible", undo_leaves_trace = false, lifetime = "10s", late_undo = "send", request.path = "/holds", undo.path = "/releases" }}
-buy = {{ service = "venue", resources = ["seat/{{seat}}"], hold = "hold", schema.additionalProperties = true, request.path = "/tickets" }}
+buy = {{ service = "venue", resources = ["seat/{{seat}}"], hold = "hold", may_refuse = true, schema.additionalProperties = true, request.path = "/tickets" }}
 """)
     client.run(lambda tx: tx.call("buy", {"seat": 1}) and None, id="order")
     assert until(lambda: confirmed or rig.parked(), 70)

@@ -25,7 +25,7 @@ key_lifetime = "24h"
 done.has = ["id"]
 [tools]
 hold = {{ service = "venue", tier = "reversible", undo_leaves_trace = false, lifetime = "12s", late_undo = "park", request.path = "/holds", undo.path = "/releases" }}
-buy = {{ service = "venue", resources = ["seat/{{seat}}"], hold = "hold", schema.additionalProperties = true, request.path = "/tickets" }}
+buy = {{ service = "venue", resources = ["seat/{{seat}}"], hold = "hold", may_refuse = true, schema.additionalProperties = true, request.path = "/tickets" }}
 """)
 
     def buy(seat):

@@ -29,7 +29,7 @@ services.venue = {{ url = "{rig.serve(venue)}", timeout = "1s", dedupe = "key", 
 services.crm = {{ url = "{rig.serve(crm)}", timeout = "2s", dedupe = "key", key_lifetime = "24h", done.has = ["id"] }}
 [tools]
 hold = {{ service = "venue", tier = "reversible", undo_leaves_trace = false, lifetime = "10s", late_undo = "send", request.path = "/holds", undo.path = "/releases" }}
-buy = {{ service = "venue", resources = ["seat/{{seat}}"], hold = "hold", schema.additionalProperties = true, request.path = "/tickets" }}
+buy = {{ service = "venue", resources = ["seat/{{seat}}"], hold = "hold", may_refuse = true, schema.additionalProperties = true, request.path = "/tickets" }}
 note = {{ service = "crm", tier = "bufferable", may_refuse = true, schema.additionalProperties = true, resources = ["customer/{{name}}"], request.path = "/notes" }}
 """)
 

@@ -35,6 +35,7 @@ undo = {{ path = "/void", body.id = "{{@result.id}}" }}
 [tools.capture]
 service = "cards"
 hold = "authorize"
+may_refuse = true
 schema.additionalProperties = true
 resources = ["card/{{card}}"]
 request = {{ path = "/capture", body = {{ card = "{{card}}", authorization = "{{@hold.id}}" }} }}

@@ -16,7 +16,7 @@ def story():
         f'[services.cards]\nurl="{s.url}"\ndedupe="key"\nkey_lifetime="24h"\ndone="2xx"\ntimeout="1s"\n'
         '[tools.authorize]\nservice="cards"\ntier="reversible"\nundo_leaves_trace=false\nlifetime="16s"\n'
         'late_undo="send"\nrequest.path="/authorize"\nundo.path="/void"\n'
-        '[tools.capture]\nservice="cards"\nhold="authorize"\nschema.additionalProperties=true\nresources=["card/{card}"]\nrequest.path="/capture"\n'
+        '[tools.capture]\nservice="cards"\nhold="authorize"\nmay_refuse=true\nschema.additionalProperties=true\nresources=["card/{card}"]\nrequest.path="/capture"\n'
     )
     commit(c, "w", ("capture", {"card": "ada"}))
     answers["/authorize"] = 422, {}

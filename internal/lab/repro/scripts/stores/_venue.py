@@ -6,7 +6,7 @@ arena = { url = "${STUBS}/arena", @RATE@ done = { has = ["id"] }, refused = { st
 mail = { url = "${STUBS}/post", dedupe = "key", key_lifetime = "24h", done = { has = ["id"] } }
 [tools]
 hold = { service = "arena", tier = "reversible", undo_leaves_trace = false, lifetime = "@LIFE@s", late_undo = "send", request = { path = "/ehold" }, undo = { path = "/undo", body = { id = "{@result.id}" } } }
-buy = { service = "arena", resources = ["seat/{key}"], hold = "hold", schema.additionalProperties = true, request = { path = "/ebook", body = { key = "{key}", hold = "{@hold.id}" } } }
+buy = { service = "arena", resources = ["seat/{key}"], hold = "hold", may_refuse = true, schema.additionalProperties = true, request = { path = "/ebook", body = { key = "{key}", hold = "{@hold.id}" } } }
 mail = { service = "mail", never_refuses = true, schema.additionalProperties = true, resources = [], request = { path = "/mail" } }
 """
 

@@ -13,7 +13,7 @@ BUYERS, WAIT = 200, 160
 
 CARD = """
 authorize = { service = "bank", tier = "reversible", undo_leaves_trace = false, lifetime = "@LIFE@", late_undo = "send", request.path = "/mail", undo.path = "/mail" }
-capture = { service = "bank", resources = ["card/{key}"], hold = "authorize", schema.additionalProperties = true, request.path = "/mail" }
+capture = { service = "bank", resources = ["card/{key}"], hold = "authorize", may_refuse = true, schema.additionalProperties = true, request.path = "/mail" }
 [services.bank]
 url = "${STUBS}/bank"
 timeout = "1s"
