@@ -20,6 +20,6 @@ The replicas needed no change. A deciding purchase's hold is a pending call like
 
 **The rescue stays,** although the first plan deleted it. A purchase under `may_refuse` or on a long hold would be parked by any outage that outlasts its hold, where today it is parked only if a rival has come.
 
-**Cost.** Conflicting workflows wait for the purchase's call, as for any [deciding call](deciding-writes.md). The real day's carrier refuses nothing and has no hold, so it is unchanged. Tidewater's example has workflows with two bookings, and says `may_refuse`.
+**Cost.** Conflicting workflows wait for the purchase's call, as for any [deciding call](deciding-writes.md). The real day's carrier refuses nothing and has no hold, so it is unchanged. Tidewater's example has workflows with two bookings, so neither can decide. Its carrier is a stub that keeps a hold until it is cancelled, and the example now declares two days where it declared an hour.
 
 **Tests.** The four tests that were expected to fail demanded a booking in stories where, by their own proofs, none can be had. They played the state machine with a purchase after the commit, which a file can now ask for only in so many words. They are replaced by tests that demand all or nothing.

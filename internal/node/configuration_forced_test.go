@@ -26,7 +26,6 @@ undo = { path = "/stand", body = { key = "{@result.seat}" } }
 [tools.buy]
 service = "shop"
 hold = "keep"
-may_refuse = true
 schema.additionalProperties = true
 resources = ["berth/{key}"]
 request = { path = "/berths" }
@@ -154,6 +153,7 @@ undo = { path = "/stand-by-id", body = { hold = "{@result.hold}" } }
 service = "shop"
 hold = "keep"
 schema.additionalProperties = true
+may_refuse = true
 resources = ["berth/{key}"]
 request = { path = "/berths" }
 `

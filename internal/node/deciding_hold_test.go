@@ -11,12 +11,12 @@ import (
 	"sluice/internal/replica"
 )
 
-// startWithAShortHold adds buy, which decides and has a hold that ends within seconds, and capture, whose hold lasts a week.
-func startWithAShortHold(t *testing.T) *cluster {
+// startWithAShortHold adds buy, which decides and has a short hold, and capture, whose hold lasts a week.
+func startWithAShortHold(t *testing.T, lifetime string) *cluster {
 	c := prepare(t)
-	const hold = "service = 'shop'\ntier = 'reversible'\nundo_leaves_trace = false\nlate_undo = 'send'\n"
-	c.text += "\n[tools.keep]\n" + hold + "lifetime = '4s'\nrequest.path = '/sit-with-id'\n" +
-		"undo = { path = '/stand-by-id', body.hold = '{@result.hold}', done = [{ status = [200] }, { status = [422] }] }\n" +
+	const hold = "service = 'shop'\ntier = 'reversible'\nundo_leaves_trace = false\nlate_undo = 'skip'\n"
+	c.text += "\n[tools.keep]\n" + hold + "lifetime = '" + lifetime + "'\nrequest.path = '/sit-with-id'\n" +
+		"undo = { path = '/stand-by-id', body.hold = '{@result.hold}' }\n" +
 		"[tools.buy]\nservice = 'shop'\ndecides = true\nhold = 'keep'\nresources = ['seat/{key}']\nrequest = { path = '/buy', body.key = '{@hold.hold}' }\n" +
 		"[tools.authorize]\n" + hold + "lifetime = '168h'\nrequest.path = '/authorize'\nundo.path = '/void'\n" +
 		"[tools.capture]\nservice = 'shop'\nhold = 'authorize'\nresources = ['card/{key}']\nrequest.path = '/capture'\nschema.additionalProperties = true\n"
@@ -39,7 +39,7 @@ func TestAPurchaseThatDecidesOutlastsItsHold(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startWithAShortHold(t)
+			c := startWithAShortHold(t, "4s")
 			c.shop.holdsLast = 4 * time.Second
 			arrived, release := c.shop.stall("/buy")
 			defer release()
@@ -69,7 +69,7 @@ func TestAPurchaseThatDecidesOutlastsItsHold(t *testing.T) {
 
 func TestAPurchaseThatDecidesUndoesItsHoldOnlyIfItIsRefused(t *testing.T) {
 	t.Parallel()
-	c := startWithAShortHold(t)
+	c := startWithAShortHold(t, "1h")
 	w := c.begin("sold")
 	w.call("buy", "{'key':'7'}")
 	w.call("buy", "{'key':'8'}").fails(http.StatusBadRequest, "INVALID", "only one decider")
