@@ -83,6 +83,7 @@ nav:
       - Several databases: protocol/databases.md
       - How gateways treat services: protocol/drivers.md
       - Promises: protocol/promises.md
+      - Chains: protocol/chains.md
       - Blind writes: protocol/blind-writes.md
       - Embedded records and searches: protocol/searches.md
       - Snapshots: protocol/snapshots.md

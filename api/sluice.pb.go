@@ -27,6 +27,62 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Fence is how a client on a stream takes part in chains: see docs/protocol/chains.md. A repair with `pending` has values that
+// may never commit, and the run that it starts is fenced. That run may only make calls, reuse recorded steps and answers, and commit or decline.
+// It ends at any other step, question or output, at any answer that is FAILED, and at any error that is no decline.
+// Unless it commits or its decline is accepted, it is forgotten: the next Repair is about the last run that was not fenced.
+type Fence int32
+
+const (
+	Fence_FENCE_UNSPECIFIED Fence = 0 // the next run gets only committed values
+	Fence_FENCE_OFFERED     Fence = 1 // the next run may be fenced
+	Fence_FENCE_KEPT        Fence = 2 // this run was fenced, and so may the next be
+	Fence_FENCE_LEFT        Fence = 3 // this run was fenced, and has ended early. Send only workflow, attempt and run with this. The answer is a repair
+)
+
+// Enum value maps for Fence.
+var (
+	Fence_name = map[int32]string{
+		0: "FENCE_UNSPECIFIED",
+		1: "FENCE_OFFERED",
+		2: "FENCE_KEPT",
+		3: "FENCE_LEFT",
+	}
+	Fence_value = map[string]int32{
+		"FENCE_UNSPECIFIED": 0,
+		"FENCE_OFFERED":     1,
+		"FENCE_KEPT":        2,
+		"FENCE_LEFT":        3,
+	}
+)
+
+func (x Fence) Enum() *Fence {
+	p := new(Fence)
+	*p = x
+	return p
+}
+
+func (x Fence) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Fence) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_sluice_proto_enumTypes[0].Descriptor()
+}
+
+func (Fence) Type() protoreflect.EnumType {
+	return &file_api_sluice_proto_enumTypes[0]
+}
+
+func (x Fence) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Fence.Descriptor instead.
+func (Fence) EnumDescriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{0}
+}
+
 // After is what a stage waits for.
 type After int32
 
@@ -65,11 +121,11 @@ func (x After) String() string {
 }
 
 func (After) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[0].Descriptor()
+	return file_api_sluice_proto_enumTypes[1].Descriptor()
 }
 
 func (After) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[0]
+	return &file_api_sluice_proto_enumTypes[1]
 }
 
 func (x After) Number() protoreflect.EnumNumber {
@@ -78,7 +134,7 @@ func (x After) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use After.Descriptor instead.
 func (After) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{0}
+	return file_api_sluice_proto_rawDescGZIP(), []int{1}
 }
 
 // While submissions of all three wait for workers, they are started in the ratio 16:4:1.
@@ -118,11 +174,11 @@ func (x Priority) String() string {
 }
 
 func (Priority) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[1].Descriptor()
+	return file_api_sluice_proto_enumTypes[2].Descriptor()
 }
 
 func (Priority) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[1]
+	return &file_api_sluice_proto_enumTypes[2]
 }
 
 func (x Priority) Number() protoreflect.EnumNumber {
@@ -131,7 +187,7 @@ func (x Priority) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Priority.Descriptor instead.
 func (Priority) EnumDescriptor() ([]byte, []int) {
-	return file_api_sluice_proto_rawDescGZIP(), []int{1}
+	return file_api_sluice_proto_rawDescGZIP(), []int{2}
 }
 
 type Return_Kind int32
@@ -170,11 +226,11 @@ func (x Return_Kind) String() string {
 }
 
 func (Return_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[2].Descriptor()
+	return file_api_sluice_proto_enumTypes[3].Descriptor()
 }
 
 func (Return_Kind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[2]
+	return &file_api_sluice_proto_enumTypes[3]
 }
 
 func (x Return_Kind) Number() protoreflect.EnumNumber {
@@ -231,11 +287,11 @@ func (x Answer_Kind) String() string {
 }
 
 func (Answer_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[3].Descriptor()
+	return file_api_sluice_proto_enumTypes[4].Descriptor()
 }
 
 func (Answer_Kind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[3]
+	return &file_api_sluice_proto_enumTypes[4]
 }
 
 func (x Answer_Kind) Number() protoreflect.EnumNumber {
@@ -281,11 +337,11 @@ func (x Answer_ToolKind) String() string {
 }
 
 func (Answer_ToolKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[4].Descriptor()
+	return file_api_sluice_proto_enumTypes[5].Descriptor()
 }
 
 func (Answer_ToolKind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[4]
+	return &file_api_sluice_proto_enumTypes[5]
 }
 
 func (x Answer_ToolKind) Number() protoreflect.EnumNumber {
@@ -335,11 +391,11 @@ func (x Outcome_State) String() string {
 }
 
 func (Outcome_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[5].Descriptor()
+	return file_api_sluice_proto_enumTypes[6].Descriptor()
 }
 
 func (Outcome_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[5]
+	return &file_api_sluice_proto_enumTypes[6]
 }
 
 func (x Outcome_State) Number() protoreflect.EnumNumber {
@@ -384,11 +440,11 @@ func (x SignalResponse_Result) String() string {
 }
 
 func (SignalResponse_Result) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[6].Descriptor()
+	return file_api_sluice_proto_enumTypes[7].Descriptor()
 }
 
 func (SignalResponse_Result) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[6]
+	return &file_api_sluice_proto_enumTypes[7]
 }
 
 func (x SignalResponse_Result) Number() protoreflect.EnumNumber {
@@ -436,11 +492,11 @@ func (x Ending_State) String() string {
 }
 
 func (Ending_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[7].Descriptor()
+	return file_api_sluice_proto_enumTypes[8].Descriptor()
 }
 
 func (Ending_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[7]
+	return &file_api_sluice_proto_enumTypes[8]
 }
 
 func (x Ending_State) Number() protoreflect.EnumNumber {
@@ -505,11 +561,11 @@ func (x Submission_State) String() string {
 }
 
 func (Submission_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[8].Descriptor()
+	return file_api_sluice_proto_enumTypes[9].Descriptor()
 }
 
 func (Submission_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[8]
+	return &file_api_sluice_proto_enumTypes[9]
 }
 
 func (x Submission_State) Number() protoreflect.EnumNumber {
@@ -560,11 +616,11 @@ func (x SteerRequest_Action) String() string {
 }
 
 func (SteerRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[9].Descriptor()
+	return file_api_sluice_proto_enumTypes[10].Descriptor()
 }
 
 func (SteerRequest_Action) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[9]
+	return &file_api_sluice_proto_enumTypes[10]
 }
 
 func (x SteerRequest_Action) Number() protoreflect.EnumNumber {
@@ -629,11 +685,11 @@ func (x Release_Kind) String() string {
 }
 
 func (Release_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[10].Descriptor()
+	return file_api_sluice_proto_enumTypes[11].Descriptor()
 }
 
 func (Release_Kind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[10]
+	return &file_api_sluice_proto_enumTypes[11]
 }
 
 func (x Release_Kind) Number() protoreflect.EnumNumber {
@@ -733,11 +789,11 @@ func (x Error_Code) String() string {
 }
 
 func (Error_Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[11].Descriptor()
+	return file_api_sluice_proto_enumTypes[12].Descriptor()
 }
 
 func (Error_Code) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[11]
+	return &file_api_sluice_proto_enumTypes[12]
 }
 
 func (x Error_Code) Number() protoreflect.EnumNumber {
@@ -788,11 +844,11 @@ func (x Replica_State) String() string {
 }
 
 func (Replica_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[12].Descriptor()
+	return file_api_sluice_proto_enumTypes[13].Descriptor()
 }
 
 func (Replica_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[12]
+	return &file_api_sluice_proto_enumTypes[13]
 }
 
 func (x Replica_State) Number() protoreflect.EnumNumber {
@@ -855,11 +911,11 @@ func (x Event_Kind) String() string {
 }
 
 func (Event_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[13].Descriptor()
+	return file_api_sluice_proto_enumTypes[14].Descriptor()
 }
 
 func (Event_Kind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[13]
+	return &file_api_sluice_proto_enumTypes[14]
 }
 
 func (x Event_Kind) Number() protoreflect.EnumNumber {
@@ -910,11 +966,11 @@ func (x Owed_State) String() string {
 }
 
 func (Owed_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[14].Descriptor()
+	return file_api_sluice_proto_enumTypes[15].Descriptor()
 }
 
 func (Owed_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[14]
+	return &file_api_sluice_proto_enumTypes[15]
 }
 
 func (x Owed_State) Number() protoreflect.EnumNumber {
@@ -984,11 +1040,11 @@ func (x ResolveRequest_Action) String() string {
 }
 
 func (ResolveRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[15].Descriptor()
+	return file_api_sluice_proto_enumTypes[16].Descriptor()
 }
 
 func (ResolveRequest_Action) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[15]
+	return &file_api_sluice_proto_enumTypes[16]
 }
 
 func (x ResolveRequest_Action) Number() protoreflect.EnumNumber {
@@ -1033,11 +1089,11 @@ func (x ApprovalDecision_Kind) String() string {
 }
 
 func (ApprovalDecision_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[16].Descriptor()
+	return file_api_sluice_proto_enumTypes[17].Descriptor()
 }
 
 func (ApprovalDecision_Kind) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[16]
+	return &file_api_sluice_proto_enumTypes[17]
 }
 
 func (x ApprovalDecision_Kind) Number() protoreflect.EnumNumber {
@@ -1088,11 +1144,11 @@ func (x ListHistoryRequest_State) String() string {
 }
 
 func (ListHistoryRequest_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[17].Descriptor()
+	return file_api_sluice_proto_enumTypes[18].Descriptor()
 }
 
 func (ListHistoryRequest_State) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[17]
+	return &file_api_sluice_proto_enumTypes[18]
 }
 
 func (x ListHistoryRequest_State) Number() protoreflect.EnumNumber {
@@ -1143,11 +1199,11 @@ func (x HistoryDelivery_Result) String() string {
 }
 
 func (HistoryDelivery_Result) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_sluice_proto_enumTypes[18].Descriptor()
+	return file_api_sluice_proto_enumTypes[19].Descriptor()
 }
 
 func (HistoryDelivery_Result) Type() protoreflect.EnumType {
-	return &file_api_sluice_proto_enumTypes[18]
+	return &file_api_sluice_proto_enumTypes[19]
 }
 
 func (x HistoryDelivery_Result) Number() protoreflect.EnumNumber {
@@ -3672,6 +3728,7 @@ type Answer struct {
 	ToolKind      Answer_ToolKind `protobuf:"varint,262,opt,name=tool_kind,json=toolKind,proto3,enum=sluice.v1.Answer_ToolKind" json:"tool_kind,omitempty"` // for OK and HELD
 	Collection    string          `protobuf:"bytes,263,opt,name=collection,proto3" json:"collection,omitempty"`                                             // as in Tool, unless the tool came with its collection
 	Headroom      []*Headroom     `protobuf:"bytes,8,rep,name=headroom,proto3" json:"headroom,omitempty"`                                                   // on a stream, after a check of a record that was true
+	Chains        bool            `protobuf:"varint,12700,opt,name=chains,proto3" json:"chains,omitempty"`                                                  // it is a get in a collection that chains, so the run's commit may offer a Fence
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3795,6 +3852,13 @@ func (x *Answer) GetHeadroom() []*Headroom {
 		return x.Headroom
 	}
 	return nil
+}
+
+func (x *Answer) GetChains() bool {
+	if x != nil {
+		return x.Chains
+	}
+	return false
 }
 
 // Headroom says how the gateway would answer an add to the record that a call has checked, if that add
@@ -3958,6 +4022,7 @@ type CommitRequest struct {
 	Unseen []string `protobuf:"bytes,7300,rep,name=unseen,proto3" json:"unseen,omitempty"`
 	// A model's requests that the client took for repeats, and answered with an earlier result. The commit fails if one may have been meant.
 	Skipped       []*SkippedRepeat `protobuf:"bytes,7301,rep,name=skipped,proto3" json:"skipped,omitempty"`
+	Fence         Fence            `protobuf:"varint,12700,opt,name=fence,proto3,enum=sluice.v1.Fence" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4104,6 +4169,13 @@ func (x *CommitRequest) GetSkipped() []*SkippedRepeat {
 	return nil
 }
 
+func (x *CommitRequest) GetFence() Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return Fence_FENCE_UNSPECIFIED
+}
+
 type CommitResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcome       *Outcome               `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"` // COMMITTED or ABORTED, or
@@ -4175,6 +4247,7 @@ type Repair struct {
 	Changes           []*Change              `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`                                               // those that differ, for a model to read
 	PlaceholderPrefix string                 `protobuf:"bytes,90,opt,name=placeholder_prefix,json=placeholderPrefix,proto3" json:"placeholder_prefix,omitempty"` // as in BeginResponse
 	Tools             []*Tool                `protobuf:"bytes,702,rep,name=tools,proto3" json:"tools,omitempty"`                                                 // those of CommitRequest.relied_on that were outdated, as they are now. The next run must go by these
+	Pending           bool                   `protobuf:"varint,12700,opt,name=pending,proto3" json:"pending,omitempty"`                                          // the next run is fenced: see Fence
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -4235,6 +4308,13 @@ func (x *Repair) GetTools() []*Tool {
 		return x.Tools
 	}
 	return nil
+}
+
+func (x *Repair) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
 }
 
 type Change struct {
@@ -11239,7 +11319,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"unset_json\x18\x90\b \x01(\tR\tunsetJson\"g\n" +
 	"\fCallResponse\x12)\n" +
 	"\x06answer\x18\x01 \x01(\v2\x11.sluice.v1.AnswerR\x06answer\x12,\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\"\xfc\x04\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\"\x95\x05\n" +
 	"\x06Answer\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.sluice.v1.Answer.KindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -11256,7 +11336,8 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"collection\x18\x87\x02 \x01(\tR\n" +
 	"collection\x12/\n" +
-	"\bheadroom\x18\b \x03(\v2\x13.sluice.v1.HeadroomR\bheadroom\"G\n" +
+	"\bheadroom\x18\b \x03(\v2\x13.sluice.v1.HeadroomR\bheadroom\x12\x17\n" +
+	"\x06chains\x18\x9cc \x01(\bR\x06chains\"G\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x06\n" +
 	"\x02OK\x10\x01\x12\v\n" +
@@ -11279,7 +11360,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_us\x18\x02 \x01(\rR\telapsedUs\x12\x1d\n" +
 	"\n" +
-	"service_us\x18\x03 \x01(\rR\tserviceUs\"\xd2\x04\n" +
+	"service_us\x18\x03 \x01(\rR\tserviceUs\"\xfb\x04\n" +
 	"\rCommitRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1f\n" +
@@ -11299,16 +11380,18 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\vsaw_refusal\x18\xe89 \x01(\bR\n" +
 	"sawRefusal\x12\x17\n" +
 	"\x06unseen\x18\x849 \x03(\tR\x06unseen\x123\n" +
-	"\askipped\x18\x859 \x03(\v2\x18.sluice.v1.SkippedRepeatR\askippedB\b\n" +
+	"\askipped\x18\x859 \x03(\v2\x18.sluice.v1.SkippedRepeatR\askipped\x12'\n" +
+	"\x05fence\x18\x9cc \x01(\x0e2\x10.sluice.v1.FenceR\x05fenceB\b\n" +
 	"\x06_calls\"i\n" +
 	"\x0eCommitResponse\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\x12)\n" +
-	"\x06repair\x18\x02 \x01(\v2\x11.sluice.v1.RepairR\x06repair\"\xb9\x01\n" +
+	"\x06repair\x18\x02 \x01(\v2\x11.sluice.v1.RepairR\x06repair\"\xd4\x01\n" +
 	"\x06Repair\x12+\n" +
 	"\aanswers\x18\x01 \x03(\v2\x11.sluice.v1.AnswerR\aanswers\x12+\n" +
 	"\achanges\x18\x02 \x03(\v2\x11.sluice.v1.ChangeR\achanges\x12-\n" +
 	"\x12placeholder_prefix\x18Z \x01(\tR\x11placeholderPrefix\x12&\n" +
-	"\x05tools\x18\xbe\x05 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\"{\n" +
+	"\x05tools\x18\xbe\x05 \x03(\v2\x0f.sluice.v1.ToolR\x05tools\x12\x19\n" +
+	"\apending\x18\x9cc \x01(\bR\apending\"{\n" +
 	"\x06Change\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04tool\x18\x02 \x01(\tR\x04tool\x12%\n" +
@@ -12039,7 +12122,14 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x04DONE\x10\x01\x12\v\n" +
 	"\aREFUSED\x10\x02\x12\f\n" +
 	"\bIN_DOUBT\x10\x03\x12\x12\n" +
-	"\x0eEXTERNAL_WRITE\x10\x04*;\n" +
+	"\x0eEXTERNAL_WRITE\x10\x04*Q\n" +
+	"\x05Fence\x12\x15\n" +
+	"\x11FENCE_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rFENCE_OFFERED\x10\x01\x12\x0e\n" +
+	"\n" +
+	"FENCE_KEPT\x10\x02\x12\x0e\n" +
+	"\n" +
+	"FENCE_LEFT\x10\x03*;\n" +
 	"\x05After\x12\v\n" +
 	"\aNOTHING\x10\x00\x12\n" +
 	"\n" +
@@ -12102,344 +12192,346 @@ func file_api_sluice_proto_rawDescGZIP() []byte {
 	return file_api_sluice_proto_rawDescData
 }
 
-var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 19)
+var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 20)
 var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 116)
 var file_api_sluice_proto_goTypes = []any{
-	(After)(0),                      // 0: sluice.v1.After
-	(Priority)(0),                   // 1: sluice.v1.Priority
-	(Return_Kind)(0),                // 2: sluice.v1.Return.Kind
-	(Answer_Kind)(0),                // 3: sluice.v1.Answer.Kind
-	(Answer_ToolKind)(0),            // 4: sluice.v1.Answer.ToolKind
-	(Outcome_State)(0),              // 5: sluice.v1.Outcome.State
-	(SignalResponse_Result)(0),      // 6: sluice.v1.SignalResponse.Result
-	(Ending_State)(0),               // 7: sluice.v1.Ending.State
-	(Submission_State)(0),           // 8: sluice.v1.Submission.State
-	(SteerRequest_Action)(0),        // 9: sluice.v1.SteerRequest.Action
-	(Release_Kind)(0),               // 10: sluice.v1.Release.Kind
-	(Error_Code)(0),                 // 11: sluice.v1.Error.Code
-	(Replica_State)(0),              // 12: sluice.v1.Replica.State
-	(Event_Kind)(0),                 // 13: sluice.v1.Event.Kind
-	(Owed_State)(0),                 // 14: sluice.v1.Owed.State
-	(ResolveRequest_Action)(0),      // 15: sluice.v1.ResolveRequest.Action
-	(ApprovalDecision_Kind)(0),      // 16: sluice.v1.ApprovalDecision.Kind
-	(ListHistoryRequest_State)(0),   // 17: sluice.v1.ListHistoryRequest.State
-	(HistoryDelivery_Result)(0),     // 18: sluice.v1.HistoryDelivery.Result
-	(*Welcome)(nil),                 // 19: sluice.v1.Welcome
-	(*Shortcut)(nil),                // 20: sluice.v1.Shortcut
-	(*ArgumentRule)(nil),            // 21: sluice.v1.ArgumentRule
-	(*WorkRequest)(nil),             // 22: sluice.v1.WorkRequest
-	(*WorkResponse)(nil),            // 23: sluice.v1.WorkResponse
-	(*Request)(nil),                 // 24: sluice.v1.Request
-	(*Response)(nil),                // 25: sluice.v1.Response
-	(*Heartbeat)(nil),               // 26: sluice.v1.Heartbeat
-	(*Lease)(nil),                   // 27: sluice.v1.Lease
-	(*Register)(nil),                // 28: sluice.v1.Register
-	(*Declaration)(nil),             // 29: sluice.v1.Declaration
-	(*CollectionDeclaration)(nil),   // 30: sluice.v1.CollectionDeclaration
-	(*ToolDeclaration)(nil),         // 31: sluice.v1.ToolDeclaration
-	(*Invocation)(nil),              // 32: sluice.v1.Invocation
-	(*Return)(nil),                  // 33: sluice.v1.Return
-	(*Returned)(nil),                // 34: sluice.v1.Returned
-	(*BeginRequest)(nil),            // 35: sluice.v1.BeginRequest
-	(*BeginResponse)(nil),           // 36: sluice.v1.BeginResponse
-	(*CallRequest)(nil),             // 37: sluice.v1.CallRequest
-	(*Note)(nil),                    // 38: sluice.v1.Note
-	(*MadeCall)(nil),                // 39: sluice.v1.MadeCall
-	(*CallResponse)(nil),            // 40: sluice.v1.CallResponse
-	(*Answer)(nil),                  // 41: sluice.v1.Answer
-	(*Headroom)(nil),                // 42: sluice.v1.Headroom
-	(*ServiceWait)(nil),             // 43: sluice.v1.ServiceWait
-	(*CommitRequest)(nil),           // 44: sluice.v1.CommitRequest
-	(*CommitResponse)(nil),          // 45: sluice.v1.CommitResponse
-	(*Repair)(nil),                  // 46: sluice.v1.Repair
-	(*Change)(nil),                  // 47: sluice.v1.Change
-	(*AbortRequest)(nil),            // 48: sluice.v1.AbortRequest
-	(*SkippedRepeat)(nil),           // 49: sluice.v1.SkippedRepeat
-	(*GetOutcomeRequest)(nil),       // 50: sluice.v1.GetOutcomeRequest
-	(*Outcome)(nil),                 // 51: sluice.v1.Outcome
-	(*SubmitRequest)(nil),           // 52: sluice.v1.SubmitRequest
-	(*SignalRequest)(nil),           // 53: sluice.v1.SignalRequest
-	(*SignalResponse)(nil),          // 54: sluice.v1.SignalResponse
-	(*Woke)(nil),                    // 55: sluice.v1.Woke
-	(*Ending)(nil),                  // 56: sluice.v1.Ending
-	(*GetSubmissionRequest)(nil),    // 57: sluice.v1.GetSubmissionRequest
-	(*Submission)(nil),              // 58: sluice.v1.Submission
-	(*Question)(nil),                // 59: sluice.v1.Question
-	(*SteerRequest)(nil),            // 60: sluice.v1.SteerRequest
-	(*Take)(nil),                    // 61: sluice.v1.Take
-	(*Offer)(nil),                   // 62: sluice.v1.Offer
-	(*Assignments)(nil),             // 63: sluice.v1.Assignments
-	(*Assignment)(nil),              // 64: sluice.v1.Assignment
-	(*RecordedStep)(nil),            // 65: sluice.v1.RecordedStep
-	(*RecordSteps)(nil),             // 66: sluice.v1.RecordSteps
-	(*Release)(nil),                 // 67: sluice.v1.Release
-	(*Acknowledgement)(nil),         // 68: sluice.v1.Acknowledgement
-	(*ListSubmissionsRequest)(nil),  // 69: sluice.v1.ListSubmissionsRequest
-	(*ListSchedulesRequest)(nil),    // 70: sluice.v1.ListSchedulesRequest
-	(*ListSchedulesResponse)(nil),   // 71: sluice.v1.ListSchedulesResponse
-	(*Schedule)(nil),                // 72: sluice.v1.Schedule
-	(*ListSubmissionsResponse)(nil), // 73: sluice.v1.ListSubmissionsResponse
-	(*Error)(nil),                   // 74: sluice.v1.Error
-	(*ListToolsRequest)(nil),        // 75: sluice.v1.ListToolsRequest
-	(*ListToolsResponse)(nil),       // 76: sluice.v1.ListToolsResponse
-	(*Tool)(nil),                    // 77: sluice.v1.Tool
-	(*GetStatusRequest)(nil),        // 78: sluice.v1.GetStatusRequest
-	(*Status)(nil),                  // 79: sluice.v1.Status
-	(*PreparedTransaction)(nil),     // 80: sluice.v1.PreparedTransaction
-	(*Home)(nil),                    // 81: sluice.v1.Home
-	(*AddHomeRequest)(nil),          // 82: sluice.v1.AddHomeRequest
-	(*AddHomeResponse)(nil),         // 83: sluice.v1.AddHomeResponse
-	(*Replica)(nil),                 // 84: sluice.v1.Replica
-	(*ReplicaHealth)(nil),           // 85: sluice.v1.ReplicaHealth
-	(*UpgradeRequest)(nil),          // 86: sluice.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),         // 87: sluice.v1.UpgradeResponse
-	(*Gateway)(nil),                 // 88: sluice.v1.Gateway
-	(*ServiceStatus)(nil),           // 89: sluice.v1.ServiceStatus
-	(*GetActivityRequest)(nil),      // 90: sluice.v1.GetActivityRequest
-	(*Activity)(nil),                // 91: sluice.v1.Activity
-	(*HotResource)(nil),             // 92: sluice.v1.HotResource
-	(*GetTimelineRequest)(nil),      // 93: sluice.v1.GetTimelineRequest
-	(*Timeline)(nil),                // 94: sluice.v1.Timeline
-	(*Event)(nil),                   // 95: sluice.v1.Event
-	(*ListLeasesRequest)(nil),       // 96: sluice.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),      // 97: sluice.v1.ListLeasesResponse
-	(*ListWorkflowsRequest)(nil),    // 98: sluice.v1.ListWorkflowsRequest
-	(*ListWorkflowsResponse)(nil),   // 99: sluice.v1.ListWorkflowsResponse
-	(*Workflow)(nil),                // 100: sluice.v1.Workflow
-	(*Wait)(nil),                    // 101: sluice.v1.Wait
-	(*ListOwedRequest)(nil),         // 102: sluice.v1.ListOwedRequest
-	(*ListOwedResponse)(nil),        // 103: sluice.v1.ListOwedResponse
-	(*Owed)(nil),                    // 104: sluice.v1.Owed
-	(*ListParkedRequest)(nil),       // 105: sluice.v1.ListParkedRequest
-	(*ListParkedResponse)(nil),      // 106: sluice.v1.ListParkedResponse
-	(*Parked)(nil),                  // 107: sluice.v1.Parked
-	(*ResolveRequest)(nil),          // 108: sluice.v1.ResolveRequest
-	(*ResolveResponse)(nil),         // 109: sluice.v1.ResolveResponse
-	(*GetConfigurationRequest)(nil), // 110: sluice.v1.GetConfigurationRequest
-	(*Configuration)(nil),           // 111: sluice.v1.Configuration
-	(*ForgetRequest)(nil),           // 112: sluice.v1.ForgetRequest
-	(*Revision)(nil),                // 113: sluice.v1.Revision
-	(*ConfigureRequest)(nil),        // 114: sluice.v1.ConfigureRequest
-	(*ListResolutionsRequest)(nil),  // 115: sluice.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil), // 116: sluice.v1.ListResolutionsResponse
-	(*Resolution)(nil),              // 117: sluice.v1.Resolution
-	(*ListApprovalsRequest)(nil),    // 118: sluice.v1.ListApprovalsRequest
-	(*ListApprovalsResponse)(nil),   // 119: sluice.v1.ListApprovalsResponse
-	(*Approval)(nil),                // 120: sluice.v1.Approval
-	(*Preview)(nil),                 // 121: sluice.v1.Preview
-	(*Effect)(nil),                  // 122: sluice.v1.Effect
-	(*ApprovalDecision)(nil),        // 123: sluice.v1.ApprovalDecision
-	(*JudgeResponse)(nil),           // 124: sluice.v1.JudgeResponse
-	(*ListHistoryRequest)(nil),      // 125: sluice.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),     // 126: sluice.v1.ListHistoryResponse
-	(*Finished)(nil),                // 127: sluice.v1.Finished
-	(*GetHistoryRequest)(nil),       // 128: sluice.v1.GetHistoryRequest
-	(*History)(nil),                 // 129: sluice.v1.History
-	(*HistoryRun)(nil),              // 130: sluice.v1.HistoryRun
-	(*HistoryCall)(nil),             // 131: sluice.v1.HistoryCall
-	(*HistoryStep)(nil),             // 132: sluice.v1.HistoryStep
-	(*HistoryDelivery)(nil),         // 133: sluice.v1.HistoryDelivery
-	nil,                             // 134: sluice.v1.Welcome.ShortcutsEntry
+	(Fence)(0),                      // 0: sluice.v1.Fence
+	(After)(0),                      // 1: sluice.v1.After
+	(Priority)(0),                   // 2: sluice.v1.Priority
+	(Return_Kind)(0),                // 3: sluice.v1.Return.Kind
+	(Answer_Kind)(0),                // 4: sluice.v1.Answer.Kind
+	(Answer_ToolKind)(0),            // 5: sluice.v1.Answer.ToolKind
+	(Outcome_State)(0),              // 6: sluice.v1.Outcome.State
+	(SignalResponse_Result)(0),      // 7: sluice.v1.SignalResponse.Result
+	(Ending_State)(0),               // 8: sluice.v1.Ending.State
+	(Submission_State)(0),           // 9: sluice.v1.Submission.State
+	(SteerRequest_Action)(0),        // 10: sluice.v1.SteerRequest.Action
+	(Release_Kind)(0),               // 11: sluice.v1.Release.Kind
+	(Error_Code)(0),                 // 12: sluice.v1.Error.Code
+	(Replica_State)(0),              // 13: sluice.v1.Replica.State
+	(Event_Kind)(0),                 // 14: sluice.v1.Event.Kind
+	(Owed_State)(0),                 // 15: sluice.v1.Owed.State
+	(ResolveRequest_Action)(0),      // 16: sluice.v1.ResolveRequest.Action
+	(ApprovalDecision_Kind)(0),      // 17: sluice.v1.ApprovalDecision.Kind
+	(ListHistoryRequest_State)(0),   // 18: sluice.v1.ListHistoryRequest.State
+	(HistoryDelivery_Result)(0),     // 19: sluice.v1.HistoryDelivery.Result
+	(*Welcome)(nil),                 // 20: sluice.v1.Welcome
+	(*Shortcut)(nil),                // 21: sluice.v1.Shortcut
+	(*ArgumentRule)(nil),            // 22: sluice.v1.ArgumentRule
+	(*WorkRequest)(nil),             // 23: sluice.v1.WorkRequest
+	(*WorkResponse)(nil),            // 24: sluice.v1.WorkResponse
+	(*Request)(nil),                 // 25: sluice.v1.Request
+	(*Response)(nil),                // 26: sluice.v1.Response
+	(*Heartbeat)(nil),               // 27: sluice.v1.Heartbeat
+	(*Lease)(nil),                   // 28: sluice.v1.Lease
+	(*Register)(nil),                // 29: sluice.v1.Register
+	(*Declaration)(nil),             // 30: sluice.v1.Declaration
+	(*CollectionDeclaration)(nil),   // 31: sluice.v1.CollectionDeclaration
+	(*ToolDeclaration)(nil),         // 32: sluice.v1.ToolDeclaration
+	(*Invocation)(nil),              // 33: sluice.v1.Invocation
+	(*Return)(nil),                  // 34: sluice.v1.Return
+	(*Returned)(nil),                // 35: sluice.v1.Returned
+	(*BeginRequest)(nil),            // 36: sluice.v1.BeginRequest
+	(*BeginResponse)(nil),           // 37: sluice.v1.BeginResponse
+	(*CallRequest)(nil),             // 38: sluice.v1.CallRequest
+	(*Note)(nil),                    // 39: sluice.v1.Note
+	(*MadeCall)(nil),                // 40: sluice.v1.MadeCall
+	(*CallResponse)(nil),            // 41: sluice.v1.CallResponse
+	(*Answer)(nil),                  // 42: sluice.v1.Answer
+	(*Headroom)(nil),                // 43: sluice.v1.Headroom
+	(*ServiceWait)(nil),             // 44: sluice.v1.ServiceWait
+	(*CommitRequest)(nil),           // 45: sluice.v1.CommitRequest
+	(*CommitResponse)(nil),          // 46: sluice.v1.CommitResponse
+	(*Repair)(nil),                  // 47: sluice.v1.Repair
+	(*Change)(nil),                  // 48: sluice.v1.Change
+	(*AbortRequest)(nil),            // 49: sluice.v1.AbortRequest
+	(*SkippedRepeat)(nil),           // 50: sluice.v1.SkippedRepeat
+	(*GetOutcomeRequest)(nil),       // 51: sluice.v1.GetOutcomeRequest
+	(*Outcome)(nil),                 // 52: sluice.v1.Outcome
+	(*SubmitRequest)(nil),           // 53: sluice.v1.SubmitRequest
+	(*SignalRequest)(nil),           // 54: sluice.v1.SignalRequest
+	(*SignalResponse)(nil),          // 55: sluice.v1.SignalResponse
+	(*Woke)(nil),                    // 56: sluice.v1.Woke
+	(*Ending)(nil),                  // 57: sluice.v1.Ending
+	(*GetSubmissionRequest)(nil),    // 58: sluice.v1.GetSubmissionRequest
+	(*Submission)(nil),              // 59: sluice.v1.Submission
+	(*Question)(nil),                // 60: sluice.v1.Question
+	(*SteerRequest)(nil),            // 61: sluice.v1.SteerRequest
+	(*Take)(nil),                    // 62: sluice.v1.Take
+	(*Offer)(nil),                   // 63: sluice.v1.Offer
+	(*Assignments)(nil),             // 64: sluice.v1.Assignments
+	(*Assignment)(nil),              // 65: sluice.v1.Assignment
+	(*RecordedStep)(nil),            // 66: sluice.v1.RecordedStep
+	(*RecordSteps)(nil),             // 67: sluice.v1.RecordSteps
+	(*Release)(nil),                 // 68: sluice.v1.Release
+	(*Acknowledgement)(nil),         // 69: sluice.v1.Acknowledgement
+	(*ListSubmissionsRequest)(nil),  // 70: sluice.v1.ListSubmissionsRequest
+	(*ListSchedulesRequest)(nil),    // 71: sluice.v1.ListSchedulesRequest
+	(*ListSchedulesResponse)(nil),   // 72: sluice.v1.ListSchedulesResponse
+	(*Schedule)(nil),                // 73: sluice.v1.Schedule
+	(*ListSubmissionsResponse)(nil), // 74: sluice.v1.ListSubmissionsResponse
+	(*Error)(nil),                   // 75: sluice.v1.Error
+	(*ListToolsRequest)(nil),        // 76: sluice.v1.ListToolsRequest
+	(*ListToolsResponse)(nil),       // 77: sluice.v1.ListToolsResponse
+	(*Tool)(nil),                    // 78: sluice.v1.Tool
+	(*GetStatusRequest)(nil),        // 79: sluice.v1.GetStatusRequest
+	(*Status)(nil),                  // 80: sluice.v1.Status
+	(*PreparedTransaction)(nil),     // 81: sluice.v1.PreparedTransaction
+	(*Home)(nil),                    // 82: sluice.v1.Home
+	(*AddHomeRequest)(nil),          // 83: sluice.v1.AddHomeRequest
+	(*AddHomeResponse)(nil),         // 84: sluice.v1.AddHomeResponse
+	(*Replica)(nil),                 // 85: sluice.v1.Replica
+	(*ReplicaHealth)(nil),           // 86: sluice.v1.ReplicaHealth
+	(*UpgradeRequest)(nil),          // 87: sluice.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),         // 88: sluice.v1.UpgradeResponse
+	(*Gateway)(nil),                 // 89: sluice.v1.Gateway
+	(*ServiceStatus)(nil),           // 90: sluice.v1.ServiceStatus
+	(*GetActivityRequest)(nil),      // 91: sluice.v1.GetActivityRequest
+	(*Activity)(nil),                // 92: sluice.v1.Activity
+	(*HotResource)(nil),             // 93: sluice.v1.HotResource
+	(*GetTimelineRequest)(nil),      // 94: sluice.v1.GetTimelineRequest
+	(*Timeline)(nil),                // 95: sluice.v1.Timeline
+	(*Event)(nil),                   // 96: sluice.v1.Event
+	(*ListLeasesRequest)(nil),       // 97: sluice.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),      // 98: sluice.v1.ListLeasesResponse
+	(*ListWorkflowsRequest)(nil),    // 99: sluice.v1.ListWorkflowsRequest
+	(*ListWorkflowsResponse)(nil),   // 100: sluice.v1.ListWorkflowsResponse
+	(*Workflow)(nil),                // 101: sluice.v1.Workflow
+	(*Wait)(nil),                    // 102: sluice.v1.Wait
+	(*ListOwedRequest)(nil),         // 103: sluice.v1.ListOwedRequest
+	(*ListOwedResponse)(nil),        // 104: sluice.v1.ListOwedResponse
+	(*Owed)(nil),                    // 105: sluice.v1.Owed
+	(*ListParkedRequest)(nil),       // 106: sluice.v1.ListParkedRequest
+	(*ListParkedResponse)(nil),      // 107: sluice.v1.ListParkedResponse
+	(*Parked)(nil),                  // 108: sluice.v1.Parked
+	(*ResolveRequest)(nil),          // 109: sluice.v1.ResolveRequest
+	(*ResolveResponse)(nil),         // 110: sluice.v1.ResolveResponse
+	(*GetConfigurationRequest)(nil), // 111: sluice.v1.GetConfigurationRequest
+	(*Configuration)(nil),           // 112: sluice.v1.Configuration
+	(*ForgetRequest)(nil),           // 113: sluice.v1.ForgetRequest
+	(*Revision)(nil),                // 114: sluice.v1.Revision
+	(*ConfigureRequest)(nil),        // 115: sluice.v1.ConfigureRequest
+	(*ListResolutionsRequest)(nil),  // 116: sluice.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil), // 117: sluice.v1.ListResolutionsResponse
+	(*Resolution)(nil),              // 118: sluice.v1.Resolution
+	(*ListApprovalsRequest)(nil),    // 119: sluice.v1.ListApprovalsRequest
+	(*ListApprovalsResponse)(nil),   // 120: sluice.v1.ListApprovalsResponse
+	(*Approval)(nil),                // 121: sluice.v1.Approval
+	(*Preview)(nil),                 // 122: sluice.v1.Preview
+	(*Effect)(nil),                  // 123: sluice.v1.Effect
+	(*ApprovalDecision)(nil),        // 124: sluice.v1.ApprovalDecision
+	(*JudgeResponse)(nil),           // 125: sluice.v1.JudgeResponse
+	(*ListHistoryRequest)(nil),      // 126: sluice.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),     // 127: sluice.v1.ListHistoryResponse
+	(*Finished)(nil),                // 128: sluice.v1.Finished
+	(*GetHistoryRequest)(nil),       // 129: sluice.v1.GetHistoryRequest
+	(*History)(nil),                 // 130: sluice.v1.History
+	(*HistoryRun)(nil),              // 131: sluice.v1.HistoryRun
+	(*HistoryCall)(nil),             // 132: sluice.v1.HistoryCall
+	(*HistoryStep)(nil),             // 133: sluice.v1.HistoryStep
+	(*HistoryDelivery)(nil),         // 134: sluice.v1.HistoryDelivery
+	nil,                             // 135: sluice.v1.Welcome.ShortcutsEntry
 }
 var file_api_sluice_proto_depIdxs = []int32{
-	77,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
-	134, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
-	21,  // 2: sluice.v1.Shortcut.arguments:type_name -> sluice.v1.ArgumentRule
-	24,  // 3: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
-	25,  // 4: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
-	26,  // 5: sluice.v1.Request.heartbeat:type_name -> sluice.v1.Heartbeat
-	35,  // 6: sluice.v1.Request.begin:type_name -> sluice.v1.BeginRequest
-	37,  // 7: sluice.v1.Request.call:type_name -> sluice.v1.CallRequest
-	44,  // 8: sluice.v1.Request.commit:type_name -> sluice.v1.CommitRequest
-	48,  // 9: sluice.v1.Request.abort:type_name -> sluice.v1.AbortRequest
-	52,  // 10: sluice.v1.Request.submit:type_name -> sluice.v1.SubmitRequest
-	57,  // 11: sluice.v1.Request.submission:type_name -> sluice.v1.GetSubmissionRequest
-	60,  // 12: sluice.v1.Request.steer:type_name -> sluice.v1.SteerRequest
-	61,  // 13: sluice.v1.Request.take:type_name -> sluice.v1.Take
-	66,  // 14: sluice.v1.Request.record_steps:type_name -> sluice.v1.RecordSteps
-	67,  // 15: sluice.v1.Request.release:type_name -> sluice.v1.Release
-	53,  // 16: sluice.v1.Request.signal:type_name -> sluice.v1.SignalRequest
-	50,  // 17: sluice.v1.Request.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	38,  // 18: sluice.v1.Request.note:type_name -> sluice.v1.Note
-	28,  // 19: sluice.v1.Request.register:type_name -> sluice.v1.Register
-	33,  // 20: sluice.v1.Request.return:type_name -> sluice.v1.Return
-	27,  // 21: sluice.v1.Response.lease:type_name -> sluice.v1.Lease
-	36,  // 22: sluice.v1.Response.begin:type_name -> sluice.v1.BeginResponse
-	40,  // 23: sluice.v1.Response.call:type_name -> sluice.v1.CallResponse
-	45,  // 24: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
-	51,  // 25: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
-	58,  // 26: sluice.v1.Response.submission:type_name -> sluice.v1.Submission
-	63,  // 27: sluice.v1.Response.assignments:type_name -> sluice.v1.Assignments
-	68,  // 28: sluice.v1.Response.acknowledgement:type_name -> sluice.v1.Acknowledgement
-	54,  // 29: sluice.v1.Response.signal:type_name -> sluice.v1.SignalResponse
-	74,  // 30: sluice.v1.Response.error:type_name -> sluice.v1.Error
-	51,  // 31: sluice.v1.Response.outcome:type_name -> sluice.v1.Outcome
-	19,  // 32: sluice.v1.Response.registered:type_name -> sluice.v1.Welcome
-	34,  // 33: sluice.v1.Response.returned:type_name -> sluice.v1.Returned
-	32,  // 34: sluice.v1.Response.invoke:type_name -> sluice.v1.Invocation
-	29,  // 35: sluice.v1.Register.declarations:type_name -> sluice.v1.Declaration
-	31,  // 36: sluice.v1.Declaration.tool:type_name -> sluice.v1.ToolDeclaration
-	30,  // 37: sluice.v1.Declaration.collection:type_name -> sluice.v1.CollectionDeclaration
-	2,   // 38: sluice.v1.Return.kind:type_name -> sluice.v1.Return.Kind
-	51,  // 39: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
-	39,  // 40: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
-	39,  // 41: sluice.v1.Note.made:type_name -> sluice.v1.MadeCall
-	41,  // 42: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
-	51,  // 43: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
-	3,   // 44: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
-	74,  // 45: sluice.v1.Answer.error:type_name -> sluice.v1.Error
-	43,  // 46: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
-	4,   // 47: sluice.v1.Answer.tool_kind:type_name -> sluice.v1.Answer.ToolKind
-	42,  // 48: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
-	39,  // 49: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
-	52,  // 50: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
-	132, // 51: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
-	77,  // 52: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
-	49,  // 53: sluice.v1.CommitRequest.skipped:type_name -> sluice.v1.SkippedRepeat
-	51,  // 54: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
-	46,  // 55: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
-	41,  // 56: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
-	47,  // 57: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
-	77,  // 58: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
-	5,   // 59: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
-	74,  // 60: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
-	1,   // 61: sluice.v1.SubmitRequest.priority:type_name -> sluice.v1.Priority
-	0,   // 62: sluice.v1.SubmitRequest.after:type_name -> sluice.v1.After
-	6,   // 63: sluice.v1.SignalResponse.result:type_name -> sluice.v1.SignalResponse.Result
-	56,  // 64: sluice.v1.Woke.effects:type_name -> sluice.v1.Ending
-	56,  // 65: sluice.v1.Woke.children:type_name -> sluice.v1.Ending
-	56,  // 66: sluice.v1.Woke.failure:type_name -> sluice.v1.Ending
-	7,   // 67: sluice.v1.Ending.state:type_name -> sluice.v1.Ending.State
-	8,   // 68: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
-	51,  // 69: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
-	59,  // 70: sluice.v1.Submission.question:type_name -> sluice.v1.Question
-	1,   // 71: sluice.v1.Submission.priority:type_name -> sluice.v1.Priority
-	0,   // 72: sluice.v1.Submission.after:type_name -> sluice.v1.After
-	9,   // 73: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
-	62,  // 74: sluice.v1.Take.offers:type_name -> sluice.v1.Offer
-	64,  // 75: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
-	65,  // 76: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
-	55,  // 77: sluice.v1.Assignment.woke:type_name -> sluice.v1.Woke
-	65,  // 78: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
-	10,  // 79: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
-	59,  // 80: sluice.v1.Release.question:type_name -> sluice.v1.Question
-	8,   // 81: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
-	72,  // 82: sluice.v1.ListSchedulesResponse.schedules:type_name -> sluice.v1.Schedule
-	58,  // 83: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
-	11,  // 84: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
-	77,  // 85: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
-	89,  // 86: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
-	84,  // 87: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
-	88,  // 88: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
-	81,  // 89: sluice.v1.Status.homes:type_name -> sluice.v1.Home
-	80,  // 90: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
-	84,  // 91: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
-	89,  // 92: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
-	12,  // 93: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
-	85,  // 94: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
-	92,  // 95: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
-	95,  // 96: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
-	13,  // 97: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
-	27,  // 98: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
-	100, // 99: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
-	101, // 100: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
-	120, // 101: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
-	104, // 102: sluice.v1.ListOwedResponse.owed:type_name -> sluice.v1.Owed
-	89,  // 103: sluice.v1.ListOwedResponse.services:type_name -> sluice.v1.ServiceStatus
-	14,  // 104: sluice.v1.Owed.state:type_name -> sluice.v1.Owed.State
-	107, // 105: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
-	15,  // 106: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
-	113, // 107: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
-	29,  // 108: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
-	117, // 109: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
-	15,  // 110: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
-	120, // 111: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
-	123, // 112: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
-	121, // 113: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
-	122, // 114: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
-	16,  // 115: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
-	17,  // 116: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
-	127, // 117: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
-	51,  // 118: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
-	51,  // 119: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
-	130, // 120: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
-	133, // 121: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
-	107, // 122: sluice.v1.History.parked:type_name -> sluice.v1.Parked
-	117, // 123: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
-	103, // 124: sluice.v1.History.late:type_name -> sluice.v1.ListOwedResponse
-	131, // 125: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
-	132, // 126: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
-	131, // 127: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
-	51,  // 128: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
-	3,   // 129: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
-	74,  // 130: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
-	18,  // 131: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
-	20,  // 132: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
-	35,  // 133: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
-	37,  // 134: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
-	44,  // 135: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
-	48,  // 136: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
-	52,  // 137: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
-	57,  // 138: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
-	60,  // 139: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
-	53,  // 140: sluice.v1.Sluice.Signal:input_type -> sluice.v1.SignalRequest
-	50,  // 141: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
-	75,  // 142: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
-	78,  // 143: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
-	90,  // 144: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
-	93,  // 145: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
-	96,  // 146: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
-	98,  // 147: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
-	125, // 148: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
-	128, // 149: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
-	69,  // 150: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
-	70,  // 151: sluice.v1.Admin.ListSchedules:input_type -> sluice.v1.ListSchedulesRequest
-	105, // 152: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
-	102, // 153: sluice.v1.Admin.ListOwed:input_type -> sluice.v1.ListOwedRequest
-	108, // 154: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
-	115, // 155: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
-	118, // 156: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
-	123, // 157: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
-	110, // 158: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
-	114, // 159: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
-	112, // 160: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
-	82,  // 161: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
-	86,  // 162: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
-	36,  // 163: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
-	40,  // 164: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
-	45,  // 165: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
-	51,  // 166: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
-	58,  // 167: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
-	58,  // 168: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
-	58,  // 169: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
-	54,  // 170: sluice.v1.Sluice.Signal:output_type -> sluice.v1.SignalResponse
-	51,  // 171: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
-	76,  // 172: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
-	79,  // 173: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
-	91,  // 174: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
-	94,  // 175: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
-	97,  // 176: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
-	99,  // 177: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
-	126, // 178: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
-	129, // 179: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
-	73,  // 180: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
-	71,  // 181: sluice.v1.Admin.ListSchedules:output_type -> sluice.v1.ListSchedulesResponse
-	106, // 182: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
-	103, // 183: sluice.v1.Admin.ListOwed:output_type -> sluice.v1.ListOwedResponse
-	109, // 184: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
-	116, // 185: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
-	119, // 186: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
-	124, // 187: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
-	111, // 188: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
-	111, // 189: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
-	111, // 190: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
-	83,  // 191: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
-	87,  // 192: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
-	163, // [163:193] is the sub-list for method output_type
-	133, // [133:163] is the sub-list for method input_type
-	133, // [133:133] is the sub-list for extension type_name
-	133, // [133:133] is the sub-list for extension extendee
-	0,   // [0:133] is the sub-list for field type_name
+	78,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
+	135, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
+	22,  // 2: sluice.v1.Shortcut.arguments:type_name -> sluice.v1.ArgumentRule
+	25,  // 3: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
+	26,  // 4: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
+	27,  // 5: sluice.v1.Request.heartbeat:type_name -> sluice.v1.Heartbeat
+	36,  // 6: sluice.v1.Request.begin:type_name -> sluice.v1.BeginRequest
+	38,  // 7: sluice.v1.Request.call:type_name -> sluice.v1.CallRequest
+	45,  // 8: sluice.v1.Request.commit:type_name -> sluice.v1.CommitRequest
+	49,  // 9: sluice.v1.Request.abort:type_name -> sluice.v1.AbortRequest
+	53,  // 10: sluice.v1.Request.submit:type_name -> sluice.v1.SubmitRequest
+	58,  // 11: sluice.v1.Request.submission:type_name -> sluice.v1.GetSubmissionRequest
+	61,  // 12: sluice.v1.Request.steer:type_name -> sluice.v1.SteerRequest
+	62,  // 13: sluice.v1.Request.take:type_name -> sluice.v1.Take
+	67,  // 14: sluice.v1.Request.record_steps:type_name -> sluice.v1.RecordSteps
+	68,  // 15: sluice.v1.Request.release:type_name -> sluice.v1.Release
+	54,  // 16: sluice.v1.Request.signal:type_name -> sluice.v1.SignalRequest
+	51,  // 17: sluice.v1.Request.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	39,  // 18: sluice.v1.Request.note:type_name -> sluice.v1.Note
+	29,  // 19: sluice.v1.Request.register:type_name -> sluice.v1.Register
+	34,  // 20: sluice.v1.Request.return:type_name -> sluice.v1.Return
+	28,  // 21: sluice.v1.Response.lease:type_name -> sluice.v1.Lease
+	37,  // 22: sluice.v1.Response.begin:type_name -> sluice.v1.BeginResponse
+	41,  // 23: sluice.v1.Response.call:type_name -> sluice.v1.CallResponse
+	46,  // 24: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
+	52,  // 25: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
+	59,  // 26: sluice.v1.Response.submission:type_name -> sluice.v1.Submission
+	64,  // 27: sluice.v1.Response.assignments:type_name -> sluice.v1.Assignments
+	69,  // 28: sluice.v1.Response.acknowledgement:type_name -> sluice.v1.Acknowledgement
+	55,  // 29: sluice.v1.Response.signal:type_name -> sluice.v1.SignalResponse
+	75,  // 30: sluice.v1.Response.error:type_name -> sluice.v1.Error
+	52,  // 31: sluice.v1.Response.outcome:type_name -> sluice.v1.Outcome
+	20,  // 32: sluice.v1.Response.registered:type_name -> sluice.v1.Welcome
+	35,  // 33: sluice.v1.Response.returned:type_name -> sluice.v1.Returned
+	33,  // 34: sluice.v1.Response.invoke:type_name -> sluice.v1.Invocation
+	30,  // 35: sluice.v1.Register.declarations:type_name -> sluice.v1.Declaration
+	32,  // 36: sluice.v1.Declaration.tool:type_name -> sluice.v1.ToolDeclaration
+	31,  // 37: sluice.v1.Declaration.collection:type_name -> sluice.v1.CollectionDeclaration
+	3,   // 38: sluice.v1.Return.kind:type_name -> sluice.v1.Return.Kind
+	52,  // 39: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
+	40,  // 40: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
+	40,  // 41: sluice.v1.Note.made:type_name -> sluice.v1.MadeCall
+	42,  // 42: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
+	52,  // 43: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
+	4,   // 44: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
+	75,  // 45: sluice.v1.Answer.error:type_name -> sluice.v1.Error
+	44,  // 46: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
+	5,   // 47: sluice.v1.Answer.tool_kind:type_name -> sluice.v1.Answer.ToolKind
+	43,  // 48: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
+	40,  // 49: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
+	53,  // 50: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
+	133, // 51: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
+	78,  // 52: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
+	50,  // 53: sluice.v1.CommitRequest.skipped:type_name -> sluice.v1.SkippedRepeat
+	0,   // 54: sluice.v1.CommitRequest.fence:type_name -> sluice.v1.Fence
+	52,  // 55: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
+	47,  // 56: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
+	42,  // 57: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
+	48,  // 58: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
+	78,  // 59: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
+	6,   // 60: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
+	75,  // 61: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
+	2,   // 62: sluice.v1.SubmitRequest.priority:type_name -> sluice.v1.Priority
+	1,   // 63: sluice.v1.SubmitRequest.after:type_name -> sluice.v1.After
+	7,   // 64: sluice.v1.SignalResponse.result:type_name -> sluice.v1.SignalResponse.Result
+	57,  // 65: sluice.v1.Woke.effects:type_name -> sluice.v1.Ending
+	57,  // 66: sluice.v1.Woke.children:type_name -> sluice.v1.Ending
+	57,  // 67: sluice.v1.Woke.failure:type_name -> sluice.v1.Ending
+	8,   // 68: sluice.v1.Ending.state:type_name -> sluice.v1.Ending.State
+	9,   // 69: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
+	52,  // 70: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
+	60,  // 71: sluice.v1.Submission.question:type_name -> sluice.v1.Question
+	2,   // 72: sluice.v1.Submission.priority:type_name -> sluice.v1.Priority
+	1,   // 73: sluice.v1.Submission.after:type_name -> sluice.v1.After
+	10,  // 74: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
+	63,  // 75: sluice.v1.Take.offers:type_name -> sluice.v1.Offer
+	65,  // 76: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
+	66,  // 77: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
+	56,  // 78: sluice.v1.Assignment.woke:type_name -> sluice.v1.Woke
+	66,  // 79: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
+	11,  // 80: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
+	60,  // 81: sluice.v1.Release.question:type_name -> sluice.v1.Question
+	9,   // 82: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
+	73,  // 83: sluice.v1.ListSchedulesResponse.schedules:type_name -> sluice.v1.Schedule
+	59,  // 84: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
+	12,  // 85: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
+	78,  // 86: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
+	90,  // 87: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
+	85,  // 88: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
+	89,  // 89: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
+	82,  // 90: sluice.v1.Status.homes:type_name -> sluice.v1.Home
+	81,  // 91: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
+	85,  // 92: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
+	90,  // 93: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
+	13,  // 94: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
+	86,  // 95: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
+	93,  // 96: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
+	96,  // 97: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
+	14,  // 98: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
+	28,  // 99: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
+	101, // 100: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
+	102, // 101: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
+	121, // 102: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
+	105, // 103: sluice.v1.ListOwedResponse.owed:type_name -> sluice.v1.Owed
+	90,  // 104: sluice.v1.ListOwedResponse.services:type_name -> sluice.v1.ServiceStatus
+	15,  // 105: sluice.v1.Owed.state:type_name -> sluice.v1.Owed.State
+	108, // 106: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
+	16,  // 107: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
+	114, // 108: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
+	30,  // 109: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
+	118, // 110: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
+	16,  // 111: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
+	121, // 112: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
+	124, // 113: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
+	122, // 114: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
+	123, // 115: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
+	17,  // 116: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
+	18,  // 117: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
+	128, // 118: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
+	52,  // 119: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
+	52,  // 120: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
+	131, // 121: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
+	134, // 122: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
+	108, // 123: sluice.v1.History.parked:type_name -> sluice.v1.Parked
+	118, // 124: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
+	104, // 125: sluice.v1.History.late:type_name -> sluice.v1.ListOwedResponse
+	132, // 126: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
+	133, // 127: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
+	132, // 128: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
+	52,  // 129: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
+	4,   // 130: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
+	75,  // 131: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
+	19,  // 132: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
+	21,  // 133: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
+	36,  // 134: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
+	38,  // 135: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
+	45,  // 136: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
+	49,  // 137: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
+	53,  // 138: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
+	58,  // 139: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
+	61,  // 140: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
+	54,  // 141: sluice.v1.Sluice.Signal:input_type -> sluice.v1.SignalRequest
+	51,  // 142: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
+	76,  // 143: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
+	79,  // 144: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
+	91,  // 145: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
+	94,  // 146: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
+	97,  // 147: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
+	99,  // 148: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
+	126, // 149: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
+	129, // 150: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
+	70,  // 151: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
+	71,  // 152: sluice.v1.Admin.ListSchedules:input_type -> sluice.v1.ListSchedulesRequest
+	106, // 153: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
+	103, // 154: sluice.v1.Admin.ListOwed:input_type -> sluice.v1.ListOwedRequest
+	109, // 155: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
+	116, // 156: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
+	119, // 157: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
+	124, // 158: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
+	111, // 159: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
+	115, // 160: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
+	113, // 161: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
+	83,  // 162: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
+	87,  // 163: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
+	37,  // 164: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
+	41,  // 165: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
+	46,  // 166: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
+	52,  // 167: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
+	59,  // 168: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
+	59,  // 169: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
+	59,  // 170: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
+	55,  // 171: sluice.v1.Sluice.Signal:output_type -> sluice.v1.SignalResponse
+	52,  // 172: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
+	77,  // 173: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
+	80,  // 174: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
+	92,  // 175: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
+	95,  // 176: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
+	98,  // 177: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
+	100, // 178: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
+	127, // 179: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
+	130, // 180: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
+	74,  // 181: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
+	72,  // 182: sluice.v1.Admin.ListSchedules:output_type -> sluice.v1.ListSchedulesResponse
+	107, // 183: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
+	104, // 184: sluice.v1.Admin.ListOwed:output_type -> sluice.v1.ListOwedResponse
+	110, // 185: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
+	117, // 186: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
+	120, // 187: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
+	125, // 188: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
+	112, // 189: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
+	112, // 190: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
+	112, // 191: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
+	84,  // 192: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
+	88,  // 193: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
+	164, // [164:194] is the sub-list for method output_type
+	134, // [134:164] is the sub-list for method input_type
+	134, // [134:134] is the sub-list for extension type_name
+	134, // [134:134] is the sub-list for extension extendee
+	0,   // [0:134] is the sub-list for field type_name
 }
 
 func init() { file_api_sluice_proto_init() }
@@ -12498,7 +12590,7 @@ func file_api_sluice_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_sluice_proto_rawDesc), len(file_api_sluice_proto_rawDesc)),
-			NumEnums:      19,
+			NumEnums:      20,
 			NumMessages:   116,
 			NumExtensions: 0,
 			NumServices:   2,

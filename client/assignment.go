@@ -154,6 +154,9 @@ func Pause[T any](ctx context.Context, tx *Tx, question any) (answer T, err erro
 		tx.strand.hear(news{source: source, value: string(recorded)})
 		return answer, decode(recorded, &answer)
 	}
+	if err := t.leaveFence(); err != nil {
+		return answer, err
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.question != nil { // only one attempt can be left open

@@ -6,6 +6,7 @@ import (
 	"math"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.opentelemetry.io/otel/trace"
@@ -50,6 +51,9 @@ type attempt struct {
 	steps       smallMap[stepKey, []byte]
 	slowestStep time.Duration
 	covered     []string // by its snapshots, in order
+
+	fenced        atomic.Pointer[run] // the current one, if it is
+	thinksOutside bool                // any step, so no fence would hold
 
 	idUndecided bool // as in api.BeginResponse
 }
@@ -280,7 +284,10 @@ func (t *attempt) sendCommit() {
 		ResultJson: t.commit.result, Made: t.run.unseenBy(t.stream), SlowestStepMs: milliseconds(t.slowestStep),
 		Decline: t.commit.decline, Submissions: t.run.layer.submissions, ReliedOn: t.run.reliedOn(), Steps: t.stepsForHistory(),
 		Covered: t.covered, Unseen: t.run.unseen, Skipped: t.run.skipped,
-		SawRefusal: t.run.sawRefusal,
+		SawRefusal: t.run.sawRefusal, Fence: t.fence(),
+	}
+	if request.Fence == api.Fence_FENCE_LEFT {
+		request = &api.CommitRequest{Workflow: request.Workflow, Attempt: request.Attempt, Run: request.Run, Fence: request.Fence}
 	}
 	t.send(&api.Request{Body: &api.Request_Commit{Commit: request}}, t.handleCommit)
 }

@@ -208,9 +208,12 @@ func (r *run) await(ctx context.Context, c *call) error {
 		case <-t.ctx.Done():
 			return t.aborted()
 		case <-ctx.Done():
-			t.cancel(fmt.Errorf("a call of %s was abandoned: %w", c.tool, context.Cause(ctx)))
-			return t.aborted()
+			return t.giveUp(fmt.Errorf("a call of %s was abandoned: %w", c.tool, context.Cause(ctx)))
 		}
+	}
+	if r.unfenced != nil && c.answer.Kind == api.Answer_FAILED {
+		r.leftFence.Store(true)
+		return errLeftFence
 	}
 	if lost := c.answer.Lost; lost != "" {
 		return t.refuse("%s has taken effect, but %s", c.tool, lost)

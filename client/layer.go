@@ -207,6 +207,5 @@ func (r *run) awaitWrites(ctx context.Context, writes []write, calls []*call) (f
 }
 
 func (r *run) abortForWrite(failure error) error {
-	r.attempt.cancel(fmt.Errorf("a function's record could not be written: %w", failure))
-	return r.attempt.aborted()
+	return r.attempt.giveUp(fmt.Errorf("a function's record could not be written: %w", failure))
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"sluice/api"
@@ -21,6 +22,8 @@ type run struct {
 	transcript *transcript          // nil in the first run
 	changes    []*api.Change
 	replayed   *recordedReads // nil unless it is a snapshot's function that is run again
+	unfenced   *run           // the last that was not fenced, if this one is
+	leftFence  atomic.Bool
 
 	// Guarded by attempt.mu.
 	layer        layer // of the workflow's own function
@@ -56,6 +59,8 @@ func (r *run) usable() error {
 		return api.Errorf(api.Error_SEALED, "run %d of workflow %q is over: its function has returned", r.number, t.workflow.ID)
 	case t.ctx.Err() != nil:
 		return t.aborted()
+	case r.leftFence.Load():
+		return errLeftFence
 	case r.failure != nil:
 		return fmt.Errorf("%w: %v", errEnded, r.failure)
 	}
@@ -69,7 +74,7 @@ func (r *run) seal() {
 	r.sealed = true
 	t.mu.Unlock()
 	if t.workflow.inputChanged() {
-		_ = t.refuse("Workflow.Input was changed, and a repair would start from that: change a copy")
+		t.cancel(api.Errorf(api.Error_INVALID, "Workflow.Input was changed, and a repair would start from that: change a copy"))
 	}
 }
 
@@ -168,11 +173,18 @@ func (t *attempt) runUntilDecided(ctx context.Context) (value any, err error) {
 		if t.ahead && !t.awaitBegun() {
 			return nil, nil // whatever the function made of it, it would not have run
 		}
-		if err != nil {
+		if t.run.endsEarly(err) {
+			t.run.sealToDecline()
+			t.run.seal()
+			err = errLeftFence
+		} else if err != nil {
 			if t.ctx.Err() != nil {
 				return nil, nil // the function only noticed that the attempt was over
 			}
 			if !declines(err) || !t.run.sealToDecline() {
+				if t.run.unfenced != nil { // which has changed the input
+					err = errCancelled
+				}
 				t.cancel(err)
 				return nil, err
 			}
@@ -186,7 +198,7 @@ func (t *attempt) runUntilDecided(ctx context.Context) (value any, err error) {
 		}
 		tools := t.client.learnTools(repair.Tools)
 		t.mu.Lock()
-		t.run = &run{attempt: t, number: t.run.number + 1, tools: tools, transcript: newTranscript(t.run, repair), changes: repair.Changes}
+		t.startRepair(repair, tools)
 		t.mu.Unlock()
 	}
 	return value, nil
@@ -325,6 +337,5 @@ func (r *run) refuseUnlessStale(cause error) error {
 
 // refuse aborts the attempt for a mistake in its code, whoever ignores the error that it returns.
 func (t *attempt) refuse(format string, arguments ...any) error {
-	t.cancel(api.Errorf(api.Error_INVALID, format, arguments...))
-	return t.aborted()
+	return t.giveUp(api.Errorf(api.Error_INVALID, format, arguments...))
 }

@@ -52,6 +52,9 @@ type snapshot struct {
 }
 
 func takeSnapshot(ctx context.Context, caller *attempt, fn func(context.Context, *Tx) (any, error)) (taken snapshot, err error) {
+	if err := caller.leaveFence(); err != nil {
+		return taken, err
+	}
 	spec := Workflow{ID: "snapshot/" + rand.Text(), BeginFirst: true, caller: caller}
 	var last *run
 	w, err := prepare(caller.client, spec, func(ctx context.Context, tx *Tx) (any, error) {

@@ -121,10 +121,11 @@ func (s StreamingStep[In, Event, Out]) Call(ctx context.Context, tx *Tx, input I
 }
 
 // ThoughtFor tells Sluice that the run has waited so long for a model outside any step.
-// The longest such wait says how long a repair may keep its claims.
+// The longest such wait says how long a repair may keep its claims. The attempt's later runs get only committed values.
 func (tx *Tx) ThoughtFor(d time.Duration) {
 	t := tx.run.attempt
-	tx.locked(func() { t.stepped, t.slowestStep = true, max(t.slowestStep, d) })
+	tx.locked(func() { t.stepped, t.thinksOutside, t.slowestStep = true, true, max(t.slowestStep, d) })
+	_ = t.leaveFence() // its next use of the Tx says so
 }
 
 // stepsDeclared counts the steps of this process, so that a Client can tell those that were declared after it had connected.
@@ -174,6 +175,9 @@ func runStep[T any](ctx context.Context, tx *Tx, s declaredStep, input any, prod
 		if kept, fits := decodeRecord[T](recorded); fits {
 			value = kept
 			return recorded, nil, nil
+		}
+		if err := tx.run.attempt.leaveFence(); err != nil {
+			return nil, nil, err
 		}
 		if value, err = produce(ctx, input); err == nil {
 			value, result, err = copyResult(s.name, value)

@@ -58,7 +58,13 @@ func (tx *Tx) Changes() []*api.Change { return tx.run.changes }
 
 // Cancel aborts the attempt, from any goroutine, also after the function has returned.
 // [Run] still waits for the outcome, which says whether the commit came first.
-func (tx *Tx) Cancel(cause error) { tx.run.attempt.cancel(cause) }
+// While a run is fenced, its cause is withheld.
+func (tx *Tx) Cancel(cause error) {
+	if tx.run.attempt.fenced.Load() != nil {
+		cause = errCancelled
+	}
+	tx.run.attempt.cancel(cause)
+}
 
 // hold takes the Tx for one operation, until release.
 func (tx *Tx) hold(ctx context.Context, operation string, reads bool) error {

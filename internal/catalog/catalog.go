@@ -171,6 +171,8 @@ type Records struct {
 	Terms       uint64  // as in Tool
 	// QueueReads says whether an exact read waits for older workflows that have read the record. If nil, gateways learn it.
 	QueueReads *bool
+	// Chains lets a repair have the value that the commits before it will leave: see parseChains.
+	Chains bool
 	// UnitAdds are the tools for which a check of one of these records reports its headroom.
 	UnitAdds []UnitAdd
 

@@ -51,6 +51,9 @@ func (m *Machine) decide(t *attempts.Attempt, gateway uint64, seal *wire.Seal, m
 		return nil, nil
 	}
 	if o := m.intents.Blocker(t, seal); o != nil {
+		if repair := m.chain(t, seal, o); repair != nil {
+			return repair, nil
+		}
 		if repair := m.sendAhead(t, seal, o); repair != nil {
 			return repair, nil
 		}

@@ -54,6 +54,8 @@ type openAttempt struct {
 	shedErr     error
 }
 
+func (t *openAttempt) hasPending() bool { return t != nil && t.HasPending() }
+
 func (s *server) newSession(ctx context.Context, c *caller) *session {
 	d := &session{server: s, ctx: run.ForStream(ctx), caller: c, attempts: map[attemptKey]*openAttempt{}}
 	context.AfterFunc(ctx, func() {
@@ -145,6 +147,9 @@ func (d *session) release() {
 }
 
 func (d *session) begin(r *api.BeginRequest, asked time.Duration) (*api.BeginResponse, error) {
+	if r.Snapshot && d.find(attemptKey{r.Caller, r.CallerAttempt}).hasPending() {
+		return nil, api.Errorf(api.Error_INVALID, "a fenced run may take no snapshot")
+	}
 	t, outcome, err := d.gateway.Runner.Begin(d.ctx, r, d.caller.permits)
 	if err != nil {
 		return nil, err
@@ -339,6 +344,9 @@ func (d *session) commit(r *api.CommitRequest) (*api.CommitResponse, error) {
 	if !t.kept.add(d.caller, sizeOfCalls(r.Made)) {
 		outcome, err := d.shed(key, t)
 		return &api.CommitResponse{Outcome: outcome}, err
+	}
+	if d.isUnary() { // whose caller is told every answer
+		r.Fence = api.Fence_FENCE_UNSPECIFIED
 	}
 	t.details.NoteSnapshots(r)
 	asked := d.Recorder.Now()

@@ -94,6 +94,9 @@ type Attempt struct {
 	idUndecided  bool
 	failedLookup *wire.Payload // of an id that it submits, whose home is down
 
+	fence     *fence // of the latest pending values, or nil
+	leftFence bool   // a fenced run was of no use, so it asks for no more of those
+
 	basesSince uint64 // the oldest version of the configuration under which one of bases may have been loaded
 }
 
@@ -255,6 +258,9 @@ func (t *Attempt) Abort(ctx context.Context, r *api.AbortRequest) (*api.Outcome,
 // AbortFor is Abort for a reason of the gateway's own.
 func (t *Attempt) AbortFor(ctx context.Context, reason *api.Error) (*api.Outcome, error) {
 	t.mu.Lock()
+	if reason.Code == api.Error_REQUESTED && t.hasPending() { // its words may follow from a pending value
+		reason = api.Errorf(api.Error_REQUESTED, "its worker gave it up in a fenced run")
+	}
 	abort := &wire.Abort{Reason: reason, Tools: t.tools(), FailedRead: t.readInOutage()}
 	t.mu.Unlock()
 	return t.runner.abort(ctx, t.id, abort)

@@ -96,7 +96,7 @@ func (t *Attempt) Note(r *api.Note) (calls []*Call) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	before := t.mark()
-	if t.enterRun(r.Run, r.Made) != nil || t.complete(len(t.calls)) != nil {
+	if t.enterRun(r.Run, r.Made) != nil || t.isFenced() || t.complete(len(t.calls)) != nil {
 		t.restore(before)
 		return nil
 	}
@@ -130,6 +130,9 @@ func (t *Attempt) enterRun(run uint32, made []*api.MadeCall) *api.Error {
 	}
 	if run < t.run || run == t.run && t.repair != nil {
 		return api.Errorf(api.Error_INVALID, "run %d is over", run)
+	}
+	if t.hasOriginal() && run > t.fence.run {
+		return api.Errorf(api.Error_INVALID, "run %d is fenced, and must end with a commit", t.fence.run)
 	}
 	if run > t.run {
 		if err := t.noCallInFlight(); err != nil {
@@ -309,6 +312,8 @@ func (t *Attempt) make(ctx context.Context, c *Call) (*api.Answer, error) {
 	switch {
 	case t.outcome != nil:
 		return nil, errDecided
+	case t.isFenced():
+		return t.makeFenced(ctx, c)
 	case c.invalid != nil:
 		return nil, c.invalid
 	case c.Tool.Tier != catalog.Read:

@@ -26,6 +26,12 @@ func (t *Attempt) Commit(ctx context.Context, r *api.CommitRequest) (*api.Commit
 	if t.outcome != nil || t.repair != nil && (r.Run == 0 || r.Run == t.run) {
 		return t.commitResponse(), nil // asked twice
 	}
+	if t.endsFencedRun(r) {
+		if err := t.commitFenced(ctx, r); err != nil {
+			return nil, err
+		}
+		return t.commitResponse(), nil
+	}
 	before := t.mark()
 	if err := t.endRun(r); err != nil {
 		t.restore(before)
@@ -132,10 +138,7 @@ func (t *Attempt) checkCount(r *api.CommitRequest) *api.Error {
 // review answers every call again, and returns a repair if any answer differs from what the workflow was told,
 // or if the run has relied on an outdated description of a tool.
 func (t *Attempt) review(ctx context.Context, reliedOn []*api.Tool) (repair *api.Repair, err error) {
-	told := make([]tag, len(t.calls))
-	for i, c := range t.calls {
-		told[i] = c.told
-	}
+	told := t.toldTags()
 	// A fact that is fetched for one call may change an earlier one's answer: a refusal
 	// needs a confirmed base, which can be newer than the one that a get was just checked against.
 	for fetches := -1; fetches != t.fetches; {
@@ -151,10 +154,10 @@ func (t *Attempt) review(ctx context.Context, reliedOn []*api.Tool) (repair *api
 		}
 	}
 	t.correctDescriptions(repair, reliedOn)
-	if len(repair.Changes) == 0 {
+	if len(repair.Changes) == 0 && !t.ending.mustRepair {
 		return nil, nil
 	}
-	repair.PlaceholderPrefix = t.placeholderPrefix()
+	repair.PlaceholderPrefix, repair.Pending = t.placeholderPrefix(), t.hasOriginal()
 	var unsure []*Call
 	size := 0
 	for i, c := range t.calls {
@@ -171,6 +174,14 @@ func (t *Attempt) review(ctx context.Context, reliedOn []*api.Tool) (repair *api
 	}
 	repair.Changes = wire.Cut(repair.Changes, maxRepairBytes)
 	return repair, nil
+}
+
+func (t *Attempt) toldTags() []tag {
+	told := make([]tag, len(t.calls))
+	for i, c := range t.calls {
+		told[i] = c.told
+	}
+	return told
 }
 
 func (t *Attempt) answerAgain(ctx context.Context, told []tag) (*api.Repair, error) {

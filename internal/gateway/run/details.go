@@ -66,13 +66,17 @@ func (t *Attempt) DescribeRun(outcome *api.Outcome) *api.HistoryRun {
 	if outcome = cmp.Or(outcome, t.outcome); outcome != nil {
 		run.Outcome = wire.Copy(outcome)
 	}
-	for _, c := range t.calls {
+	calls := t.calls
+	if t.hasPending() {
+		calls = t.fence.calls
+	}
+	for _, c := range calls {
 		if c != nil {
 			run.Calls = append(run.Calls, c.describe(c.shown))
 		}
 	}
 	for _, change := range t.repair.GetChanges() {
-		c := t.calls[change.Index]
+		c := calls[change.Index]
 		if c.latest == c.shown { // it must be made again
 			c.latest = nil
 		}

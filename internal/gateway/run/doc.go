@@ -14,6 +14,7 @@
 //	answer.go   derives each answer from the facts, both at first and in the review
 //	commit.go   Commit reviews the run, and returns a repair or builds the seal
 //	ending.go   has the phases between the end of the run and its decision
+//	fence.go    lists what a run may do with a value that is not committed yet
 //
 // The methods here block and start no goroutine, so a simulator can run them as coroutines.
 // This package does not import package gateway. All that it needs of a gateway is in [Config].

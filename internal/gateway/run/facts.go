@@ -22,6 +22,9 @@ func (t *Attempt) resolve(ctx context.Context, c *Call, mayLogCall bool) (*api.A
 	}
 	for range loops.MaxFactRounds {
 		answer, need := t.evaluate(c)
+		if need != needNothing && t.isFenced() {
+			return nil, errFenced
+		}
 		err := t.joinMoment(ctx, c, need)
 		if err != nil {
 			return nil, err
@@ -30,7 +33,7 @@ func (t *Attempt) resolve(ctx context.Context, c *Call, mayLogCall bool) (*api.A
 		case needNothing:
 			answer.ToolKind = toolKind(c, answer)
 			if c.invalid == nil {
-				answer.Collection = c.Tool.Collection()
+				answer.Collection, answer.Chains = c.Tool.Collection(), c.chains()
 			}
 			return t.tagAnswer(c, answer, nil), nil
 		case needBase:

@@ -20,7 +20,11 @@ func (t *Attempt) receipt(c *Call) []byte {
 		if b == nil || b.signed {
 			return nil
 		}
-		b.signed, r.Base, r.ConfigurationVersion = true, b.Base, t.basesSince
+		if b.signed = true; b.Pending {
+			r.FencedRun = t.fence.run
+		} else {
+			r.Base, r.ConfigurationVersion = b.Base, t.basesSince
+		}
 	case c.Tool.Tier == catalog.Read:
 		name := t.name(c)
 		l := t.opaqueReads[name]
@@ -43,7 +47,9 @@ func (t *Attempt) redeem(receipt []byte) error {
 	if !hmac.Equal(receipt[len(body):], signed[:]) || r.UnmarshalVT(body) != nil {
 		return api.Errorf(api.Error_INVALID, "a receipt was not issued to this attempt of workflow %q", t.id.Workflow)
 	}
-	if r.Base != nil {
+	if r.FencedRun != 0 {
+		t.fence = &fence{run: r.FencedRun}
+	} else if r.Base != nil {
 		t.bases[r.Base.Resource] = &base{Base: r.Base, signed: true}
 		t.basesSince = min(t.basesSince, r.ConfigurationVersion)
 	} else {

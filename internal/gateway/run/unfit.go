@@ -62,6 +62,9 @@ func (t *Attempt) resolveAndVet(ctx context.Context, c *Call, mayLogCall bool) (
 
 // needsVetting is true at a review only if the write's record has another value than at the call.
 func (t *Attempt) needsVetting(c *Call) bool {
+	if t.hasPending() { // no database is asked about a pending value, and the lane refuses a misfit too
+		return false
+	}
 	decided := c.Tool.Tier == catalog.Bufferable && c.Tool.Decider() != ""
 	if !t.sealed {
 		return decided || c.Tool.IsIrreversibleStatement()

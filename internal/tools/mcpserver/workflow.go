@@ -132,7 +132,7 @@ func (w *workflow) run(ctx context.Context, c *client.Client, begun func()) {
 		}
 		start := time.Now()
 		result, err := w.serve(ctx, c, tx)
-		tx.ThoughtFor(time.Since(start)) // so that a repair's claims last while the model does it all again
+		tx.ThoughtFor(time.Since(start)) // so that a repair's claims last while the model does it all again, and it gets no pending value
 		w.givenUp = err
 		return result, err
 	})

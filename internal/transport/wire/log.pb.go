@@ -3705,6 +3705,7 @@ type Base struct {
 	Position uint64                 `protobuf:"varint,5,opt,name=position,proto3" json:"position,omitempty"` // the value includes every commit up to here
 	// With ASK_SERVICE: the service lacks some committed writes, which wait for a base. Bring its answer in a Read.
 	Deferred      bool `protobuf:"varint,6,opt,name=deferred,proto3" json:"deferred,omitempty"`
+	Pending       bool `protobuf:"varint,12700,opt,name=pending,proto3" json:"pending,omitempty"` // the value is what some intents will leave if their database accepts them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3777,6 +3778,13 @@ func (x *Base) GetPosition() uint64 {
 func (x *Base) GetDeferred() bool {
 	if x != nil {
 		return x.Deferred
+	}
+	return false
+}
+
+func (x *Base) GetPending() bool {
+	if x != nil {
+		return x.Pending
 	}
 	return false
 }
@@ -4769,6 +4777,7 @@ type Seal struct {
 	Covered        []string `protobuf:"bytes,7001,rep,name=covered,proto3" json:"covered,omitempty"`                          // in order: by this snapshot, or else by those of the run's that its gateway knows of
 	// The covered resources that its opaque calls change, and that it has not read. `since` is 0 unless the gateway knows when they were covered.
 	UnreadWrites  []*OpaqueRead `protobuf:"bytes,7002,rep,name=unread_writes,json=unreadWrites,proto3" json:"unread_writes,omitempty"`
+	NeedsRepair   bool          `protobuf:"varint,12700,opt,name=needs_repair,json=needsRepair,proto3" json:"needs_repair,omitempty"` // it is sent back even if it is valid: see gateway/run/fence.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5034,6 +5043,13 @@ func (x *Seal) GetUnreadWrites() []*OpaqueRead {
 	return nil
 }
 
+func (x *Seal) GetNeedsRepair() bool {
+	if x != nil {
+		return x.NeedsRepair
+	}
+	return false
+}
+
 // Told is the answer of an opaque read or a refused call, which may show the trace of an undo: see package txn/traces.
 type Told struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -5290,6 +5306,7 @@ type Access struct {
 	IndexKeys     []string               `protobuf:"bytes,601,rep,name=index_keys,json=indexKeys,proto3" json:"index_keys,omitempty"`                   // those that its writes may change: see package txn/search
 	Reservation   Reservation            `protobuf:"varint,1320,opt,name=reservation,proto3,enum=sluice.wire.Reservation" json:"reservation,omitempty"` // if its seal's decider promises
 	LeadingMs     int64                  `protobuf:"varint,7500,opt,name=leading_ms,json=leadingMs,proto3" json:"leading_ms,omitempty"`                 // as in Held, for its write
+	Chains        bool                   `protobuf:"varint,12700,opt,name=chains,proto3" json:"chains,omitempty"`                                       // it is an exact read, whose repair may be given the pending value: see txn/chain.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5392,6 +5409,13 @@ func (x *Access) GetLeadingMs() int64 {
 		return x.LeadingMs
 	}
 	return 0
+}
+
+func (x *Access) GetChains() bool {
+	if x != nil {
+		return x.Chains
+	}
+	return false
 }
 
 // Search asks for the first records of a collection, in the order of their keys. In a seal it has the answer too.
@@ -11940,6 +11964,7 @@ type Receipt struct {
 	OpaqueRead           *OpaqueRead            `protobuf:"bytes,3,opt,name=opaque_read,json=opaqueRead,proto3" json:"opaque_read,omitempty"`
 	Result               *Result                `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
 	ConfigurationVersion uint64                 `protobuf:"varint,205,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"` // the base was loaded under this one, or a later one
+	FencedRun            uint32                 `protobuf:"varint,12700,opt,name=fenced_run,json=fencedRun,proto3" json:"fenced_run,omitempty"`                                // in place of a pending value: the run that has been given that
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -12005,6 +12030,13 @@ func (x *Receipt) GetResult() *Result {
 func (x *Receipt) GetConfigurationVersion() uint64 {
 	if x != nil {
 		return x.ConfigurationVersion
+	}
+	return 0
+}
+
+func (x *Receipt) GetFencedRun() uint32 {
+	if x != nil {
+		return x.FencedRun
 	}
 	return 0
 }
@@ -12547,14 +12579,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"for_signal\x18\xc4E \x01(\bR\tforSignal\x12\x15\n" +
 	"\x05token\x18\xe4K \x01(\x06R\x05token\"\x1d\n" +
 	"\x05Begin\x12\x14\n" +
-	"\x05scope\x18\x01 \x03(\tR\x05scope\"\xed\x01\n" +
+	"\x05scope\x18\x01 \x03(\tR\x05scope\"\x88\x02\n" +
 	"\x04Base\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12-\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x17.sluice.wire.Base.StateR\x05state\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bposition\x18\x05 \x01(\x04R\bposition\x12\x1a\n" +
-	"\bdeferred\x18\x06 \x01(\bR\bdeferred\"2\n" +
+	"\bdeferred\x18\x06 \x01(\bR\bdeferred\x12\x19\n" +
+	"\apending\x18\x9cc \x01(\bR\apending\"2\n" +
 	"\x05State\x12\t\n" +
 	"\x05KNOWN\x10\x00\x12\x0f\n" +
 	"\vASK_SERVICE\x10\x01\x12\r\n" +
@@ -12657,7 +12690,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"\b_ceilingJ\x06\b\xb6\a\x10\xb7\aJ\x06\b\xc8\x1a\x10\xc9\x1a\" \n" +
 	"\x04Undo\x12\x18\n" +
-	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xb1\n" +
+	"\aeffects\x18\x01 \x03(\x04R\aeffects\"\xd5\n" +
 	"\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x123\n" +
@@ -12697,7 +12730,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"sawRefusal\x12-\n" +
 	"\x06caller\x18\xd86 \x01(\v2\x14.sluice.wire.AttemptR\x06caller\x12\x19\n" +
 	"\acovered\x18\xd96 \x03(\tR\acovered\x12=\n" +
-	"\runread_writes\x18\xda6 \x03(\v2\x17.sluice.wire.OpaqueReadR\funreadWritesB\x0f\n" +
+	"\runread_writes\x18\xda6 \x03(\v2\x17.sluice.wire.OpaqueReadR\funreadWrites\x12\"\n" +
+	"\fneeds_repair\x18\x9cc \x01(\bR\vneedsRepairB\x0f\n" +
 	"\r_reread_afterJ\x06\b\xf0\x01\x10\xf1\x01J\x06\b\xde\x16\x10\xdf\x16J\x06\b\xdf\x16\x10\xe0\x16J\x06\b\xe0\x16\x10\xe1\x16\"h\n" +
 	"\x04Told\x12\x14\n" +
 	"\x05route\x18\x01 \x01(\tR\x05route\x12\x1c\n" +
@@ -12716,7 +12750,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aeffects\x18\xe8\a \x01(\tR\aeffects\x12\x1f\n" +
 	"\vstops_clock\x18\x04 \x01(\bR\n" +
 	"stopsClock\x12\x15\n" +
-	"\x05owner\x18\xe6\x06 \x01(\tR\x05owner\"\xd9\x02\n" +
+	"\x05owner\x18\xe6\x06 \x01(\tR\x05owner\"\xf2\x02\n" +
 	"\x06Access\x12%\n" +
 	"\x04base\x18\x01 \x01(\v2\x11.sluice.wire.BaseR\x04base\x12!\n" +
 	"\x03ops\x18\x02 \x03(\v2\x0f.sluice.wire.OpR\x03ops\x12\x18\n" +
@@ -12730,7 +12764,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\vreservation\x18\xa8\n" +
 	" \x01(\x0e2\x18.sluice.wire.ReservationR\vreservation\x12\x1e\n" +
 	"\n" +
-	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\"\xcb\x01\n" +
+	"leading_ms\x18\xcc: \x01(\x03R\tleadingMs\x12\x17\n" +
+	"\x06chains\x18\x9cc \x01(\bR\x06chains\"\xcb\x01\n" +
 	"\x06Search\x12\x1e\n" +
 	"\n" +
 	"collection\x18\x01 \x01(\tR\n" +
@@ -13433,14 +13468,16 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\bIN_DOUBT\x10\x02\x12\x12\n" +
 	"\x0eEXTERNAL_WRITE\x10\x03B\n" +
 	"\n" +
-	"\b_balanceJ\x06\b\xe6\x06\x10\xe7\x06J\x06\b\x802\x10\x812\"\xe1\x01\n" +
+	"\b_balanceJ\x06\b\xe6\x06\x10\xe7\x06J\x06\b\x802\x10\x812\"\x81\x02\n" +
 	"\aReceipt\x12%\n" +
 	"\x04base\x18\x01 \x01(\v2\x11.sluice.wire.BaseR\x04base\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x128\n" +
 	"\vopaque_read\x18\x03 \x01(\v2\x17.sluice.wire.OpaqueReadR\n" +
 	"opaqueRead\x12+\n" +
 	"\x06result\x18\x04 \x01(\v2\x13.sluice.wire.ResultR\x06result\x124\n" +
-	"\x15configuration_version\x18\xcd\x01 \x01(\x04R\x14configurationVersion\"a\n" +
+	"\x15configuration_version\x18\xcd\x01 \x01(\x04R\x14configurationVersion\x12\x1e\n" +
+	"\n" +
+	"fenced_run\x18\x9cc \x01(\rR\tfencedRun\"a\n" +
 	"\x06Digest\x12\x1e\n" +
 	"\n" +
 	"leadership\x18\x01 \x01(\x06R\n" +

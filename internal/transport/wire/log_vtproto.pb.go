@@ -3999,6 +3999,20 @@ func (m *Base) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Pending {
+		i--
+		if m.Pending {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x99
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Deferred {
 		i--
 		if m.Deferred {
@@ -5077,6 +5091,20 @@ func (m *Seal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsRepair {
+		i--
+		if m.NeedsRepair {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x99
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.PassingPauseMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassingPauseMs))
 		i--
@@ -5761,6 +5789,20 @@ func (m *Access) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Chains {
+		i--
+		if m.Chains {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x99
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.LeadingMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeadingMs))
@@ -12755,6 +12797,15 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FencedRun != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FencedRun))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x99
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ConfigurationVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationVersion))
 		i--
@@ -14892,6 +14943,9 @@ func (m *Base) SizeVT() (n int) {
 	if m.Deferred {
 		n += 2
 	}
+	if m.Pending {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -15434,6 +15488,9 @@ func (m *Seal) SizeVT() (n int) {
 	if m.PassingPauseMs != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.PassingPauseMs))
 	}
+	if m.NeedsRepair {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -15575,6 +15632,9 @@ func (m *Access) SizeVT() (n int) {
 	}
 	if m.LeadingMs != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.LeadingMs))
+	}
+	if m.Chains {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18233,6 +18293,9 @@ func (m *Receipt) SizeVT() (n int) {
 	}
 	if m.ConfigurationVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfigurationVersion))
+	}
+	if m.FencedRun != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.FencedRun))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -26802,6 +26865,26 @@ func (m *Base) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Deferred = bool(v != 0)
+		case 12700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Pending = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30237,6 +30320,26 @@ func (m *Seal) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsRepair", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsRepair = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -31082,6 +31185,26 @@ func (m *Access) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Chains", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Chains = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -47709,6 +47832,25 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConfigurationVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FencedRun", wireType)
+			}
+			m.FencedRun = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FencedRun |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -852,6 +852,7 @@ func _(m *Base) {
 		m.Version,
 		m.Position,
 		m.Deferred,
+		m.Pending,
 		nil, 0,
 	}
 }
@@ -859,7 +860,8 @@ func _(m *Base) {
 // Append appends what MarshalVT returns.
 func (m *Base) Append(b []byte) []byte {
 	if m == nil ||
-		len(m.unknownFields) > 0 {
+		len(m.unknownFields) > 0 ||
+		m.Pending {
 		return Append(b, m)
 	}
 	if len(m.Resource) > 0 {

@@ -12,7 +12,7 @@ import (
 	"sluice/internal/txn/record"
 )
 
-// Ahead is what a lane's intents do to a row, if the database accepts them all. No run is ever told these values.
+// Ahead is what a lane's intents do to a row, if the database accepts them all. No run is told these values.
 type Ahead struct {
 	Overwriter *attempts.Attempt // the last that has read the row
 	From, To   []byte            // what that has read, and what the last writer leaves
@@ -21,38 +21,41 @@ type Ahead struct {
 
 // AheadOn returns nil unless an intent has read a row and overwrites it, and all that write it are ordinary intents of one lane.
 func (in *Table) AheadOn(row string) (ahead *Ahead) {
-	var writers []*attempts.Attempt
-	read := frontier.Claim{Timestamp: frontier.Newest, Resource: row, Mode: frontier.Read}
-	for read.Timestamp = in.locks.Blocker(read); read.Timestamp != 0; read.Timestamp = in.locks.Blocker(read) {
-		t := in.byTimestamp[read.Timestamp]
-		if writers = append(writers, t); in.rows.Get(t.Born).GetNumber() == 0 || laneOf(t.Seal()) != laneOf(writers[0].Seal()) {
-			return nil
-		}
-	}
-	slices.SortFunc(writers, func(a, b *attempts.Attempt) int {
-		return cmp.Compare(in.rows.Get(a.Born).Number, in.rows.Get(b.Born).Number)
-	})
-	for _, t := range writers {
-		seal := t.Seal()
-		i := slices.IndexFunc(seal.Records, func(a *wire.Access) bool { return a.Base.Resource == row })
-		if i < 0 || !seal.Records[i].Decided || isPromise(seal) {
-			return nil
-		}
-		if a := claims.Overwrite(seal, row); a != nil {
+	for _, t := range in.writersInLane(row) {
+		if a := claims.Overwrite(t.Seal(), row); a != nil {
 			ahead = &Ahead{Overwriter: t, From: a.Base.Value, To: a.Base.Value}
 		}
 		if ahead != nil {
-			ahead.To, _ = record.Replay(ahead.To, seal.Records[i].Ops)
+			ahead.To, _ = record.Replay(ahead.To, accessTo(t.Seal(), row).Ops)
 			ahead.Followed = t != ahead.Overwriter
 		}
 	}
 	return ahead
 }
 
+// writersInLane returns the intents that write a row, in their lane's order. It returns none unless all are ordinary intents of one lane.
+func (in *Table) writersInLane(row string) (writers []*attempts.Attempt) {
+	read := frontier.Claim{Timestamp: frontier.Newest, Resource: row, Mode: frontier.Read}
+	for read.Timestamp = in.locks.Blocker(read); read.Timestamp != 0; read.Timestamp = in.locks.Blocker(read) {
+		t := in.byTimestamp[read.Timestamp]
+		writers = append(writers, t)
+		if seal := t.Seal(); in.rows.Get(t.Born).GetNumber() == 0 || laneOf(seal) != laneOf(writers[0].Seal()) || isPromise(seal) || !accessTo(seal, row).GetDecided() {
+			return nil
+		}
+	}
+	slices.SortFunc(writers, func(a, b *attempts.Attempt) int {
+		return cmp.Compare(in.rows.Get(a.Born).Number, in.rows.Get(b.Born).Number)
+	})
+	return writers
+}
+
 // follows reports whether a seal overwrites a row, and has read the very value that the intents leave there. The database has then
 // applied them already, as a rule, so the seal need not wait for their verdicts. If not, the database finds it stale, since it
 // checks that read behind them. The hints are older than such a value, whenever they were logged.
 func (in *Table) follows(seal *wire.Seal, row string) bool {
+	if a := accessTo(seal, row); a.GetChains() {
+		return in.followsChain(seal, a)
+	}
 	a := claims.Overwrite(seal, row)
 	if !a.GetDecided() || laneOf(seal) == "" || isPromise(seal) {
 		return false

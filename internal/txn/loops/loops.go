@@ -43,6 +43,8 @@ const (
 	// MaxUnclaimedRepairs is how often an attempt is repaired before it claims its answers. Room that appears on a sold-out
 	// record is gone a moment later, so two repairs take a slow workflow from no to yes and back without delaying anybody.
 	MaxUnclaimedRepairs = 2
+	// MaxChainedRepairs is how often an attempt may have been repaired, and still get a pending value. It then waits for committed ones.
+	MaxChainedRepairs = 8
 	// MaxSpoiledYeses is how often an attempt's effects may change after a yes before it aborts. They may quote a record that is
 	// written while the person reads, or a refusal that has a new request id each time. Such a workflow could never commit.
 	MaxSpoiledYeses = 4

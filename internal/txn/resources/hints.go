@@ -28,3 +28,9 @@ func (t *Table) Latest(a *wire.Access) *wire.Base {
 	b.Value = hint.value
 	return b
 }
+
+// HintOf returns a record's hint, and the position of its verdict.
+func (t *Table) HintOf(name string) (value []byte, position uint64, known bool) {
+	_, hint := t.remembered(hints + name)
+	return hint.value, hint.version, hint.known
+}
