@@ -9,10 +9,10 @@ import (
 
 // Access is how a gateway and a service on HTTP know each other, apart from fixed headers.
 type Access struct {
-	OAuth             *OAuth         // may be nil
-	TokenFile         string         // holds a bearer token, and may be rewritten
-	CertFile, KeyFile string         // a client certificate, likewise
-	Roots             *x509.CertPool // nil for the system's
+	OAuth             *OAuth // may be nil
+	TokenFile         string // holds a bearer token, and may be rewritten
+	CertFile, KeyFile string // a client certificate, likewise
+	CAFile            CAFile
 }
 
 // OAuth is the client credentials grant of RFC 6749, section 4.4.
@@ -20,11 +20,12 @@ type OAuth struct {
 	TokenURL, ClientID, ClientSecret string
 	Scopes                           []string
 	Params                           url.Values // such as an audience
+	RawBasic                         bool       // the id and the secret go in the header Authorization without being form-encoded
 }
 
 // parseAccess follows the service's url and headers.
 func parseAccess(t *table, service *Service) Access {
-	a := Access{TokenFile: t.text("token_file", ""), CertFile: t.text("cert_file", ""), Roots: parseRoots(t)}
+	a := Access{TokenFile: t.text("token_file", ""), CertFile: t.text("cert_file", ""), CAFile: parseCAFile(t)}
 	a.KeyFile = t.text("key_file", a.CertFile)
 	if t.has("oauth") {
 		a.OAuth = parseOAuth(t.table("oauth"), service)
@@ -54,6 +55,8 @@ func parseOAuth(t *table, service *Service) *OAuth {
 	defer t.finish()
 	t.require("url", "client_id", "client_secret")
 	o := &OAuth{Scopes: list[string](t, "scopes", nil, "a list of strings"), Params: url.Values{}}
+	// It is off because RFC 6749, section 2.3.1, asks for the encoding. Turn it on if a provider rejects a secret with + or / in it. See journal/outside-changes.md.
+	o.RawBasic = t.flag("raw_basic")
 	if address := parseURL(t, service, "http", "https"); address != nil {
 		o.TokenURL = address.String()
 	}
@@ -69,14 +72,24 @@ func parseOAuth(t *table, service *Service) *OAuth {
 	return o
 }
 
-func parseRoots(t *table) *x509.CertPool {
-	path := t.text("ca_file", "")
-	if path == "" {
+// CAFile is the path of the certificates to trust, or "" for the system's. It may be rewritten.
+type CAFile string
+
+// Read returns nil for the system's. A file that cannot be read trusts nobody.
+func (f CAFile) Read() *x509.CertPool {
+	if f == "" {
 		return nil
 	}
 	roots := x509.NewCertPool()
-	if pem, err := os.ReadFile(path); err != nil || !roots.AppendCertsFromPEM(pem) {
+	pem, _ := os.ReadFile(string(f))
+	roots.AppendCertsFromPEM(pem)
+	return roots
+}
+
+func parseCAFile(t *table) CAFile {
+	file := CAFile(t.text("ca_file", ""))
+	if file.Read().Equal(x509.NewCertPool()) {
 		t.failf("ca_file", "must be a readable file of PEM certificates")
 	}
-	return roots
+	return file
 }

@@ -7,7 +7,10 @@ var serviceKeysOfLevel6 = []string{"trust_network"}
 
 // findKeysOfLevel6 lists the keys that level 5 lacks.
 func (c *Catalog) findKeysOfLevel6(file *table) {
-	file.each("services", func(_ string, t *table) {
+	file.each("services", func(name string, t *table) {
+		if o := c.Services[name].HTTP.Access.OAuth; o != nil && t.table("oauth").has("raw_basic") {
+			c.noteKeyOf(6, t.field("oauth.raw_basic"))
+		}
 		for _, key := range serviceKeysOfLevel6 {
 			if t.has(key) {
 				c.noteKeyOf(6, t.field(key))

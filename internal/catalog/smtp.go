@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/mail"
@@ -25,9 +24,9 @@ const (
 
 // SMTP is how to reach a mail server.
 type SMTP struct {
-	URL       *url.URL       // may hold secrets
-	Plaintext bool           // do without STARTTLS
-	Roots     *x509.CertPool // nil for the system's
+	URL       *url.URL // may hold secrets
+	Plaintext bool     // do without STARTTLS
+	CAFile    CAFile
 }
 
 // Mail is the template of a message.
@@ -47,7 +46,7 @@ func parseSMTP(t *table, service *Service) {
 	service.Dedupe = Dedupe(t.choice("dedupe", string(DedupeNone), string(DedupeNone)))
 	// plaintext reaches a server that has no STARTTLS. It is off because the mail can then be read on its way. Turn it on only for a
 	// relay on the same machine, or for a test. No gain was measured, and it has no journal entry.
-	service.SMTP = SMTP{URL: parseURL(t, service, "smtp", "smtps"), Plaintext: t.flag("plaintext"), Roots: parseRoots(t)}
+	service.SMTP = SMTP{URL: parseURL(t, service, "smtp", "smtps"), Plaintext: t.flag("plaintext"), CAFile: parseCAFile(t)}
 }
 
 func parseMail(t *table, in scope) *Mail {

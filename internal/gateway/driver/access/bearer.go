@@ -170,9 +170,11 @@ func fromFile(path string) (*Token, error) {
 }
 
 func fromProvider(service *catalog.Service) func() (*Token, error) {
-	o, transport := service.HTTP.Access.OAuth, Transport(service)
-	transport.DisableKeepAlives = true
+	o, transport := service.HTTP.Access.OAuth, Unpooled(service)
 	config := &clientcredentials.Config{TokenURL: o.TokenURL, ClientID: o.ClientID, ClientSecret: o.ClientSecret, Scopes: o.Scopes, EndpointParams: o.Params}
+	if o.RawBasic {
+		config.AuthStyle, transport = oauth2.AuthStyleInHeader, rawBasic{o, transport}
+	}
 	client := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 	ask := func() (*oauth2.Token, error) {
 		ctx, cancel := context.WithTimeout(context.WithValue(context.Background(), oauth2.HTTPClient, client), service.Timeout)
@@ -188,6 +190,18 @@ func fromProvider(service *catalog.Service) func() (*Token, error) {
 		return granted, nil
 	}
 	return func() (*Token, error) { return fromGrant(ask, service.Timeout) }
+}
+
+// rawBasic replaces the library's header, whose parts are form-encoded.
+type rawBasic struct {
+	*catalog.OAuth
+	next http.RoundTripper
+}
+
+func (b rawBasic) RoundTrip(request *http.Request) (*http.Response, error) {
+	request = request.Clone(request.Context())
+	request.SetBasicAuth(b.ClientID, b.ClientSecret)
+	return b.next.RoundTrip(request)
 }
 
 // fromGrant dates a provider's token. An expires_in of 0 means "within a second" to some providers, and "never" to others.

@@ -13,10 +13,10 @@ import (
 	"sluice/internal/gateway/driver"
 )
 
-// TLS returns a service's settings. A client certificate is read for each connection, so its files can be replaced.
+// TLS returns a service's settings, with its ca_file as that is now. A client certificate is read for each connection, so its files can be replaced.
 func TLS(service *catalog.Service) *tls.Config {
 	a := service.HTTP.Access
-	config := &tls.Config{RootCAs: a.Roots}
+	config := &tls.Config{RootCAs: a.CAFile.Read()}
 	if a.CertFile == "" {
 		config.ClientSessionCache = tls.NewLRUClientSessionCache(0) // which would keep a certificate that has been replaced
 		return config
@@ -55,6 +55,17 @@ func Transport(service *catalog.Service) *http.Transport {
 			return conn, err
 		},
 	}
+}
+
+// Unpooled returns a transport that makes a connection for each request.
+func Unpooled(service *catalog.Service) http.RoundTripper { return unpooled{service} }
+
+type unpooled struct{ service *catalog.Service }
+
+func (u unpooled) RoundTrip(request *http.Request) (*http.Response, error) {
+	transport := Transport(u.service)
+	transport.DisableKeepAlives = true
+	return transport.RoundTrip(request)
 }
 
 // Wrap returns a transport that adds the token to each request. A nil Bearer returns next.

@@ -33,7 +33,8 @@ import (
 type http1 struct {
 	host, address string
 	tls           *tls.Config // nil for plain HTTP
-	proxy         *url.URL    // may be nil
+	caFile        catalog.CAFile
+	proxy         *url.URL // may be nil
 	proxyErr      error
 	maxBody       int
 	maxIdle       int
@@ -53,7 +54,7 @@ func newHTTP1(service *catalog.Service, pools *pools) *http1 {
 	port := "80"
 	if url.Scheme == "https" {
 		port = "443"
-		t.tls = access.TLS(service)
+		t.tls, t.caFile = access.TLS(service), service.HTTP.Access.CAFile
 		t.tls.ServerName = url.Hostname()
 		t.proxy, t.proxyErr = access.Proxy(url)
 	}
@@ -78,7 +79,7 @@ func (t *http1) roundTrip(ctx context.Context, deadline time.Time, r *request) (
 	stop := context.AfterFunc(ctx, c.close)
 	r.encoded = t.encode(r)
 	got, reusable, err := c.exchange(r, max(t.maxBody, r.maxBody))
-	if stop() && reusable {
+	if stop() && reusable && !mayHaveMoved(got.status) {
 		c.maxIdle = got.maxIdle
 		t.keep(c)
 	} else {
@@ -181,14 +182,19 @@ func (t *http1) dial(ctx context.Context, deadline time.Time) (*connection, erro
 		return nil, err
 	}
 	tcp = socket.Quiet(tcp)
-	c := &connection{conn: tcp, tcp: tcp, budget: t.pools.Budget}
+	c := &connection{conn: tcp, tcp: tcp, budget: t.pools.Budget, opened: time.Now()}
 	err = tcp.SetDeadline(deadline)
 	if err == nil && t.proxy != nil {
 		err = tunnel(tcp, t.proxy, t.address)
 	}
 	if err == nil && t.tls != nil {
 		c.records = &tlsRecords{Conn: access.UnderTLS(tcp)}
-		secure := tls.Client(c.records, t.tls)
+		config := t.tls
+		if t.caFile != "" {
+			config = config.Clone()
+			config.RootCAs = t.caFile.Read()
+		}
+		secure := tls.Client(c.records, config)
 		c.conn, err = secure, secure.HandshakeContext(ctx)
 	}
 	if err != nil {
@@ -250,6 +256,7 @@ type connection struct {
 	records   *tlsRecords // between the two, or nil
 	budget    *socket.Budget
 	closed    atomic.Bool
+	opened    time.Time
 	idleSince time.Time
 	maxIdle   time.Duration
 	first     [512]byte
@@ -270,7 +277,8 @@ func (c *connection) close() {
 // whenever the service had restarted or dropped its idle connections.
 // It also sets the connection's deadline.
 func (c *connection) alive(deadline time.Time) bool {
-	return time.Since(c.idleSince) <= c.maxIdle && !c.hasBuffered() && c.conn.SetDeadline(deadline) == nil && socket.Silent(c.tcp)
+	now := time.Now()
+	return now.Sub(c.idleSince) <= c.maxIdle && now.Sub(c.opened) <= greatestAge && !c.hasBuffered() && c.conn.SetDeadline(deadline) == nil && socket.Silent(c.tcp)
 }
 
 // hasBuffered reports whether TLS has taken more from the socket than the last answer, such as a second copy of it.

@@ -24,30 +24,39 @@ const http2Connections = 64
 
 // http2 multiplexes requests over a few connections, with or without TLS.
 type http2 struct {
-	origin     string
-	maxBody    int
-	transports [http2Connections]*http.Transport
-	sent       atomic.Uint64
+	service *catalog.Service
+	origin  string
+	maxBody int
+	links   [http2Connections]atomic.Pointer[link]
+	sent    atomic.Uint64
+}
+
+// link is one connection. Once it has been replaced, it closes when it has been idle for idleLifetime.
+type link struct {
+	*http.Transport
+	opened time.Time
 }
 
 func newHTTP2(service *catalog.Service) *http2 {
-	var protocols http.Protocols
-	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(true)
-	t := &http2{origin: service.HTTP.URL.Scheme + "://" + service.HTTP.URL.Host, maxBody: service.MaxAnswer}
-	for i := range t.transports {
-		next := access.Transport(service)
-		next.Protocols, next.IdleConnTimeout, next.DisableCompression = &protocols, idleLifetime, true
-		// A dead connection would otherwise swallow every retry.
-		next.HTTP2 = &http.HTTP2Config{SendPingTimeout: service.Timeout, PingTimeout: service.Timeout}
-		t.transports[i] = next
-	}
-	return t
+	return &http2{service: service, origin: service.HTTP.URL.Scheme + "://" + service.HTTP.URL.Host, maxBody: service.MaxAnswer}
 }
 
 // next changes connection only every so often, so that a light load opens few.
-func (t *http2) next() *http.Transport {
-	return t.transports[t.sent.Add(1)/16%http2Connections]
+func (t *http2) next() *link {
+	place := &t.links[t.sent.Add(1)/16%http2Connections]
+	old := place.Load()
+	if old != nil && time.Since(old.opened) <= greatestAge {
+		return old
+	}
+	var protocols http.Protocols
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	fresh := &link{access.Transport(t.service), time.Now()}
+	fresh.Protocols, fresh.IdleConnTimeout, fresh.DisableCompression = &protocols, idleLifetime, true
+	// A dead connection would otherwise swallow every retry.
+	fresh.HTTP2 = &http.HTTP2Config{SendPingTimeout: t.service.Timeout, PingTimeout: t.service.Timeout}
+	place.CompareAndSwap(old, fresh)
+	return place.Load()
 }
 
 func (t *http2) roundTrip(ctx context.Context, deadline time.Time, r *request) (response, error) {
@@ -133,7 +142,9 @@ func (t *http2) build(ctx context.Context, r *request) (*http.Request, error) {
 }
 
 func (t *http2) close() {
-	for _, transport := range t.transports {
-		transport.CloseIdleConnections()
+	for i := range t.links {
+		if l := t.links[i].Load(); l != nil {
+			l.CloseIdleConnections()
+		}
 	}
 }

@@ -11,6 +11,14 @@ import (
 // idleLifetime is how long a connection is kept unused.
 const idleLifetime = 30 * time.Second
 
+// greatestAge is how long a connection takes new requests. A service whose name has moved is followed within that time.
+const greatestAge = time.Minute
+
+// mayHaveMoved reports whether an answer may come from a load balancer with nothing behind it. Its connection is then not used again.
+func mayHaveMoved(status int) bool {
+	return status == http.StatusBadGateway || status == http.StatusServiceUnavailable || status == http.StatusGatewayTimeout
+}
+
 // headBytes is how much of a body is searched for the marks of a web page.
 const headBytes = 1024
 

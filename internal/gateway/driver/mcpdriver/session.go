@@ -296,8 +296,7 @@ func (p *sessions) transport(alive context.Context, s *session) mcp.Transport {
 	config := p.service.MCP
 	if len(config.Command) == 0 {
 		// A new connection for each request, since losing a race with the server's closing an idle one would put a call in doubt.
-		next := access.Transport(p.service)
-		next.DisableKeepAlives = true
+		next := access.Unpooled(p.service)
 		client := &http.Client{
 			Transport:     &poster{session: s, headers: p.service.HTTP.Headers, next: p.bearer.Wrap(next)},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

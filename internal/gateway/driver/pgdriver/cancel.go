@@ -231,7 +231,7 @@ func (d *Driver) openCanceller(ctx context.Context) (*pgconn.PgConn, error) {
 	config := d.pool.Config().ConnConfig.Config.Copy()
 	config.RuntimeParams["application_name"] = "sluice canceller"
 	d.configure(config, poolLockTimeout, cancellerTimeout, nil)
-	conn, err := pgconn.ConnectConfig(ctx, config)
+	conn, err := d.primary.login.connect(ctx, config)
 	if err != nil {
 		return nil, err
 	}

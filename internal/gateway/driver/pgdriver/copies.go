@@ -48,7 +48,7 @@ func (p *primary) refuseCopy(ctx context.Context, conn *pgconn.PgConn, found ser
 
 // glance asks a host on a new connection, and leaves what is known of the host as it was. It calls any standby astray.
 func (h *host) glance(ctx context.Context, s server) standing {
-	conn, err := pgconn.ConnectConfig(ctx, h.config)
+	conn, err := h.login.connect(ctx, h.config)
 	if err != nil {
 		return silent
 	}

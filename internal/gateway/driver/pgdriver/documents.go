@@ -90,7 +90,11 @@ var errOtherIndexer = errors.New("another gateway is making an index")
 
 // createIndex uses a connection of its own, since it may take long. An index that an interrupted attempt has left is made anew.
 func (d *Driver) createIndex(ctx context.Context, records *catalog.Records, field string) error {
-	conn, err := pgx.ConnectConfig(ctx, d.pool.Config().ConnConfig)
+	config := d.pool.Config().ConnConfig
+	if err := d.primary.login.beforeConnect(ctx, config); err != nil {
+		return err
+	}
+	conn, err := pgx.ConnectConfig(ctx, config)
 	if err != nil {
 		return err
 	}

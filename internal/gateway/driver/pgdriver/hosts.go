@@ -39,6 +39,7 @@ func noteRun() []query { return []query{{sql: forgetRunsSQL}, {sql: noteRunSQL}}
 type host struct {
 	row    string // of sluice_progress, if the host has been the primary
 	config *pgconn.Config
+	login  login
 	turn   chan *hostState // holds its state while nobody asks the host
 	hurry  chan struct{}   // ends tendHost's pause
 
@@ -91,7 +92,7 @@ func (p *primary) listHosts() (hosts []*host) {
 	}
 	for _, listed := range hostsOf(p.config) {
 		_, name := pgconn.NetworkAddress(listed.Host, listed.Port)
-		h := &host{row: primaryNote + name, config: p.config.Copy(), turn: make(chan *hostState, 1), hurry: make(chan struct{}, 1)}
+		h := &host{row: primaryNote + name, config: p.config.Copy(), login: p.login, turn: make(chan *hostState, 1), hurry: make(chan struct{}, 1)}
 		if slices.ContainsFunc(hosts, func(other *host) bool { return other.row == h.row }) {
 			continue
 		}
@@ -161,7 +162,7 @@ func (s *hostState) drop() {
 
 func (p *primary) examine(ctx context.Context, h *host, s *hostState, present server) (_ standing, err error) {
 	if s.conn == nil {
-		if s.conn, err = pgconn.ConnectConfig(ctx, h.config); err != nil {
+		if s.conn, err = h.login.connect(ctx, h.config); err != nil {
 			return silent, err
 		}
 	}
@@ -266,7 +267,7 @@ func (p *primary) rowsOfStandbys(present server) (rows []string) {
 func (p *primary) noteRoles(ctx context.Context, h *host, standbys []string) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*lookTimeout)
 	defer cancel()
-	conn, err := pgconn.ConnectConfig(ctx, h.config)
+	conn, err := h.login.connect(ctx, h.config)
 	if err != nil {
 		return err
 	}

@@ -121,7 +121,7 @@ func New(service *catalog.Service) (*Driver, error) {
 	d.background, d.stop = context.WithCancel(context.Background())
 	d.configure(&config.ConnConfig.Config, poolLockTimeout, service.Timeout, nil)
 	d.primary = newPrimary(d.background, service, &config.ConnConfig.Config)
-	config.AfterConnect, config.PrepareConn = d.notePooledTypes, d.mayLend
+	config.BeforeConnect, config.AfterConnect, config.PrepareConn = d.primary.login.beforeConnect, d.notePooledTypes, d.mayLend
 	d.pool, err = pgxpool.NewWithConfig(context.Background(), config)
 	if err != nil {
 		return nil, fmt.Errorf("services.%s: %w", service.Name, err)

@@ -29,10 +29,10 @@ type poolerCheck struct {
 }
 
 // check is given the id of the process that has answered a session's first query.
-func (c *poolerCheck) check(ctx context.Context, conn *pgconn.PgConn, pid, address string, plain *pgconn.Config) error {
+func (c *poolerCheck) check(ctx context.Context, conn *pgconn.PgConn, pid, address string, login login, plain *pgconn.Config) error {
 	direct := pid == strconv.FormatUint(uint64(conn.PID()), 10) // a pooler announces an id of its own
 	if until, ok := c.trusted.Load(address); !direct && (!ok || time.Now().After(until.(time.Time))) {
-		if err := tryPooler(ctx, conn, pid, plain); err != nil {
+		if err := tryPooler(ctx, conn, pid, login, plain); err != nil {
 			if errors.Is(err, errSharedSession) && !c.refuses.Swap(true) {
 				slog.Error("the database cannot be used", "service", c.service, "error", err)
 			}
@@ -46,10 +46,10 @@ func (c *poolerCheck) check(ctx context.Context, conn *pgconn.PgConn, pid, addre
 
 // tryPooler fails if a session's process changes, or serves a second session. A pooler that hands out the process
 // which was freed last does the second, and any other does the first.
-func tryPooler(ctx context.Context, conn *pgconn.PgConn, pid string, plain *pgconn.Config) error {
+func tryPooler(ctx context.Context, conn *pgconn.PgConn, pid string, login login, plain *pgconn.Config) error {
 	brief, cancel := context.WithTimeout(ctx, lookTimeout) // a pool in session mode may have no second process to give
 	defer cancel()
-	if second, err := pgconn.ConnectConfig(brief, plain); err == nil {
+	if second, err := login.connect(brief, plain); err == nil {
 		defer closeConnection(second)
 		if other, _ := processOf(brief, second); other == pid {
 			return errSharedSession

@@ -54,6 +54,7 @@ type primary struct {
 	service     string
 	acceptsLoss bool           // its service says accept_lost_commits
 	config      *pgconn.Config // of a plain connection, which is of no term
+	login       login
 	pooler      poolerCheck
 	startWatch  func()
 	hosts       []*host                     // if the url has several (hosts.go)
@@ -76,7 +77,7 @@ type primary struct {
 func newPrimary(life context.Context, service *catalog.Service, config *pgconn.Config) *primary {
 	p := &primary{
 		service: service.Name, acceptsLoss: service.Postgres.AcceptsLostCommits,
-		config: config.Copy(), pooler: poolerCheck{service: service.Name}, sockets: map[*socket]struct{}{},
+		config: config.Copy(), login: login(service.Postgres.URL), pooler: poolerCheck{service: service.Name}, sockets: map[*socket]struct{}{},
 	}
 	p.config.AfterConnect = nil
 	config.DialFunc, config.ValidateConnect = p.dial, p.admit
@@ -97,7 +98,7 @@ func (p *primary) admit(ctx context.Context, conn *pgconn.PgConn) error {
 		return err
 	}
 	s := socketOf(conn)
-	if err := p.pooler.check(ctx, conn, pid, s.address, p.config); err != nil {
+	if err := p.pooler.check(ctx, conn, pid, s.address, p.login, p.config); err != nil {
 		return err
 	}
 	term, err := p.reach(found, s.address)

@@ -35,7 +35,7 @@ func (h *host) redial(ctx context.Context) {
 		}
 		return socket, err
 	}
-	conn, err := pgconn.ConnectConfig(ctx, config)
+	conn, err := h.login.connect(ctx, config)
 	if _, unresolved := errors.AsType[*net.DNSError](err); unresolved || reachedAgain.Load() && refusesOnlyNewSessions(err) {
 		return
 	}

@@ -73,7 +73,7 @@ func (d *Driver) Varies(ctx context.Context, deadline time.Time, steps []driver.
 	case <-ctx.Done():
 		return false
 	}
-	exporter, err := pgconn.ConnectConfig(ctx, &d.pool.Config().ConnConfig.Config)
+	exporter, err := d.primary.login.connect(ctx, &d.pool.Config().ConnConfig.Config)
 	if err != nil {
 		return false
 	}

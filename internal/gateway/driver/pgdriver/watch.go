@@ -197,7 +197,7 @@ func (p *primary) watchOnly(ctx context.Context, configs map[string]*pgconn.Conf
 func (p *primary) watchAddress(ctx context.Context, name string, config *pgconn.Config) {
 	for ctx.Err() == nil {
 		renewal := time.Now().Add(lookTimeout)
-		if conn, err := pgconn.ConnectConfig(ctx, config); err != nil {
+		if conn, err := p.login.connect(ctx, config); err != nil {
 			p.noteFailedLook(ctx, name, err)
 		} else {
 			p.lookThrough(ctx, conn, name, renewal)

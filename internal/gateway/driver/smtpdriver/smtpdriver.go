@@ -93,7 +93,7 @@ func (d *Driver) connect(ctx context.Context) (*smtp.Client, error) {
 	context.AfterFunc(ctx, func() { tcp.Close() })
 	hostname, _ := os.Hostname() // the address will do without it
 	name := helloName(hostname, conn.LocalAddr().(*net.TCPAddr).IP)
-	switch secure := (&tls.Config{ServerName: host, RootCAs: config.Roots}); {
+	switch secure := (&tls.Config{ServerName: host, RootCAs: config.CAFile.Read()}); {
 	case config.URL.Scheme == "smtps":
 		conn = tls.Client(conn, secure)
 	case !config.Plaintext:
