@@ -51,7 +51,7 @@ func (m *Machine) keep(t *attempts.Attempt, w *wire.Wait) *wire.Wait {
 	if w.Kept {
 		return w
 	}
-	kept := wire.Copy(w)
+	kept := wire.KeepWait(w)
 	kept.Kept, t.Waits[slices.Index(t.Waits, w)] = true, kept
 	kept.KeptBytes = uint32(kept.Command.SizeVT())
 	m.log.CountKept(t.Id.Workflow, int(kept.KeptBytes))

@@ -64,6 +64,258 @@ func (a *arenas) reset() {
 	a.ofWrite.Reset()
 }
 
+type keeper struct {
+	bytes          stock[byte]
+	strings        stock[string]
+	int64s         stock[int64]
+	ofAccess       stock[Access]
+	listsOfAccess  stock[*Access]
+	ofAttempt      stock[Attempt]
+	listsOfAttempt stock[*Attempt]
+	ofBase         stock[Base]
+	listsOfBase    stock[*Base]
+	ofDecider      stock[Decider]
+	listsOfDecider stock[*Decider]
+	ofHeld         stock[Held]
+	listsOfHeld    stock[*Held]
+	ofOp           stock[Op]
+	listsOfOp      stock[*Op]
+	ofSeal         stock[Seal]
+	listsOfSeal    stock[*Seal]
+}
+
+func (k *keeper) countAccess(m *Access) {
+	if m.Base != nil {
+		k.ofBase.need++
+		k.countBase(m.Base)
+	}
+	k.ofOp.need += len(m.Ops)
+	k.listsOfOp.need += len(m.Ops)
+	for _, v := range m.Ops {
+		k.countOp(v)
+	}
+	k.bytes.need += len(m.Service)
+	if len(m.IndexKeys) > 0 {
+		k.countStrings(m.IndexKeys)
+	}
+}
+
+func (k *keeper) keepAccess(m, lent *Access) *Access {
+	Overwrite(m, lent)
+	if m.Base != nil {
+		m.Base = k.keepBase(k.ofBase.one(), m.Base)
+	}
+	m.Ops = k.listsOfOp.take(len(m.Ops))
+	for i, v := range lent.Ops {
+		m.Ops[i] = k.keepOp(k.ofOp.one(), v)
+	}
+	m.Service = k.keepString(m.Service)
+	m.IndexKeys = k.keepStrings(m.IndexKeys)
+	return m
+}
+
+func (k *keeper) countAttempt(m *Attempt) {
+	k.bytes.need += len(m.Workflow)
+}
+
+func (k *keeper) keepAttempt(m, lent *Attempt) *Attempt {
+	Overwrite(m, lent)
+	m.Workflow = k.keepString(m.Workflow)
+	return m
+}
+
+func (k *keeper) countBase(m *Base) {
+	k.bytes.need += len(m.Resource)
+	k.bytes.need += len(m.Value)
+}
+
+func (k *keeper) keepBase(m, lent *Base) *Base {
+	Overwrite(m, lent)
+	m.Resource = k.keepString(m.Resource)
+	m.Value = k.keepBytes(m.Value)
+	return m
+}
+
+func (k *keeper) countDecider(m *Decider) {
+	k.bytes.need += len(m.Service)
+	k.bytes.need += len(m.Steps)
+	if len(m.Databases) > 0 {
+		k.countStrings(m.Databases)
+	}
+	if len(m.Coordinators) > 0 {
+		k.countStrings(m.Coordinators)
+	}
+	if len(m.ReadCollections) > 0 {
+		k.countStrings(m.ReadCollections)
+	}
+	if len(m.TablesRead) > 0 {
+		k.countStrings(m.TablesRead)
+	}
+	if len(m.TablesWritten) > 0 {
+		k.countStrings(m.TablesWritten)
+	}
+	if len(m.KeptRoutes) > 0 {
+		k.countStrings(m.KeptRoutes)
+	}
+}
+
+func (k *keeper) keepDecider(m, lent *Decider) *Decider {
+	Overwrite(m, lent)
+	m.Service = k.keepString(m.Service)
+	m.Steps = k.keepBytes(m.Steps)
+	m.Databases = k.keepStrings(m.Databases)
+	m.Coordinators = k.keepStrings(m.Coordinators)
+	m.ReadCollections = k.keepStrings(m.ReadCollections)
+	m.TablesRead = k.keepStrings(m.TablesRead)
+	m.TablesWritten = k.keepStrings(m.TablesWritten)
+	m.KeptRoutes = k.keepStrings(m.KeptRoutes)
+	return m
+}
+
+func (k *keeper) countHeld(m *Held) {
+	k.bytes.need += len(m.Service)
+	k.bytes.need += len(m.Payload)
+	if len(m.Resources) > 0 {
+		k.countStrings(m.Resources)
+	}
+	k.bytes.need += len(m.OrderingKey)
+	if len(m.ReferencedPaths) > 0 {
+		k.countStrings(m.ReferencedPaths)
+	}
+}
+
+func (k *keeper) keepHeld(m, lent *Held) *Held {
+	Overwrite(m, lent)
+	m.Service = k.keepString(m.Service)
+	m.Payload = k.keepBytes(m.Payload)
+	m.Resources = k.keepStrings(m.Resources)
+	m.OrderingKey = k.keepString(m.OrderingKey)
+	m.ReferencedPaths = k.keepStrings(m.ReferencedPaths)
+	return m
+}
+
+func (k *keeper) countOp(m *Op) {
+	k.bytes.need += len(m.Field)
+	k.bytes.need += len(m.Value)
+	if m.Min != nil {
+		k.int64s.need++
+	}
+	if m.Max != nil {
+		k.int64s.need++
+	}
+}
+
+func (k *keeper) keepOp(m, lent *Op) *Op {
+	Overwrite(m, lent)
+	m.Field = k.keepString(m.Field)
+	m.Value = k.keepBytes(m.Value)
+	if m.Min != nil {
+		m.Min = k.int64s.one()
+		*m.Min = *lent.Min
+	}
+	if m.Max != nil {
+		m.Max = k.int64s.one()
+		*m.Max = *lent.Max
+	}
+	return m
+}
+
+func (k *keeper) countSeal(m *Seal) {
+	k.ofAccess.need += len(m.Records)
+	k.listsOfAccess.need += len(m.Records)
+	for _, v := range m.Records {
+		k.countAccess(v)
+	}
+	k.ofHeld.need += len(m.Held)
+	k.listsOfHeld.need += len(m.Held)
+	for _, v := range m.Held {
+		k.countHeld(v)
+	}
+	k.bytes.need += len(m.Tools)
+	k.bytes.need += len(m.Result)
+	if m.Decider != nil {
+		k.ofDecider.need++
+		k.countDecider(m.Decider)
+	}
+	if len(m.Unchecked) > 0 {
+		k.countStrings(m.Unchecked)
+	}
+	if len(m.Unsteady) > 0 {
+		k.countStrings(m.Unsteady)
+	}
+	if m.Caller != nil {
+		k.ofAttempt.need++
+		k.countAttempt(m.Caller)
+	}
+	if len(m.Covered) > 0 {
+		k.countStrings(m.Covered)
+	}
+}
+
+func (k *keeper) keepSeal(m, lent *Seal) *Seal {
+	Overwrite(m, lent)
+	m.Records = k.listsOfAccess.take(len(m.Records))
+	for i, v := range lent.Records {
+		m.Records[i] = k.keepAccess(k.ofAccess.one(), v)
+	}
+	m.OpaqueReads = nil
+	for _, v := range lent.OpaqueReads {
+		m.OpaqueReads = append(m.OpaqueReads, Copy(v))
+	}
+	m.Searches = nil
+	for _, v := range lent.Searches {
+		m.Searches = append(m.Searches, Copy(v))
+	}
+	m.PendingCalls = cloneList(m.PendingCalls)
+	m.Held = k.listsOfHeld.take(len(m.Held))
+	for i, v := range lent.Held {
+		m.Held[i] = k.keepHeld(k.ofHeld.one(), v)
+	}
+	m.Submissions = nil
+	for _, v := range lent.Submissions {
+		m.Submissions = append(m.Submissions, Copy(v))
+	}
+	m.Tools = k.keepBytes(m.Tools)
+	m.Result = k.keepBytes(m.Result)
+	m.Refusals = cloneList(m.Refusals)
+	if m.Decline != nil {
+		m.Decline = Copy(m.Decline)
+	}
+	if m.Ask != nil {
+		m.Ask = Copy(m.Ask)
+	}
+	if m.Decider != nil {
+		m.Decider = k.keepDecider(k.ofDecider.one(), m.Decider)
+	}
+	if m.RereadAfter != nil {
+		m.RereadAfter = new(*m.RereadAfter)
+	}
+	m.ReadDigests = nil
+	for _, v := range lent.ReadDigests {
+		m.ReadDigests = append(m.ReadDigests, append([]byte{}, v...))
+	}
+	m.BuriedReads = nil
+	for _, v := range lent.BuriedReads {
+		m.BuriedReads = append(m.BuriedReads, Copy(v))
+	}
+	m.Dropped = cloneList(m.Dropped)
+	m.Unchecked = k.keepStrings(m.Unchecked)
+	m.Told = nil
+	for _, v := range lent.Told {
+		m.Told = append(m.Told, Copy(v))
+	}
+	m.Unsteady = k.keepStrings(m.Unsteady)
+	if m.Caller != nil {
+		m.Caller = k.keepAttempt(k.ofAttempt.one(), m.Caller)
+	}
+	m.Covered = k.keepStrings(m.Covered)
+	m.UnreadWrites = nil
+	for _, v := range lent.UnreadWrites {
+		m.UnreadWrites = append(m.UnreadWrites, Copy(v))
+	}
+	return m
+}
+
 func (d *Decoder) lendAccess(b []byte) *Access {
 	m := d.ofAccess.Next()
 	roomForOps := m.Ops[:0]

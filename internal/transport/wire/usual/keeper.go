@@ -1,0 +1,83 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/compiler/protogen"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// kept has the messages that wire.KeepWait copies into shared allocations, with all of their fields. It leaves any other to Copy.
+var kept = []string{"Access", "Attempt", "Base", "Decider", "Held", "Op", "Seal"}
+
+// keepers writes two passes over each of those. The first counts what the second will need.
+func (g generator) keepers(messages map[string]*protogen.Message) {
+	g.P("type keeper struct {\nbytes stock[byte]\nstrings stock[string]\nint64s stock[int64]")
+	for _, name := range kept {
+		g.printf("of%s stock[%[1]s]\nlistsOf%[1]s stock[*%[1]s]", name)
+	}
+	g.P("}\n")
+	for _, name := range kept {
+		var count, keep []string
+		for _, f := range messages[name].Fields {
+			counts, keeps := g.keepField(f)
+			if counts != "" {
+				count = append(count, fmt.Sprintf(counts, f.GoName))
+			}
+			if keeps != "" {
+				keep = append(keep, fmt.Sprintf(keeps, f.GoName))
+			}
+		}
+		g.printf("func (k *keeper) count%s(m *%[1]s) {", name)
+		g.lines(count)
+		g.printf("}\n\nfunc (k *keeper) keep%s(m, lent *%[1]s) *%[1]s {\nOverwrite(m, lent)", name)
+		g.lines(keep)
+		g.P("return m\n}\n")
+	}
+}
+
+func (g generator) lines(lines []string) {
+	for _, line := range lines {
+		g.P(line)
+	}
+}
+
+// keepField returns the code of each pass, as formats that take the field's name.
+func (g generator) keepField(f *protogen.Field) (count, keep string) {
+	const ifSet, ifAny = "if m.%[1]s != nil {\n", "if len(m.%[1]s) > 0 {\n"
+	const each = "for _, v := range m.%[1]s {\n"
+	var message string
+	if f.Message != nil && f.Message.GoIdent.GoImportPath == wirePath && slices.Contains(kept, f.Message.GoIdent.GoName) {
+		message = f.Message.GoIdent.GoName
+	}
+	switch kind, list := f.Desc.Kind(), f.Desc.IsList(); {
+	case inOneof(f) || f.Desc.IsMap() || f.Desc.HasOptionalKeyword() && (kind == protoreflect.StringKind || kind == protoreflect.BytesKind):
+		panic(fmt.Sprintf("keeper.go cannot copy a field like %s", f.Desc.FullName()))
+	case message != "" && list:
+		return fmt.Sprintf("k.of%s.need += len(m.%%[1]s)\nk.listsOf%[1]s.need += len(m.%%[1]s)\n%sk.count%[1]s(v)\n}", message, each),
+			fmt.Sprintf("m.%%[1]s = k.listsOf%s.take(len(m.%%[1]s))\nfor i, v := range lent.%%[1]s {\nm.%%[1]s[i] = k.keep%[1]s(k.of%[1]s.one(), v)\n}", message)
+	case message != "":
+		return fmt.Sprintf("%sk.of%s.need++\nk.count%[2]s(m.%%[1]s)\n}", ifSet, message),
+			fmt.Sprintf("%sm.%%[1]s = k.keep%s(k.of%[2]s.one(), m.%%[1]s)\n}", ifSet, message)
+	case f.Message != nil && list:
+		return "", "m.%[1]s = nil\nfor _, v := range lent.%[1]s {\nm.%[1]s = append(m.%[1]s, Copy(v))\n}"
+	case f.Message != nil:
+		return "", ifSet + "m.%[1]s = Copy(m.%[1]s)\n}"
+	case kind == protoreflect.StringKind && list:
+		return ifAny + "k.countStrings(m.%[1]s)\n}", "m.%[1]s = k.keepStrings(m.%[1]s)"
+	case kind == protoreflect.BytesKind && list:
+		return "", "m.%[1]s = nil\nfor _, v := range lent.%[1]s {\nm.%[1]s = append(m.%[1]s, append([]byte{}, v...))\n}"
+	case list:
+		return "", "m.%[1]s = cloneList(m.%[1]s)"
+	case kind == protoreflect.StringKind:
+		return "k.bytes.need += len(m.%[1]s)", "m.%[1]s = k.keepString(m.%[1]s)"
+	case kind == protoreflect.BytesKind:
+		return "k.bytes.need += len(m.%[1]s)", "m.%[1]s = k.keepBytes(m.%[1]s)"
+	case f.Desc.HasOptionalKeyword() && kind == protoreflect.Sint64Kind:
+		return ifSet + "k.int64s.need++\n}", ifSet + "m.%[1]s = k.int64s.one()\n*m.%[1]s = *lent.%[1]s\n}"
+	case f.Desc.HasOptionalKeyword():
+		return "", ifSet + "m.%[1]s = new(*m.%[1]s)\n}"
+	}
+	return "", ""
+}
