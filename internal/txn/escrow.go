@@ -81,7 +81,7 @@ func (m *Machine) displaced(t *attempts.Attempt, seal *wire.Seal) *claims.Blocke
 // displacedOn replays the older claims on a record by age, with and without the adds of a, so that quantities in
 // escrow add up. A claim that older ones leave no room for protects nothing until they have gone.
 func (m *Machine) displacedOn(t *attempts.Attempt, a *wire.Access) *attempts.Attempt {
-	if !m.claims.HasEscrow(a.Base.Resource) {
+	if !m.claims.HasOlderEscrow(t, a.Base.Resource) {
 		return nil
 	}
 	current := m.resources.Latest(a)

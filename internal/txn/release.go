@@ -72,8 +72,11 @@ func (m *Machine) refusableWrites(seal *wire.Seal) (effects []dispatch.Ref) {
 // A write that is only parked is still there to follow, as for any other commit.
 func (m *Machine) restsOnLostWrite(seal *wire.Seal) bool {
 	return seal.Decider != nil && slices.ContainsFunc(seal.Records, func(a *wire.Access) bool {
+		if !a.Refusable {
+			return false
+		}
 		r := m.resources.Get(a.Base.Resource)
-		return a.Refusable && r != nil && r.External && !r.OnlyParked
+		return r != nil && r.External && !r.OnlyParked
 	})
 }
 

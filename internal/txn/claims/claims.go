@@ -308,5 +308,7 @@ func (c *Table) Escrows(t *attempts.Attempt, resource string) iter.Seq2[*attempt
 	}
 }
 
-// HasEscrow reports whether any attempt has claimed its answers on a record.
-func (c *Table) HasEscrow(resource string) bool { return c.frontier.Has(resource, frontier.Answers) }
+// HasOlderEscrow reports whether Escrows yields any.
+func (c *Table) HasOlderEscrow(t *attempts.Attempt, resource string) bool {
+	return c.frontier.HasOlder(frontier.Claim{Timestamp: t.Age(), Resource: resource, Mode: frontier.Answers})
+}

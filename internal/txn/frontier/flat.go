@@ -87,7 +87,13 @@ func (f *flat) newLeaf(hash table.Hash, resource string) *leaf {
 	return l
 }
 
+// drop frees a leaf that has no claims.
 func (f *flat) drop(l *leaf) {
+	f.unlink(l)
+	f.recycle(l)
+}
+
+func (f *flat) unlink(l *leaf) {
 	f.byName.Remove(l.hash, l.number)
 	c := l.collection
 	if l.next != nil {
@@ -101,7 +107,11 @@ func (f *flat) drop(l *leaf) {
 	if c.first == nil && len(f.collections) > keptCollections {
 		delete(f.collections, c.name)
 	}
-	l.name, l.on, l.next, f.free = "", timestamps{}, f.free, l
+	l.on, l.collection, l.previous, l.next = timestamps{}, nil, nil, nil
+}
+
+func (f *flat) recycle(l *leaf) {
+	l.name, l.next, f.free = "", f.free, l
 	if f.byName.Len() == 0 && len(f.leaves) > keptLeaves {
 		*f = flat{}
 	}
@@ -115,6 +125,8 @@ func (f *flat) moveTo(root *node, c *collection) {
 			root.add(l.name, h)
 			return true
 		})
-		f.drop(l)
+		f.unlink(l)
+		f.leaves[l.number-1] = &leaf{number: l.number} // since a Handle may need its name
+		f.recycle(f.leaves[l.number-1])
 	}
 }

@@ -47,6 +47,8 @@ type Parts struct {
 // Table is the intents that have no verdict.
 type Table struct {
 	name      table.Joiner
+	footprint footprint
+	pushed    pushed
 	log       *cluster.State
 	owner     Owner
 	resources *resources.Table
@@ -65,6 +67,8 @@ type Table struct {
 	phases
 	returning   map[string][]*attempts.Attempt // the second passes that wait for each lane, oldest first
 	locks       frontier.Table
+	holdings    []*holding // by the attempt's number
+	after       replays
 	orderLocks  frontier.Table     // see orderLocksOf
 	late        frontier.Table     // the databases of the intents that are set aside
 	escrow      map[string]*escrow // by record
@@ -83,7 +87,7 @@ func Load(set *table.Set, log *cluster.State, owner Owner, parts Parts) *Table {
 	in := &Table{
 		log: log, owner: owner, resources: parts.Resources, attempts: parts.Attempts, claims: parts.Claims,
 		accounts: parts.Accounts, outbox: parts.Outbox,
-		rows: table.Resident[uint64, wire.PendingIntent](set, 'i'), lanes: table.Resident[string, lane](set, 'n'),
+		rows: table.Resident[uint64, wire.PendingIntent](set, 'i').Recycle(), lanes: table.Resident[string, lane](set, 'n'),
 		children: map[string]child{}, purchases: map[string]int64{},
 		escrow: map[string]*escrow{}, byTimestamp: map[frontier.Timestamp]*attempts.Attempt{}, embeddedVersions: map[uint64]int{},
 		byLaneKey: map[string][]*attempts.Attempt{}, returning: map[string][]*attempts.Attempt{},

@@ -48,7 +48,7 @@ func (in *Table) checkIntent(t *attempts.Attempt) (locks int, _ error) {
 			return 0, fmt.Errorf("its reversible call %d has gone, or has no answer", id)
 		}
 	}
-	for u := range usesOf(t, seal) {
+	for _, u := range in.footprint.of(t, seal) {
 		if u.locks == frontier.LogCall {
 			continue
 		}

@@ -47,8 +47,8 @@ func StillValid(base, current []byte, ops []*wire.Op) bool {
 		if op.Kind == wire.Op_GET && !bytes.Equal(base, current) {
 			return false
 		}
-		if i == len(ops)-1 && op.Kind == wire.Op_ADD && op.Field == "" { // the commonest case needs no new value
-			n, ok := Number(current, "")
+		if i == len(ops)-1 && op.Kind == wire.Op_ADD && isPlain(op.Field) { // the commonest case needs no new value
+			n, ok := Number(current, op.Field)
 			return (!ok || !mayAdd(n, op)) == op.Refused
 		}
 		var refused bool
@@ -56,7 +56,9 @@ func StillValid(base, current []byte, ops []*wire.Op) bool {
 		if refused != op.Refused {
 			return false
 		}
-		base, _ = Apply(base, op)
+		if op.Kind != wire.Op_CHECK {
+			base, _ = Apply(base, op)
+		}
 	}
 	return true
 }
@@ -135,6 +137,9 @@ func Number(value []byte, field string) (n int64, ok bool) {
 	if value[0] != '{' {
 		return 0, false
 	}
+	if n, ok := leadingNumber(value, field); ok {
+		return n, true
+	}
 	text := string(value)
 	found := gjson.Get(text, field)
 	if !found.Exists() {
@@ -142,6 +147,36 @@ func Number(value []byte, field string) (n int64, ok bool) {
 	}
 	n, err := strconv.ParseInt(found.Raw, 10, 64)
 	return n, err == nil
+}
+
+// isPlain reports whether a field is "" or a name that means nothing more in a path, and so can always be set.
+func isPlain(field string) bool {
+	for _, c := range []byte(field) {
+		if c != '_' && (c|0x20 < 'a' || c|0x20 > 'z') {
+			return false
+		}
+	}
+	return true
+}
+
+// leadingNumber is Number for an object whose first member is the field, with no spaces. It reports false for any other.
+func leadingNumber(object []byte, field string) (n int64, ok bool) {
+	start := len(`{"":`) + len(field)
+	if len(object) <= start || object[1] != '"' || string(object[2:start-2]) != field || string(object[start-2:start]) != `":` || !isPlain(field) {
+		return 0, false
+	}
+	const safeDigits = 18
+	rest, sign := object[start:], int64(1)
+	if rest[0] == '-' {
+		rest, sign = rest[1:], -1
+	}
+	for i, c := range rest[:min(len(rest), safeDigits+1)] {
+		if c < '0' || c > '9' {
+			return sign * n, i > 0 && (c == '}' || c == ',')
+		}
+		n = 10*n + int64(c-'0')
+	}
+	return 0, false
 }
 
 // HasNumber reports whether a check or an add finds an integer in a field of value, or may take it for 0.
