@@ -30,6 +30,8 @@ func (m owner) Freed(r *resources.Row) {
 
 func (m owner) DropTracker(tracker uint32) { m.accounts.DropTracker(tracker) }
 
+func (m owner) Watching() { m.intents.PinWatched() }
+
 func (m owner) Abort(t *attempts.Attempt, reason *api.Error, retryState *wire.RetryState) {
 	m.abortLeaving(t, reason, retryState)
 }

@@ -91,7 +91,10 @@ func (m *Machine) expectCommand(command *wire.Command) {
 
 func (m *Machine) expectSeal(seal *wire.Seal) {
 	for _, a := range seal.Records {
-		if !a.Account { // which its pending call leads to
+		switch {
+		case a.Decided:
+			m.resources.ExpectHint(a.Base.GetResource())
+		case !a.Account: // which its pending call leads to
 			m.resources.Expect(a.Base.GetResource())
 		}
 	}

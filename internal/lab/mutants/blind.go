@@ -30,7 +30,7 @@ func init() {
 		one("impossible-add-is-dropped", deferred, " && record.StillValid(nil, r.Value, m.outbox.Edit(effects[0]).Ops)", ""),
 		one("intents-impossible-add-is-dropped", deferred,
 			"(!r.Known || r.External || !record.StillValid(nil, r.Value, a.Ops))", "!r.Known"),
-		one("intent-adopts-a-missing-base", "internal/txn/intents/intents.go", "} else if !record.BlindAccess(a) {", "} else {"),
+		one("intent-adopts-a-missing-base", "internal/txn/intents/pins.go", "} else if !record.BlindAccess(a) {", "} else {"),
 		one("parked-deferred-write-is-retried", "internal/txn/delivery.go", "case retry && len(e.Ops) > 0:", "case false:"),
 		one("restore-keeps-deferred-writes", "internal/txn/operator.go", "m.doubtDeferred()", ""),
 		one("resend-drops-a-deferred-write", "internal/txn/outbox/deferred.go",

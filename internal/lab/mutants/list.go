@@ -211,7 +211,7 @@ var mutants = []mutant{
 		{"abort == nil && command.Attempt.Incarnation <= t.Incarnation &&", "abort == nil &&"},
 	}},
 	{name: "intent-pins-nothing", file: "internal/txn/intents/intents.go", edits: []edit{
-		{"\tin.pin(intent, seal)\n", ""},
+		{"\tin.pin(t, intent, seal)\n", ""},
 	}},
 	{name: "old-hint-is-believed", file: "internal/txn/resources/hints.go", edits: []edit{
 		{"!hint.known || hint.version <= a.Base.Position", "!hint.known"},

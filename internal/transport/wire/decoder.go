@@ -146,10 +146,19 @@ func (d *Decoder) leaveField(m interface{ UnmarshalVT([]byte) error }, b []byte)
 	return b[size:]
 }
 
-func (d *Decoder) unpack(list []uint64, b []byte) []uint64 {
+func (d *Decoder) unpackVarint(list []uint64, b []byte) []uint64 {
 	for len(b) > 0 {
 		var n uint64
 		n, b = d.cutVarint(b)
+		list = append(list, n)
+	}
+	return list
+}
+
+func (d *Decoder) unpackFixed64(list []uint64, b []byte) []uint64 {
+	for len(b) > 0 {
+		var n uint64
+		n, b = d.cutFixed64(b)
 		list = append(list, n)
 	}
 	return list

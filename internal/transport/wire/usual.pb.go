@@ -7,32 +7,37 @@ import (
 )
 
 type arenas struct {
-	sint64s           Arena[int64]
-	fixed64s          Arena[uint64]
-	ofAccess          Arena[Access]
-	ofAttempt         Arena[Attempt]
-	ofBase            Arena[Base]
-	ofBatch           Arena[Batch]
-	ofChunk           Arena[Chunk]
-	ofChunks          Arena[Chunks]
-	ofCommand         Arena[Command]
-	ofCommand_Chunks  Arena[Command_Chunks]
-	ofCommand_LogCall Arena[Command_LogCall]
-	ofCommand_Report  Arena[Command_Report]
-	ofCommand_Seal    Arena[Command_Seal]
-	ofEffect          Arena[Effect]
-	ofHeld            Arena[Held]
-	ofItem            Arena[Item]
-	ofLinks           Arena[Links]
-	ofLogCall         Arena[LogCall]
-	ofLookup          Arena[Lookup]
-	ofOp              Arena[Op]
-	ofOpaqueRead      Arena[OpaqueRead]
-	ofPendingCall     Arena[PendingCall]
-	ofReport          Arena[Report]
-	ofResult          Arena[Result]
-	ofSeal            Arena[Seal]
-	ofWrite           Arena[Write]
+	sint64s            Arena[int64]
+	fixed64s           Arena[uint64]
+	ofAccess           Arena[Access]
+	ofAttempt          Arena[Attempt]
+	ofBase             Arena[Base]
+	ofBatch            Arena[Batch]
+	ofChunk            Arena[Chunk]
+	ofChunks           Arena[Chunks]
+	ofCommand          Arena[Command]
+	ofCommand_Chunks   Arena[Command_Chunks]
+	ofCommand_LogCall  Arena[Command_LogCall]
+	ofCommand_Report   Arena[Command_Report]
+	ofCommand_Seal     Arena[Command_Seal]
+	ofCommand_Verdicts Arena[Command_Verdicts]
+	ofDecider          Arena[Decider]
+	ofEffect           Arena[Effect]
+	ofHeld             Arena[Held]
+	ofItem             Arena[Item]
+	ofLinks            Arena[Links]
+	ofLogCall          Arena[LogCall]
+	ofLookup           Arena[Lookup]
+	ofOp               Arena[Op]
+	ofOpaqueRead       Arena[OpaqueRead]
+	ofPendingCall      Arena[PendingCall]
+	ofReport           Arena[Report]
+	ofResult           Arena[Result]
+	ofRow              Arena[Row]
+	ofSeal             Arena[Seal]
+	ofVerdict          Arena[Verdict]
+	ofVerdicts         Arena[Verdicts]
+	ofWrite            Arena[Write]
 }
 
 func (a *arenas) reset() {
@@ -49,6 +54,8 @@ func (a *arenas) reset() {
 	a.ofCommand_LogCall.Reset()
 	a.ofCommand_Report.Reset()
 	a.ofCommand_Seal.Reset()
+	a.ofCommand_Verdicts.Reset()
+	a.ofDecider.Reset()
 	a.ofEffect.Reset()
 	a.ofHeld.Reset()
 	a.ofItem.Reset()
@@ -60,7 +67,10 @@ func (a *arenas) reset() {
 	a.ofPendingCall.Reset()
 	a.ofReport.Reset()
 	a.ofResult.Reset()
+	a.ofRow.Reset()
 	a.ofSeal.Reset()
+	a.ofVerdict.Reset()
+	a.ofVerdicts.Reset()
 	a.ofWrite.Reset()
 }
 
@@ -391,6 +401,10 @@ func (d *Decoder) lendAttempt(b []byte) *Attempt {
 			v, rest := d.cutVarint(b[2:])
 			m.Detailed, b = v != 0, rest
 		}
+		if len(b) > 3 && string(b[:3]) == "\x81\x8d\x04" {
+			v, rest := d.cutFixed64(b[3:])
+			m.ExactDigest, b = v, rest
+		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
 		}
@@ -527,6 +541,10 @@ func (d *Decoder) lendCommand(b []byte) *Command {
 			v, rest := d.cutBytes(b[2:])
 			m.Lookup, b = d.lendLookup(v), rest
 		}
+		if len(b) > 2 && string(b[:2]) == "\xa0Q" {
+			v, rest := d.cutVarint(b[2:])
+			m.StopsClock, b = v != 0, rest
+		}
 		if len(b) > 1 && string(b[:1]) == "2" {
 			v, rest := d.cutBytes(b[1:])
 			m.Body, b = d.ofCommand_LogCall.Put(Command_LogCall{d.lendLogCall(v)}), rest
@@ -539,9 +557,49 @@ func (d *Decoder) lendCommand(b []byte) *Command {
 			v, rest := d.cutBytes(b[1:])
 			m.Body, b = d.ofCommand_Report.Put(Command_Report{d.lendReport(v)}), rest
 		}
+		if len(b) > 2 && string(b[:2]) == "\x92\b" {
+			v, rest := d.cutBytes(b[2:])
+			m.Body, b = d.ofCommand_Verdicts.Put(Command_Verdicts{d.lendVerdicts(v)}), rest
+		}
 		if len(b) > 2 && string(b[:2]) == "\xe2\x12" {
 			v, rest := d.cutBytes(b[2:])
 			m.Body, b = d.ofCommand_Chunks.Put(Command_Chunks{d.lendChunks(v)}), rest
+		}
+		if len(b) == left {
+			b = d.leaveField(m, b)
+		}
+	}
+	return m
+}
+
+func (d *Decoder) lendDecider(b []byte) *Decider {
+	m := d.ofDecider.Next()
+	roomForDatabases := m.Databases[:0]
+	roomForCoordinators := m.Coordinators[:0]
+	*m = Decider{}
+	m.Databases = roomForDatabases
+	m.Coordinators = roomForCoordinators
+	for len(b) > 0 {
+		left := len(b)
+		if len(b) > 1 && string(b[:1]) == "\b" {
+			v, rest := d.cutVarint(b[1:])
+			m.Kind, b = Decider_Kind(v), rest
+		}
+		if len(b) > 1 && string(b[:1]) == "\x12" {
+			v, rest := d.cutBytes(b[1:])
+			m.Service, b = asString(v), rest
+		}
+		if len(b) > 1 && string(b[:1]) == "\x1a" {
+			v, rest := d.cutBytes(b[1:])
+			m.Steps, b = v, rest
+		}
+		for len(b) > 2 && string(b[:2]) == "\xe2D" {
+			v, rest := d.cutBytes(b[2:])
+			m.Databases, b = append(m.Databases, asString(v)), rest
+		}
+		for len(b) > 2 && string(b[:2]) == "\xeaD" {
+			v, rest := d.cutBytes(b[2:])
+			m.Coordinators, b = append(m.Coordinators, asString(v)), rest
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -683,11 +741,11 @@ func (d *Decoder) lendItem(b []byte) *Item {
 		}
 		for len(b) > 1 && string(b[:1]) == "\"" {
 			v, rest := d.cutBytes(b[1:])
-			m.After, b = d.unpack(m.After, v), rest
+			m.After, b = d.unpackVarint(m.After, v), rest
 		}
 		for len(b) > 1 && string(b[:1]) == "*" {
 			v, rest := d.cutBytes(b[1:])
-			m.Awaited, b = d.unpack(m.Awaited, v), rest
+			m.Awaited, b = d.unpackVarint(m.Awaited, v), rest
 		}
 		if len(b) > 1 && string(b[:1]) == "0" {
 			v, rest := d.cutVarint(b[1:])
@@ -1010,6 +1068,26 @@ func (d *Decoder) lendResult(b []byte) *Result {
 	return m
 }
 
+func (d *Decoder) lendRow(b []byte) *Row {
+	m := d.ofRow.Next()
+	*m = Row{}
+	for len(b) > 0 {
+		left := len(b)
+		if len(b) > 1 && string(b[:1]) == "\n" {
+			v, rest := d.cutBytes(b[1:])
+			m.Resource, b = asString(v), rest
+		}
+		if len(b) > 1 && string(b[:1]) == "\x12" {
+			v, rest := d.cutBytes(b[1:])
+			m.Value, b = v, rest
+		}
+		if len(b) == left {
+			b = d.leaveField(m, b)
+		}
+	}
+	return m
+}
+
 func (d *Decoder) lendSeal(b []byte) *Seal {
 	m := d.ofSeal.Next()
 	roomForRecords := m.Records[:0]
@@ -1037,7 +1115,7 @@ func (d *Decoder) lendSeal(b []byte) *Seal {
 		}
 		for len(b) > 1 && string(b[:1]) == "\"" {
 			v, rest := d.cutBytes(b[1:])
-			m.PendingCalls, b = d.unpack(m.PendingCalls, v), rest
+			m.PendingCalls, b = d.unpackVarint(m.PendingCalls, v), rest
 		}
 		for len(b) > 1 && string(b[:1]) == "*" {
 			v, rest := d.cutBytes(b[1:])
@@ -1059,9 +1137,85 @@ func (d *Decoder) lendSeal(b []byte) *Seal {
 			v, rest := d.cutVarint(b[2:])
 			m.ConfigurationVersion, b = v, rest
 		}
+		if len(b) > 2 && string(b[:2]) == "\x92\b" {
+			v, rest := d.cutBytes(b[2:])
+			m.Decider, b = d.lendDecider(v), rest
+		}
 		if len(b) > 3 && string(b[:3]) == "\u062f\x01" {
 			v, rest := d.cutVarint(b[3:])
 			m.ListsDropped, b = v != 0, rest
+		}
+		if len(b) == left {
+			b = d.leaveField(m, b)
+		}
+	}
+	return m
+}
+
+func (d *Decoder) lendVerdict(b []byte) *Verdict {
+	m := d.ofVerdict.Next()
+	roomForRows := m.Rows[:0]
+	roomForWritten := m.Written[:0]
+	roomForOverwritten := m.Overwritten[:0]
+	*m = Verdict{}
+	m.Rows = roomForRows
+	m.Written = roomForWritten
+	m.Overwritten = roomForOverwritten
+	for len(b) > 0 {
+		left := len(b)
+		if len(b) > 1 && string(b[:1]) == "\b" {
+			v, rest := d.cutVarint(b[1:])
+			m.Kind, b = Verdict_Kind(v), rest
+		}
+		if len(b) > 1 && string(b[:1]) == "\x10" {
+			v, rest := d.cutVarint(b[1:])
+			m.Number, b = v, rest
+		}
+		for len(b) > 1 && string(b[:1]) == "\"" {
+			v, rest := d.cutBytes(b[1:])
+			m.Rows, b = append(m.Rows, d.lendRow(v)), rest
+		}
+		for len(b) > 2 && string(b[:2]) == "\xa2Q" {
+			v, rest := d.cutBytes(b[2:])
+			m.Written, b = append(m.Written, asString(v)), rest
+		}
+		for len(b) > 3 && string(b[:3]) == "\xe2\xbb\x03" {
+			v, rest := d.cutBytes(b[3:])
+			m.Overwritten, b = d.unpackFixed64(m.Overwritten, v), rest
+		}
+		if len(b) == left {
+			b = d.leaveField(m, b)
+		}
+	}
+	return m
+}
+
+func (d *Decoder) lendVerdicts(b []byte) *Verdicts {
+	m := d.ofVerdicts.Next()
+	roomForVerdicts := m.Verdicts[:0]
+	*m = Verdicts{}
+	m.Verdicts = roomForVerdicts
+	for len(b) > 0 {
+		left := len(b)
+		if len(b) > 1 && string(b[:1]) == "\n" {
+			v, rest := d.cutBytes(b[1:])
+			m.Service, b = asString(v), rest
+		}
+		if len(b) > 1 && string(b[:1]) == "\x10" {
+			v, rest := d.cutVarint(b[1:])
+			m.Incarnation, b = v, rest
+		}
+		if len(b) > 1 && string(b[:1]) == "\x18" {
+			v, rest := d.cutVarint(b[1:])
+			m.Grant, b = v, rest
+		}
+		for len(b) > 1 && string(b[:1]) == "\"" {
+			v, rest := d.cutBytes(b[1:])
+			m.Verdicts, b = append(m.Verdicts, d.lendVerdict(v)), rest
+		}
+		if len(b) > 2 && string(b[:2]) == "\x92N" {
+			v, rest := d.cutBytes(b[2:])
+			m.Server, b = asString(v), rest
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)

@@ -16,7 +16,6 @@ import (
 	"sluice/internal/txn/cluster"
 	"sluice/internal/txn/frontier"
 	"sluice/internal/txn/outbox"
-	"sluice/internal/txn/record"
 	"sluice/internal/txn/resources"
 	"sluice/internal/txn/table"
 )
@@ -146,7 +145,7 @@ func (in *Table) Start(t *attempts.Attempt) {
 	intent := in.rows.Insert(t.Born)
 	intent.Attempt, intent.SinceUs = t.Born, in.log.ClockUs
 	in.lock(t, seal)
-	in.pin(intent, seal)
+	in.pin(t, intent, seal)
 	if isPromise(seal) {
 		in.startPromise(t, intent)
 	}
@@ -190,63 +189,6 @@ func (in *Table) End(t *attempts.Attempt) *wire.PendingIntent {
 	return intent
 }
 
-// pin counts an intent as an undelivered effect on all that it would write.
-//
-// Opaque reads and reversible calls then wait for it. Otherwise a reversible call could land just
-// before the intent's effect, and its undo would wipe that effect out. The records also stay
-// remembered, however long the verdict takes, so that the commit adds to their latest values.
-func (in *Table) pin(intent *wire.PendingIntent, seal *wire.Seal) {
-	owe := func(r *resources.Row) {
-		intent.Owed = append(intent.Owed, strings.Clone(r.Name))
-		in.resources.Reserve(r)
-	}
-	for _, a := range seal.Records {
-		if a.Account || a.Embedded || !slices.ContainsFunc(a.Ops, record.Writes) {
-			if r := in.resources.Get(a.Base.Resource); a.Refusable && r != nil && r.LastWrite != 0 {
-				owe(r) // so that the commit still finds out if that write is given up
-			}
-			continue
-		}
-		r := in.resources.Use(a.Base.Resource)
-		if a.Decided {
-			r.Set(false, nil, r.Version) // in case its service has only lately begun to decide
-		} else if !record.BlindAccess(a) {
-			r.Adopt(a.Base)
-		}
-		owe(r)
-	}
-	for _, held := range seal.Held {
-		for _, name := range held.Resources {
-			owe(in.resources.UseForEffect(name))
-		}
-	}
-}
-
-// PinToo has others wait on more opaque resources until the verdict of an attempt's intent.
-func (in *Table) PinToo(t *attempts.Attempt, names []string) {
-	intent := in.rows.Edit(t.Born)
-	for _, name := range names {
-		r := in.resources.UseForEffect(name)
-		intent.Owed = append(intent.Owed, strings.Clone(r.Name))
-		in.resources.Reserve(r)
-	}
-}
-
-// PinHolds is PinToo for the resources of the holds whose purchases an intent would release, unless it has them already.
-func (in *Table) PinHolds(t *attempts.Attempt) {
-	for _, held := range t.Seal().Held {
-		hold := t.PendingCall(held.Hold).Message()
-		if held.Decided || hold.GetFreshForMs() == 0 {
-			continue
-		}
-		for _, name := range hold.Resources {
-			if !slices.Contains(in.rows.Get(t.Born).Owed, in.resources.UseForEffect(name).Name) {
-				in.PinToo(t, []string{name})
-			}
-		}
-	}
-}
-
 // Purchases counts those that the intents would release to a service.
 func (in *Table) Purchases(service string) int64 { return in.purchases[service] }
 
@@ -260,13 +202,6 @@ func (in *Table) countPurchases(seal *wire.Seal, n int64) {
 		if a.LeadingMs != 0 {
 			in.purchases[a.Service] += n
 		}
-	}
-}
-
-// Unpin follows End.
-func (in *Table) Unpin(intent *wire.PendingIntent) {
-	for _, name := range intent.Owed {
-		in.resources.Unreserve(in.resources.Get(name))
 	}
 }
 
@@ -406,43 +341,6 @@ func (in *Table) discardUnsealed(t *attempts.Attempt) {
 		e.Links.Intent = t.Born
 		in.parkInDoubt(e, nil)
 	}
-}
-
-// Learn keeps the hints in a verdict, and notes the changes that an accepted intent has made.
-func (in *Table) Learn(seal *wire.Seal, v *wire.Verdict) {
-	accepted, position := v.Kind == wire.Verdict_ACCEPTED, in.log.Next()
-	rows := RowsOf(v)
-	for _, a := range seal.Records {
-		row, written := rows[a.Base.Resource], accepted && slices.ContainsFunc(a.Ops, record.Writes)
-		if !a.Decided || !written && v.Kind != wire.Verdict_STALE {
-			continue
-		}
-		in.resources.Hint(a.Base.Resource, row, position)
-		if written {
-			in.resources.Change(in.resources.Use(a.Base.Resource))
-		}
-	}
-	for _, held := range seal.Held {
-		for _, name := range held.Resources {
-			if held.Decided && accepted {
-				r := in.resources.UseForEffect(name) // which may not be the row that was pinned
-				in.resources.Change(r)
-				in.resources.NoteFreed(r)
-			}
-		}
-	}
-}
-
-// RowsOf returns the records that a verdict shows, by resource.
-func RowsOf(v *wire.Verdict) map[string]*wire.Row {
-	if len(v.Rows) == 0 {
-		return nil
-	}
-	rows := make(map[string]*wire.Row, len(v.Rows))
-	for _, row := range slices.Backward(v.Rows) { // the first of a name counts
-		rows[row.Resource] = row
-	}
-	return rows
 }
 
 // Empty reports whether no intent is pending.

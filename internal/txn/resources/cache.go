@@ -27,17 +27,21 @@ func (t *Table) remembered(name string) (*Row, memory) {
 	if r == nil {
 		return nil, decodeMemory(t.cache.Get(hash, name))
 	}
-	return r, memory{known: r.Known, value: r.Value, version: r.Version, changed: r.Changed, changedBelow: r.ChangedBelow}
+	return r, r.memory()
 }
 
-func appendMemory(b []byte, r *Row) []byte {
-	b = binary.AppendUvarint(binary.AppendUvarint(b, r.Changed), r.ChangedBelow)
-	b = append(b, byte(8*len(r.RepairTimesUs)))
-	for _, us := range r.RepairTimesUs {
+func (r *Row) memory() memory {
+	return memory{known: r.Known, value: r.Value, version: r.Version, changed: r.Changed, changedBelow: r.ChangedBelow}
+}
+
+func appendMemory(b []byte, m memory, repairTimesUs []int64) []byte {
+	b = binary.AppendUvarint(binary.AppendUvarint(b, m.changed), m.changedBelow)
+	b = append(b, byte(8*len(repairTimesUs)))
+	for _, us := range repairTimesUs {
 		b = binary.LittleEndian.AppendUint64(b, uint64(us))
 	}
-	if r.Known {
-		b = append(binary.AppendUvarint(b, r.Version), r.Value...)
+	if m.known {
+		b = append(binary.AppendUvarint(b, m.version), m.value...)
 	}
 	return b
 }

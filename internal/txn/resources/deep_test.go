@@ -32,6 +32,8 @@ type namedLock struct {
 func (*rig) Freed(*Row)         {}
 func (*rig) DropTracker(uint32) {}
 
+func (*rig) Watching() {}
+
 func newRig() *rig {
 	g := &rig{stored: table.Memory{}, changes: map[string]uint64{}}
 	g.load()

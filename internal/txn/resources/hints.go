@@ -1,18 +1,35 @@
 package resources
 
-import "sluice/internal/transport/wire"
+import (
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/table"
+)
 
 // The log cannot know a decider's records, since other programs write them too, so gateways always
 // load them from the decider. What the log remembers is only a hint: the value in the latest verdict,
 // with that verdict's position in place of a version. A hint that is newer than a seal's read spares
 // the decider an intent that would be stale, which halves the time of a repair on a hot record.
 
-// hints starts the names of their rows, so that no hint can be taken for a committed value.
+// hints starts their names in the record cache, so that no hint can be taken for a committed value.
 const hints = "(hint)/"
 
 // Hint remembers a decider's record as a verdict showed it. row is nil if the verdict left the record out.
 func (t *Table) Hint(name string, row *wire.Row, position uint64) {
-	t.Use(hints+name).Set(row != nil, row.GetValue(), position)
+	name = t.name.Join(hints, name)
+	hash := table.HashName(name)
+	if t.givesHintsRows() || t.find(hash, name) != nil {
+		t.Use(name).Set(row != nil, row.GetValue(), position)
+		return
+	}
+	t.encoded = appendMemory(t.encoded[:0], memory{known: row != nil, value: row.GetValue(), version: position}, nil)
+	t.cache.Put(hash, name, t.encoded, 0, t.log.ClockUs)
+}
+
+// ExpectHint is Expect for a decider's record.
+func (t *Table) ExpectHint(name string) {
+	hash := table.HashName(t.name.Join(hints, name))
+	t.cache.Prefetch(hash)
+	t.expected = append(t.expected, hash)
 }
 
 // Latest is Base for an access. For a decider's record it returns the hint, if that is newer than the run's read.
@@ -20,7 +37,7 @@ func (t *Table) Latest(a *wire.Access) *wire.Base {
 	if !a.Decided {
 		return t.Base(a.Base)
 	}
-	_, hint := t.remembered(hints + a.Base.Resource)
+	_, hint := t.remembered(t.name.Join(hints, a.Base.Resource))
 	if !hint.known || hint.version <= a.Base.Position {
 		return a.Base
 	}

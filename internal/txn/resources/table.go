@@ -14,6 +14,8 @@ type Owner interface {
 	Freed(r *Row)
 	// DropTracker says that the row of an account no longer has its balance tracker.
 	DropTracker(tracker uint32)
+	// Watching says that more resources have just come to be watched.
+	Watching()
 }
 
 // Table is all that is remembered of resources.
@@ -35,6 +37,7 @@ type Table struct {
 	bases    wire.Arena[wire.Base]
 	writes   wire.Arena[wire.Write]
 	encoded  []byte
+	name     table.Joiner
 	expected []table.Hash
 	trips    *prefetch.Queue
 }
@@ -173,7 +176,7 @@ func (t *Table) CacheUnused() {
 			continue
 		}
 		cluster.Assert(!r.External && r.LastWrite == 0, "a record in the cache is owed nothing, and its service has its value")
-		t.encoded = appendMemory(t.encoded[:0], r)
+		t.encoded = appendMemory(t.encoded[:0], r.memory(), r.RepairTimesUs)
 		t.cache.Put(r.hash, r.Name, t.encoded, max(r.Changed, r.ChangedBelow), t.log.ClockUs)
 		t.byName.Remove(r.hash, r.Number())
 		t.rows.Remove(r)

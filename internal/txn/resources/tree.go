@@ -57,6 +57,7 @@ func (t *Table) Watch(name string) {
 	for r := range t.rows.All() {
 		t.link(r) // Earlier changes need not be summed up, since no opaque read is older than this.
 	}
+	t.owner.Watching()
 }
 
 func (t *Table) link(r *Row) {

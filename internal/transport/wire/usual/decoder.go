@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/compiler/protogen"
-	"google.golang.org/protobuf/encoding/protowire"
 )
 
 func (g generator) arenas(messages map[string]*protogen.Message) {
@@ -68,8 +67,8 @@ func (g generator) assign(f *protogen.Field) {
 		value = fmt.Sprintf(scalars[f.Desc.Kind()].from, "v")
 	}
 	switch {
-	case f.Desc.IsPacked() && scalars[f.Desc.Kind()].wireType == protowire.VarintType:
-		value = fmt.Sprintf("d.unpack(m.%s, v)", target)
+	case f.Desc.IsPacked():
+		value = fmt.Sprintf("d.unpack%s(m.%s, v)", wireNames[scalars[f.Desc.Kind()].wireType], target)
 	case f.Desc.IsList():
 		value = fmt.Sprintf("append(m.%s, %s)", target, value)
 	case inOneof(f):

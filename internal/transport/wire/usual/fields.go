@@ -5,15 +5,19 @@ package main
 // Before you add a string, bytes, a list or an optional number here, see that nothing keeps it past its command.
 var lent = map[string]string{
 	"Batch":   "gateway commands",
-	"Command": "id attempt lookup log_call report seal chunks",
-	"Attempt": "workflow attempt incarnation lease deadline_us digest grant detailed",
+	"Command": "id attempt lookup log_call report seal chunks verdicts stops_clock",
+	"Attempt": "workflow attempt incarnation lease deadline_us digest grant detailed exact_digest",
 	"Lookup":  "position homes",
 	"LogCall": "pending_call informed",
 	"PendingCall": "name service payload resources account delta tool commutes floor ceiling shares_with_opposites " +
 		"configuration_version origin fresh_for_ms describes_trace",
 	"Report":     "effect grant result home leadership window",
 	"Result":     "kind value balance version status",
-	"Seal":       "number configuration_version records opaque_reads pending_calls held result budget_ms tools lists_dropped",
+	"Seal":       "number configuration_version records opaque_reads pending_calls held result budget_ms tools lists_dropped decider",
+	"Decider":    "kind service steps databases coordinators",
+	"Verdicts":   "service incarnation grant verdicts server",
+	"Verdict":    "kind number rows written overwritten",
+	"Row":        "resource value",
 	"Access":     "base ops account service decided refusable",
 	"Base":       "resource state value version position",
 	"Op":         "kind field value delta min max refused",
