@@ -127,13 +127,17 @@ func (m *Machine) narrowFrom(parked *wire.Effect) {
 // Traced implements dispatch.Owner.
 func (m owner) Traced(e *wire.Effect) { m.resources.Narrow(e) }
 
+func (m *Machine) hasSmallBacklog(service string) bool {
+	return m.dispatch.Owed(service) < m.log.Settings.LimitsOf(service).MaxBacklog/2 && m.waitingLists.Empty() && m.rates.RefuseCommit(service, m.log.ClockUs) == nil
+}
+
 // backlogged refuses new work. A repair is not that: turned away, it would have to earn its budget again.
 func (m *Machine) backlogged(t *attempts.Attempt, service string) *api.Error {
-	owed, limit := m.dispatch.Owed(service), m.log.Settings.LimitsOf(service).MaxBacklog
-	shutOut := m.rates.RefuseCommit(service, m.log.ClockUs)
-	if t.Repairs > 0 || shutOut == nil && owed < limit/2 && m.waitingLists.Empty() {
+	if t.Repairs > 0 || m.hasSmallBacklog(service) {
 		return nil
 	}
+	owed, limit := m.dispatch.Owed(service), m.log.Settings.LimitsOf(service).MaxBacklog
+	shutOut := m.rates.RefuseCommit(service, m.log.ClockUs)
 	// Nor is an attempt that has a pending call at the service. Refused halfway, it would only add undos to the backlog.
 	if slices.ContainsFunc(t.PendingCalls, func(c *attempts.Call) bool { return c.Service == service }) {
 		return nil

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/table"
 )
 
@@ -101,6 +102,12 @@ func (m *Machine) expectSeal(seal *wire.Seal) {
 	for _, opaqueRead := range seal.OpaqueReads {
 		m.expectResources(opaqueRead.Resources)
 	}
+	if seal.Decider == nil {
+		m.expectHeld(seal)
+	}
+}
+
+func (m *Machine) expectHeld(seal *wire.Seal) {
 	for _, held := range seal.Held {
 		m.expectEffectOn(held.Resources)
 		if held.OrderingKey != "" {
@@ -130,6 +137,20 @@ func (m *Machine) expectEffectOn(names []string) {
 			m.resources.Expect(name)
 		}
 	}
+}
+
+// ExpectCommits implements intents.Owner.
+func (m owner) ExpectCommits(intents []*attempts.Attempt) {
+	for _, t := range intents {
+		m.expectWorkflow(t.Id.Workflow)
+		if t.Id.Grant != 0 {
+			m.submissions.Expect(t.Id.Workflow)
+		}
+		m.expectHeld(t.Seal())
+	}
+	m.fetchExpected()
+	m.submissions.FetchExpected()
+	m.Trips.Start()
 }
 
 // ExpectReturns implements dispatch.Owner.

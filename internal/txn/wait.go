@@ -51,7 +51,7 @@ func (m *Machine) keep(t *attempts.Attempt, w *wire.Wait) *wire.Wait {
 	if w.Kept {
 		return w
 	}
-	kept := wire.KeepWait(w)
+	kept := m.attempts.Copy(t, w)
 	kept.Kept, t.Waits[slices.Index(t.Waits, w)] = true, kept
 	kept.KeptBytes = uint32(kept.Command.SizeVT())
 	m.log.CountKept(t.Id.Workflow, int(kept.KeptBytes))
@@ -118,6 +118,7 @@ func (m *Machine) run(t *attempts.Attempt, mayRepair bool) {
 			t.ActiveUs = m.log.ClockUs
 			m.answer(w.Gateway, w.Command, reply)
 			m.accounts.ReleaseCredits(t, w)
+			m.attempts.Discard(t, w)
 		case o != nil:
 			m.block(t, w, o)
 		default:
@@ -193,6 +194,7 @@ func (m *Machine) endWaits(t *attempts.Attempt, reply *wire.Reply) {
 		m.log.CountKept(t.Id.Workflow, -int(w.KeptBytes))
 		m.answer(w.Gateway, w.Command, reply)
 		m.accounts.ReleaseCredits(t, w)
+		m.attempts.Discard(t, w)
 	}
 	t.Waits = slices.Delete(t.Waits, 0, len(t.Waits))
 }

@@ -213,6 +213,9 @@ var mutants = []mutant{
 	{name: "intent-pins-nothing", file: "internal/txn/intents/intents.go", edits: []edit{
 		{"\tin.pin(t, intent, seal)\n", ""},
 	}},
+	{name: "new-watch-misses-an-intent", file: "internal/txn/resources/tree.go", edits: []edit{
+		{"\tt.owner.Watching()\n", ""},
+	}},
 	{name: "old-hint-is-believed", file: "internal/txn/resources/hints.go", edits: []edit{
 		{"!hint.known || hint.version <= a.Base.Position", "!hint.known"},
 	}},

@@ -72,6 +72,35 @@ func TestADecoderAgreesWithTheGeneratedCode(t *testing.T) {
 	}
 }
 
+// One room takes them all. A copy must outlive its entry, and what a Decoder does not lend must outlive the room's use.
+func TestARoomHasACopyOfItsOwn(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var decoder Decoder
+	var room SealRoom
+	for range 1000 {
+		seal, command := new(Seal), &Command{Attempt: new(Attempt), Lookup: new(Lookup)}
+		for _, m := range []proto.Message{seal, command.Attempt, command.Lookup} {
+			fill(random, m.ProtoReflect(), 3)
+		}
+		command.Id, command.Body = random.Uint64(), &Command_Seal{seal}
+		encoded, _ := command.MarshalVT()
+		kept := room.Keep(&Wait{Gateway: 7, Command: decoder.lendCommand(encoded)})
+		decoder.Reset()
+		other, _ := (&Command{Attempt: &Attempt{}, Body: &Command_Seal{&Seal{Records: []*Access{{Ops: []*Op{{Min: new(int64)}}}}, PendingCalls: []uint64{1}}}}).MarshalVT()
+		decoder.lendCommand(other)
+		clear(encoded)
+		if want := (&Wait{Gateway: 7, Command: command}); !proto.Equal(kept, want) || !room.Has(kept) {
+			t.Fatalf("got\n%v\nwant\n%v", kept, want)
+		}
+		own := kept.Command.GetSeal()
+		lasting := &Seal{Result: own.Result, Unchecked: own.Unchecked, Caller: own.Caller, Submissions: own.Submissions}
+		room.Wipe()
+		if want := (&Seal{Result: seal.Result, Unchecked: seal.Unchecked, Caller: seal.Caller, Submissions: seal.Submissions}); !proto.Equal(lasting, want) {
+			t.Fatalf("after a wipe, got\n%v\nwant\n%v", lasting, want)
+		}
+	}
+}
+
 func FuzzDecoder(f *testing.F) {
 	for seed := range uint64(20) {
 		entry := new(Entry)

@@ -1,37 +1,72 @@
 package wire
 
-// KeepWait is Copy for a wait. A seal takes about ten allocations, where Copy would take a hundred and decode it anew.
-// Whoever keeps a string of that copy keeps all its strings and payloads in memory.
-func KeepWait(w *Wait) *Wait {
-	lent := w.Command
-	seal := lent.GetSeal()
-	if seal == nil || lent.Attempt == nil || w.Need != nil || len(lent.TimeoutsMs)+len(lent.LifetimesMs) > 0 {
-		return Copy(w)
-	}
-	own := new(struct {
-		wait    Wait
-		command Command
-		body    Command_Seal
-		attempt Attempt
-		seal    Seal
-	})
-	var k keeper
-	k.countAttempt(lent.Attempt)
-	k.countSeal(seal)
-	Overwrite(&own.wait, w)
-	Overwrite(&own.command, lent)
-	own.wait.Command, own.command.Body = &own.command, &own.body
-	own.command.Attempt, own.body.Seal = k.keepAttempt(&own.attempt, lent.Attempt), k.keepSeal(&own.seal, seal)
-	if lent.Lookup != nil {
-		own.command.Lookup = Copy(lent.Lookup)
-	}
-	return &own.wait
+import (
+	"slices"
+	"unsafe"
+
+	"sluice/internal/gotune/prefetch"
+)
+
+// SealRoom is memory for one seal that waits, and then for another. A seal has dozens of messages, and new memory is never in the
+// processor's cache. Only the messages and lists that a Decoder lends are in the room. All else may be kept for longer than the seal.
+// So may its strings and bytes, which share one new allocation.
+type SealRoom struct {
+	keeper
+	wait    Wait
+	command Command
+	body    Command_Seal
+	attempt Attempt
+	lookup  Lookup
+	seal    Seal
 }
+
+// Keep is Copy for the wait of a seal that has just arrived. The room must be new or wiped.
+func (r *SealRoom) Keep(w *Wait) *Wait {
+	lent, seal := w.Command, w.Command.GetSeal()
+	r.countAttempt(lent.Attempt)
+	r.countSeal(seal)
+	if lent.Lookup != nil {
+		r.countLookup(lent.Lookup)
+	}
+	r.makeRoom()
+	Overwrite(&r.wait, w)
+	Overwrite(&r.command, lent)
+	r.wait.Command, r.command.Body = &r.command, &r.body
+	r.command.Attempt, r.body.Seal = r.keepAttempt(&r.attempt, lent.Attempt), r.keepSeal(&r.seal, seal)
+	if lent.Lookup != nil {
+		r.command.Lookup = r.keepLookup(&r.lookup, lent.Lookup)
+	}
+	return &r.wait
+}
+
+// Has reports whether a wait is the one that Keep returned. The room may be nil.
+func (r *SealRoom) Has(w *Wait) bool { return r != nil && w == &r.wait }
+
+// Wipe ends the life of the seal's messages and lists.
+func (r *SealRoom) Wipe() {
+	r.wipe()
+	*r = SealRoom{keeper: r.keeper}
+}
+
+// Prefetch queues the first trip to a seal that is about to be used, and PrefetchParts the second.
+func (r *SealRoom) Prefetch(trips *prefetch.Queue) { prefetch.Of(trips, r) }
+
+// PrefetchParts follows Prefetch.
+func (r *SealRoom) PrefetchParts(trips *prefetch.Queue) { r.prefetch(trips) }
 
 // stock is one allocation for all the values of a type that a copy needs.
 type stock[T any] struct {
-	need int
-	rest []T
+	need  int
+	taken []T
+}
+
+// keptValues bounds the stock that one seal leaves to the next, and prefetchedBytes what is worth loading ahead.
+const keptValues, prefetchedBytes = 64, 2048
+
+func (s *stock[T]) makeRoom() {
+	if cap(s.taken) < s.need {
+		s.taken = slices.Grow([]T(nil), s.need)
+	}
 }
 
 // take returns nil for none. To append to its result changes no other value.
@@ -39,20 +74,32 @@ func (s *stock[T]) take(n int) []T {
 	if n == 0 {
 		return nil
 	}
-	if s.rest == nil {
-		s.rest = make([]T, s.need)
-	}
-	taken := s.rest[:n:n]
-	s.rest = s.rest[n:]
-	return taken
+	from := len(s.taken)
+	s.taken = s.taken[:from+n]
+	return s.taken[from : from+n : from+n]
 }
 
 func (s *stock[T]) one() *T { return &s.take(1)[0] }
 
-func (k *keeper) keepBytes(lent []byte) []byte {
-	if len(lent) == 0 {
-		return nil
+func (s *stock[T]) wipe() {
+	clear(s.taken)
+	if s.need, s.taken = 0, s.taken[:0]; cap(s.taken) > keptValues {
+		s.taken = nil
 	}
+}
+
+func (s *stock[T]) prefetch(trips *prefetch.Queue) {
+	if len(s.taken) > 0 {
+		prefetch.Front(trips, &s.taken[0], min(uintptr(len(s.taken))*unsafe.Sizeof(s.taken[0]), prefetchedBytes))
+	}
+}
+
+// text is the stock of a copy's strings and bytes.
+type text struct{ stock[byte] }
+
+func (t *text) wipe() { *t = text{} }
+
+func (k *keeper) keepBytes(lent []byte) []byte {
 	own := k.bytes.take(len(lent))
 	copy(own, lent)
 	return own

@@ -4,6 +4,7 @@ package wire
 
 import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	prefetch "sluice/internal/gotune/prefetch"
 )
 
 type arenas struct {
@@ -75,23 +76,67 @@ func (a *arenas) reset() {
 }
 
 type keeper struct {
-	bytes          stock[byte]
-	strings        stock[string]
-	int64s         stock[int64]
-	ofAccess       stock[Access]
-	listsOfAccess  stock[*Access]
-	ofAttempt      stock[Attempt]
-	listsOfAttempt stock[*Attempt]
-	ofBase         stock[Base]
-	listsOfBase    stock[*Base]
-	ofDecider      stock[Decider]
-	listsOfDecider stock[*Decider]
-	ofHeld         stock[Held]
-	listsOfHeld    stock[*Held]
-	ofOp           stock[Op]
-	listsOfOp      stock[*Op]
-	ofSeal         stock[Seal]
-	listsOfSeal    stock[*Seal]
+	bytes             text
+	int64s            stock[int64]
+	listsOfAccess     stock[*Access]
+	listsOfHeld       stock[*Held]
+	listsOfOp         stock[*Op]
+	listsOfOpaqueRead stock[*OpaqueRead]
+	ofAccess          stock[Access]
+	ofBase            stock[Base]
+	ofDecider         stock[Decider]
+	ofHeld            stock[Held]
+	ofOp              stock[Op]
+	ofOpaqueRead      stock[OpaqueRead]
+	strings           stock[string]
+}
+
+func (k *keeper) makeRoom() {
+	k.bytes.makeRoom()
+	k.int64s.makeRoom()
+	k.listsOfAccess.makeRoom()
+	k.listsOfHeld.makeRoom()
+	k.listsOfOp.makeRoom()
+	k.listsOfOpaqueRead.makeRoom()
+	k.ofAccess.makeRoom()
+	k.ofBase.makeRoom()
+	k.ofDecider.makeRoom()
+	k.ofHeld.makeRoom()
+	k.ofOp.makeRoom()
+	k.ofOpaqueRead.makeRoom()
+	k.strings.makeRoom()
+}
+
+func (k *keeper) wipe() {
+	k.bytes.wipe()
+	k.int64s.wipe()
+	k.listsOfAccess.wipe()
+	k.listsOfHeld.wipe()
+	k.listsOfOp.wipe()
+	k.listsOfOpaqueRead.wipe()
+	k.ofAccess.wipe()
+	k.ofBase.wipe()
+	k.ofDecider.wipe()
+	k.ofHeld.wipe()
+	k.ofOp.wipe()
+	k.ofOpaqueRead.wipe()
+	k.strings.wipe()
+}
+
+func (k *keeper) prefetch(trips *prefetch.Queue) {
+	k.bytes.prefetch(trips)
+	k.int64s.prefetch(trips)
+	k.listsOfAccess.prefetch(trips)
+	k.listsOfHeld.prefetch(trips)
+	k.listsOfOp.prefetch(trips)
+	k.listsOfOpaqueRead.prefetch(trips)
+	k.ofAccess.prefetch(trips)
+	k.ofBase.prefetch(trips)
+	k.ofDecider.prefetch(trips)
+	k.ofHeld.prefetch(trips)
+	k.ofOp.prefetch(trips)
+	k.ofOpaqueRead.prefetch(trips)
+	k.strings.prefetch(trips)
 }
 
 func (k *keeper) countAccess(m *Access) {
@@ -105,9 +150,6 @@ func (k *keeper) countAccess(m *Access) {
 		k.countOp(v)
 	}
 	k.bytes.need += len(m.Service)
-	if len(m.IndexKeys) > 0 {
-		k.countStrings(m.IndexKeys)
-	}
 }
 
 func (k *keeper) keepAccess(m, lent *Access) *Access {
@@ -120,7 +162,7 @@ func (k *keeper) keepAccess(m, lent *Access) *Access {
 		m.Ops[i] = k.keepOp(k.ofOp.one(), v)
 	}
 	m.Service = k.keepString(m.Service)
-	m.IndexKeys = k.keepStrings(m.IndexKeys)
+	m.IndexKeys = cloneList(m.IndexKeys)
 	return m
 }
 
@@ -155,18 +197,6 @@ func (k *keeper) countDecider(m *Decider) {
 	if len(m.Coordinators) > 0 {
 		k.countStrings(m.Coordinators)
 	}
-	if len(m.ReadCollections) > 0 {
-		k.countStrings(m.ReadCollections)
-	}
-	if len(m.TablesRead) > 0 {
-		k.countStrings(m.TablesRead)
-	}
-	if len(m.TablesWritten) > 0 {
-		k.countStrings(m.TablesWritten)
-	}
-	if len(m.KeptRoutes) > 0 {
-		k.countStrings(m.KeptRoutes)
-	}
 }
 
 func (k *keeper) keepDecider(m, lent *Decider) *Decider {
@@ -175,10 +205,10 @@ func (k *keeper) keepDecider(m, lent *Decider) *Decider {
 	m.Steps = k.keepBytes(m.Steps)
 	m.Databases = k.keepStrings(m.Databases)
 	m.Coordinators = k.keepStrings(m.Coordinators)
-	m.ReadCollections = k.keepStrings(m.ReadCollections)
-	m.TablesRead = k.keepStrings(m.TablesRead)
-	m.TablesWritten = k.keepStrings(m.TablesWritten)
-	m.KeptRoutes = k.keepStrings(m.KeptRoutes)
+	m.ReadCollections = cloneList(m.ReadCollections)
+	m.TablesRead = cloneList(m.TablesRead)
+	m.TablesWritten = cloneList(m.TablesWritten)
+	m.KeptRoutes = cloneList(m.KeptRoutes)
 	return m
 }
 
@@ -201,6 +231,14 @@ func (k *keeper) keepHeld(m, lent *Held) *Held {
 	m.Resources = k.keepStrings(m.Resources)
 	m.OrderingKey = k.keepString(m.OrderingKey)
 	m.ReferencedPaths = k.keepStrings(m.ReferencedPaths)
+	return m
+}
+
+func (k *keeper) countLookup(m *Lookup) {
+}
+
+func (k *keeper) keepLookup(m, lent *Lookup) *Lookup {
+	Overwrite(m, lent)
 	return m
 }
 
@@ -230,11 +268,34 @@ func (k *keeper) keepOp(m, lent *Op) *Op {
 	return m
 }
 
+func (k *keeper) countOpaqueRead(m *OpaqueRead) {
+	if len(m.Resources) > 0 {
+		k.countStrings(m.Resources)
+	}
+}
+
+func (k *keeper) keepOpaqueRead(m, lent *OpaqueRead) *OpaqueRead {
+	Overwrite(m, lent)
+	m.Resources = k.keepStrings(m.Resources)
+	if m.Attempt != nil {
+		m.Attempt = Copy(m.Attempt)
+	}
+	if m.Caller != nil {
+		m.Caller = Copy(m.Caller)
+	}
+	return m
+}
+
 func (k *keeper) countSeal(m *Seal) {
 	k.ofAccess.need += len(m.Records)
 	k.listsOfAccess.need += len(m.Records)
 	for _, v := range m.Records {
 		k.countAccess(v)
+	}
+	k.ofOpaqueRead.need += len(m.OpaqueReads)
+	k.listsOfOpaqueRead.need += len(m.OpaqueReads)
+	for _, v := range m.OpaqueReads {
+		k.countOpaqueRead(v)
 	}
 	k.ofHeld.need += len(m.Held)
 	k.listsOfHeld.need += len(m.Held)
@@ -247,19 +308,6 @@ func (k *keeper) countSeal(m *Seal) {
 		k.ofDecider.need++
 		k.countDecider(m.Decider)
 	}
-	if len(m.Unchecked) > 0 {
-		k.countStrings(m.Unchecked)
-	}
-	if len(m.Unsteady) > 0 {
-		k.countStrings(m.Unsteady)
-	}
-	if m.Caller != nil {
-		k.ofAttempt.need++
-		k.countAttempt(m.Caller)
-	}
-	if len(m.Covered) > 0 {
-		k.countStrings(m.Covered)
-	}
 }
 
 func (k *keeper) keepSeal(m, lent *Seal) *Seal {
@@ -268,9 +316,9 @@ func (k *keeper) keepSeal(m, lent *Seal) *Seal {
 	for i, v := range lent.Records {
 		m.Records[i] = k.keepAccess(k.ofAccess.one(), v)
 	}
-	m.OpaqueReads = nil
-	for _, v := range lent.OpaqueReads {
-		m.OpaqueReads = append(m.OpaqueReads, Copy(v))
+	m.OpaqueReads = k.listsOfOpaqueRead.take(len(m.OpaqueReads))
+	for i, v := range lent.OpaqueReads {
+		m.OpaqueReads[i] = k.keepOpaqueRead(k.ofOpaqueRead.one(), v)
 	}
 	m.Searches = nil
 	for _, v := range lent.Searches {
@@ -309,16 +357,16 @@ func (k *keeper) keepSeal(m, lent *Seal) *Seal {
 		m.BuriedReads = append(m.BuriedReads, Copy(v))
 	}
 	m.Dropped = cloneList(m.Dropped)
-	m.Unchecked = k.keepStrings(m.Unchecked)
+	m.Unchecked = cloneList(m.Unchecked)
 	m.Told = nil
 	for _, v := range lent.Told {
 		m.Told = append(m.Told, Copy(v))
 	}
-	m.Unsteady = k.keepStrings(m.Unsteady)
+	m.Unsteady = cloneList(m.Unsteady)
 	if m.Caller != nil {
-		m.Caller = k.keepAttempt(k.ofAttempt.one(), m.Caller)
+		m.Caller = Copy(m.Caller)
 	}
-	m.Covered = k.keepStrings(m.Covered)
+	m.Covered = cloneList(m.Covered)
 	m.UnreadWrites = nil
 	for _, v := range lent.UnreadWrites {
 		m.UnreadWrites = append(m.UnreadWrites, Copy(v))

@@ -25,6 +25,7 @@ type Table struct {
 	kinds               map[string]*wire.PendingCall
 	deadlines           deadlines
 
+	rooms    rooms
 	branches []*Attempt
 	expected expected
 	trips    *prefetch.Queue
@@ -46,6 +47,7 @@ type Attempt struct {
 
 	nearDeadline bool
 	hash         table.Hash // of its workflow id
+	sealRoom     *wire.SealRoom
 
 	id       wire.Attempt
 	callRoom [3]*Call

@@ -1,6 +1,7 @@
 package frontier
 
 import (
+	"slices"
 	"strings"
 
 	"sluice/internal/txn/table"
@@ -12,14 +13,19 @@ import (
 
 // flat is the claims of such collections. Its zero value is empty.
 type flat struct {
-	collections map[string]*collection // by first segment
-	byName      table.Index
-	leaves      []*leaf // by their numbers in the index, less 1
-	free        *leaf
+	few    []*collection          // which stay when they are empty
+	others map[string]*collection // by first segment
+	byName table.Index
+	leaves []*leaf // by their numbers in the index, less 1
+	free   *leaf
 }
 
-// keptCollections and keptLeaves bound the memory that stays for use again.
-const keptCollections, keptLeaves = 64, 1 << 16
+const (
+	// fewCollections is how many are found by comparing their names, which is quicker than a map.
+	fewCollections = 16
+	// keptLeaves bounds the memory that stays for use again.
+	keptLeaves = 1 << 16
+)
 
 type collection struct {
 	name  string
@@ -49,26 +55,43 @@ func (f *flat) find(hash table.Hash, resource string) *leaf {
 	return nil
 }
 
-// collectionOf returns nil unless some claims under a resource's first segment are flat. The resource must not be "".
+// collectionOf returns that of a resource's first segment, which may be empty, or nil. The resource must not be "".
 func (f *flat) collectionOf(resource string) *collection {
-	if c := f.collections[Step("", resource)]; c != nil && c.first != nil {
-		return c
+	for _, c := range f.few {
+		if c.name[0] == resource[0] && Covers(c.name, resource) {
+			return c
+		}
 	}
-	return nil
+	if len(f.others) == 0 {
+		return nil
+	}
+	return f.others[Step("", resource)]
 }
+
+// newCollection takes the place of an empty one if the few are all taken, so that those come to be the busy ones.
+func (f *flat) newCollection(resource string) *collection {
+	c := &collection{name: strings.Clone(Step("", resource))}
+	switch i := slices.IndexFunc(f.few, (*collection).empty); {
+	case len(f.few) < fewCollections:
+		f.few = append(f.few, c)
+	case i >= 0:
+		f.few[i] = c
+	case f.others == nil:
+		f.others = map[string]*collection{c.name: c}
+	default:
+		f.others[c.name] = c
+	}
+	return c
+}
+
+func (c *collection) empty() bool { return c == nil || c.first == nil }
 
 // newLeaf returns nil if the resource's collection has leaves of another depth.
 func (f *flat) newLeaf(hash table.Hash, resource string) *leaf {
-	name, depth := Step("", resource), depthOf(resource)
-	c := f.collections[name]
-	switch {
-	case c == nil:
-		if f.collections == nil {
-			f.collections = map[string]*collection{}
-		}
-		c = &collection{name: strings.Clone(name)}
-		f.collections[c.name] = c
-	case c.first != nil && c.depth != depth:
+	c, depth := f.collectionOf(resource), depthOf(resource)
+	if c == nil {
+		c = f.newCollection(resource)
+	} else if !c.empty() && c.depth != depth {
 		return nil
 	}
 	l := f.free
@@ -104,8 +127,8 @@ func (f *flat) unlink(l *leaf) {
 	} else {
 		c.first = l.next
 	}
-	if c.first == nil && len(f.collections) > keptCollections {
-		delete(f.collections, c.name)
+	if c.empty() && len(f.others) > 0 {
+		delete(f.others, c.name)
 	}
 	l.on, l.collection, l.previous, l.next = timestamps{}, nil, nil, nil
 }
@@ -117,9 +140,19 @@ func (f *flat) recycle(l *leaf) {
 	}
 }
 
+// moveAllTo gives a tree every claim.
+func (f *flat) moveAllTo(root *node) {
+	for _, c := range f.few {
+		f.moveTo(root, c)
+	}
+	for _, c := range f.others {
+		f.moveTo(root, c)
+	}
+}
+
 // moveTo gives a tree all the claims of a collection.
 func (f *flat) moveTo(root *node, c *collection) {
-	for c.first != nil {
+	for !c.empty() {
 		l := c.first
 		l.on.ascend(held{}, func(h held) bool {
 			root.add(l.name, h)

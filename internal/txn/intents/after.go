@@ -28,13 +28,7 @@ func (in *Table) After(resource string, value []byte) []byte {
 	if r := in.after[resource]; r != nil && bytes.Equal(r.from, value) {
 		return r.to.Value()
 	}
-	r := &replay{from: bytes.Clone(value)}
-	r.to = record.StartRunning(r.from)
-	for _, mode := range []frontier.Mode{frontier.Add, frontier.Write} {
-		for timestamp := range in.locks.Older(frontier.Claim{Timestamp: frontier.Newest, Resource: resource, Mode: mode}) {
-			r.add(resource, mode, timestamp, in.byTimestamp[timestamp].Seal())
-		}
-	}
+	r := in.replayAll(resource, value)
 	if r.until == 0 { // and so no verdict may come to drop it
 		return value
 	}
@@ -43,6 +37,17 @@ func (in *Table) After(resource string, value []byte) []byte {
 	}
 	in.after[strings.Clone(resource)] = r
 	return r.to.Value()
+}
+
+func (in *Table) replayAll(resource string, value []byte) *replay {
+	r := &replay{from: bytes.Clone(value)}
+	r.to = record.StartRunning(r.from)
+	for _, mode := range []frontier.Mode{frontier.Add, frontier.Write} {
+		for timestamp := range in.locks.Older(frontier.Claim{Timestamp: frontier.Newest, Resource: resource, Mode: mode}) {
+			r.add(resource, mode, timestamp, in.byTimestamp[timestamp].Seal())
+		}
+	}
+	return r
 }
 
 func (r *replay) add(resource string, mode frontier.Mode, timestamp frontier.Timestamp, seal *wire.Seal) {

@@ -30,6 +30,8 @@ type Owner interface {
 	NewEffect(workflow, service string) *wire.Effect
 	// PushIntents hands intents to a gateway's relay.
 	PushIntents(gateway uint64, job *wire.Job)
+	// ExpectCommits is shown some attempts just before their verdicts. It must change nothing.
+	ExpectCommits([]*attempts.Attempt)
 	// Floor returns, for reading, what a database must show at each use, or nil.
 	Floor(database string) *wire.Floor
 }

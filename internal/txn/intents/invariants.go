@@ -1,6 +1,7 @@
 package intents
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -23,6 +24,11 @@ func (in *Table) CheckInvariants() error {
 	}
 	if intents != in.rows.Len() || locks != in.locks.Len() {
 		return fmt.Errorf("the attempts have %d intents with %d locks, but the table has %d with %d", intents, locks, in.rows.Len(), in.locks.Len())
+	}
+	for resource, kept := range in.after {
+		if got, want := kept.to.Value(), in.replayAll(resource, kept.from).to.Value(); !bytes.Equal(got, want) {
+			return fmt.Errorf("the intents leave %s in %s, and are taken to leave %s", want, resource, got)
+		}
 	}
 	for l := range in.lanes.All() {
 		last := uint64(0)
@@ -47,6 +53,9 @@ func (in *Table) checkIntent(t *attempts.Attempt) (locks int, _ error) {
 		if t.PendingCall(id).Message().GetResult() == nil {
 			return 0, fmt.Errorf("its reversible call %d has gone, or has no answer", id)
 		}
+	}
+	if name := in.unpinned(t); len(name) > 0 {
+		return 0, fmt.Errorf("it has no pin on %s", name[0])
 	}
 	for _, u := range in.footprint.of(t, seal) {
 		if u.locks == frontier.LogCall {

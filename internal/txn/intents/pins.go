@@ -54,6 +54,14 @@ func (in *Table) needsRow(seal *wire.Seal, a *wire.Access) bool {
 	return !a.Decided || laneOf(seal) == "" || in.resources.Watched(a.Base.Resource) || in.pinsUnwatched()
 }
 
+// Committed is resources.Committed for a seal's record. It does not search the record cache for a value that only a lane has.
+func (in *Table) Committed(seal *wire.Seal, a *wire.Access) (r *resources.Row, value []byte, known bool) {
+	if !in.needsRow(seal, a) && in.resources.Get(a.Base.Resource) == nil {
+		return nil, nil, false
+	}
+	return in.resources.Committed(a.Base.Resource)
+}
+
 func (in *Table) owe(intent *wire.PendingIntent, r *resources.Row) {
 	intent.Owed = append(intent.Owed, strings.Clone(r.Name))
 	in.resources.Reserve(r)
@@ -63,30 +71,31 @@ func (in *Table) owe(intent *wire.PendingIntent, r *resources.Row) {
 //
 //	A's intent writes order/1, which nobody watches     B lists order/, is told that it is quiet, and finds no such order
 func (in *Table) PinWatched() {
-	if in.pinsUnwatched() {
-		return
-	}
 	for _, t := range slices.SortedFunc(maps.Values(in.byTimestamp), attempts.ByBirth) {
-		pinned := map[string]bool{}
-		for _, name := range in.rows.Get(t.Born).Owed {
-			pinned[name] = true
-		}
-		pin := func(name string) {
-			if in.resources.Watched(name) && !pinned[name] {
-				in.owe(in.rows.Edit(t.Born), in.resources.Use(name))
-			}
-		}
-		for _, a := range t.Seal().Records {
-			if a.Decided && slices.ContainsFunc(a.Ops, record.Writes) {
-				pin(a.Base.Resource)
-			}
-		}
-		for _, held := range t.Seal().Held {
-			for _, name := range held.Resources {
-				pin(name)
-			}
+		for _, name := range in.unpinned(t) {
+			in.owe(in.rows.Edit(t.Born), in.resources.Use(name))
 		}
 	}
+}
+
+// unpinned returns the watched resources that an intent would write and has not pinned. One may come several times.
+func (in *Table) unpinned(t *attempts.Attempt) (names []string) {
+	if in.pinsUnwatched() {
+		return nil
+	}
+	for _, a := range t.Seal().Records {
+		if a.Decided && slices.ContainsFunc(a.Ops, record.Writes) {
+			names = append(names, a.Base.Resource)
+		}
+	}
+	for _, held := range t.Seal().Held {
+		names = append(names, held.Resources...)
+	}
+	pinned := map[string]bool{}
+	for _, name := range in.rows.Get(t.Born).Owed {
+		pinned[name] = true
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return !in.resources.Watched(name) || pinned[name] || pinned[resources.Root(name)] })
 }
 
 // PinHolds has others wait, until the verdict, on the resources of the holds whose purchases an intent would release.

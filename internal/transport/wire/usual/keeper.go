@@ -2,22 +2,20 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/compiler/protogen"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// kept has the messages that wire.KeepWait copies into shared allocations, with all of their fields. It leaves any other to Copy.
-var kept = []string{"Access", "Attempt", "Base", "Decider", "Held", "Op", "Seal"}
+// kept has the messages that a wire.SealRoom copies into its own memory, with all of their fields. It leaves any other to Copy.
+var kept = []string{"Access", "Attempt", "Base", "Decider", "Held", "Lookup", "Op", "OpaqueRead", "Seal"}
 
 // keepers writes two passes over each of those. The first counts what the second will need.
 func (g generator) keepers(messages map[string]*protogen.Message) {
-	g.P("type keeper struct {\nbytes stock[byte]\nstrings stock[string]\nint64s stock[int64]")
-	for _, name := range kept {
-		g.printf("of%s stock[%[1]s]\nlistsOf%[1]s stock[*%[1]s]", name)
-	}
-	g.P("}\n")
+	g.stocks(messages)
 	for _, name := range kept {
 		var count, keep []string
 		for _, f := range messages[name].Fields {
@@ -37,6 +35,48 @@ func (g generator) keepers(messages map[string]*protogen.Message) {
 	}
 }
 
+// stocks writes the type that has the memory of a copy.
+func (g generator) stocks(messages map[string]*protogen.Message) {
+	types := map[string]string{"bytes": "text", "strings": "stock[string]", "int64s": "stock[int64]"}
+	for _, name := range kept {
+		for _, f := range messages[name].Fields {
+			if part := keptMessage(f); part != "" {
+				types["of"+part] = "stock[" + part + "]"
+				if f.Desc.IsList() {
+					types["listsOf"+part] = "stock[*" + part + "]"
+				}
+			}
+		}
+	}
+	stocks := slices.Sorted(maps.Keys(types))
+	g.P("type keeper struct {")
+	for _, stock := range stocks {
+		g.P(stock, " ", types[stock])
+	}
+	g.P("}\n")
+	queue := g.QualifiedGoIdent(protogen.GoImportPath("sluice/internal/gotune/prefetch").Ident("Queue"))
+	for _, method := range [][2]string{{"makeRoom()", "makeRoom()"}, {"wipe()", "wipe()"}, {"prefetch(trips *" + queue + ")", "prefetch(trips)"}} {
+		g.printf("func (k *keeper) %s {", method[0])
+		for _, stock := range stocks {
+			g.printf("k.%s.%s", stock, method[1])
+		}
+		g.P("}\n")
+	}
+}
+
+// isLent reports whether a Decoder lends a field. The machine may keep any other for good, so that must not lie in a room.
+func isLent(f *protogen.Field) bool {
+	return slices.Contains(strings.Fields(lent[f.Parent.GoIdent.GoName]), string(f.Desc.Name()))
+}
+
+// keptMessage returns the type of a field if that lies in the room, and otherwise "".
+func keptMessage(f *protogen.Field) string {
+	if f.Message != nil && isLent(f) && slices.Contains(kept, f.Message.GoIdent.GoName) {
+		return f.Message.GoIdent.GoName
+	}
+	return ""
+}
+
 func (g generator) lines(lines []string) {
 	for _, line := range lines {
 		g.P(line)
@@ -47,10 +87,7 @@ func (g generator) lines(lines []string) {
 func (g generator) keepField(f *protogen.Field) (count, keep string) {
 	const ifSet, ifAny = "if m.%[1]s != nil {\n", "if len(m.%[1]s) > 0 {\n"
 	const each = "for _, v := range m.%[1]s {\n"
-	var message string
-	if f.Message != nil && f.Message.GoIdent.GoImportPath == wirePath && slices.Contains(kept, f.Message.GoIdent.GoName) {
-		message = f.Message.GoIdent.GoName
-	}
+	message := keptMessage(f)
 	switch kind, list := f.Desc.Kind(), f.Desc.IsList(); {
 	case inOneof(f) || f.Desc.IsMap() || f.Desc.HasOptionalKeyword() && (kind == protoreflect.StringKind || kind == protoreflect.BytesKind):
 		panic(fmt.Sprintf("keeper.go cannot copy a field like %s", f.Desc.FullName()))
@@ -64,7 +101,7 @@ func (g generator) keepField(f *protogen.Field) (count, keep string) {
 		return "", "m.%[1]s = nil\nfor _, v := range lent.%[1]s {\nm.%[1]s = append(m.%[1]s, Copy(v))\n}"
 	case f.Message != nil:
 		return "", ifSet + "m.%[1]s = Copy(m.%[1]s)\n}"
-	case kind == protoreflect.StringKind && list:
+	case kind == protoreflect.StringKind && list && isLent(f):
 		return ifAny + "k.countStrings(m.%[1]s)\n}", "m.%[1]s = k.keepStrings(m.%[1]s)"
 	case kind == protoreflect.BytesKind && list:
 		return "", "m.%[1]s = nil\nfor _, v := range lent.%[1]s {\nm.%[1]s = append(m.%[1]s, append([]byte{}, v...))\n}"
@@ -74,7 +111,7 @@ func (g generator) keepField(f *protogen.Field) (count, keep string) {
 		return "k.bytes.need += len(m.%[1]s)", "m.%[1]s = k.keepString(m.%[1]s)"
 	case kind == protoreflect.BytesKind:
 		return "k.bytes.need += len(m.%[1]s)", "m.%[1]s = k.keepBytes(m.%[1]s)"
-	case f.Desc.HasOptionalKeyword() && kind == protoreflect.Sint64Kind:
+	case f.Desc.HasOptionalKeyword() && kind == protoreflect.Sint64Kind && isLent(f):
 		return ifSet + "k.int64s.need++\n}", ifSet + "m.%[1]s = k.int64s.one()\n*m.%[1]s = *lent.%[1]s\n}"
 	case f.Desc.HasOptionalKeyword():
 		return "", ifSet + "m.%[1]s = new(*m.%[1]s)\n}"

@@ -1,0 +1,62 @@
+package record
+
+import (
+	"math"
+	"strconv"
+	"testing"
+
+	"github.com/tidwall/gjson"
+	"pgregory.net/rapid"
+
+	"sluice/internal/transport/wire"
+)
+
+var (
+	someValues = rapid.SampledFrom([]string{
+		``, `5`, `"x"`, `[1]`, `{}`, `{"n":3}`, `{"n":-2,"m":4}`, `{"m":4,"n":1}`, `{"n":1.5}`, `{"n":1e2}`, `{"n":"3"}`, `{"n":null}`, `{"n": 3}`, `{"n":3 }`,
+		`{"nn":3}`, `{"n":3,"n":4}`, `{"n":{"m":2}}`, `{"n.m":2}`, `{"n":-0}`, `{"n":999999999999999999}`, `{"n":9223372036854775807}`,
+		`{"n":9223372036854775808}`, `{"n":-9223372036854775808}`, `{"0":1}`,
+	})
+	someFields = rapid.SampledFrom([]string{"", "n", "n", "m", "n.m", "0"})
+	someBounds = rapid.Ptr(rapid.Int64Range(-2, 6), true)
+	someOps    = rapid.SliceOfN(rapid.Custom(func(t *rapid.T) *wire.Op {
+		return &wire.Op{
+			Kind:  rapid.SampledFrom([]wire.Op_Kind{wire.Op_ADD, wire.Op_ADD, wire.Op_ADD, wire.Op_CHECK, wire.Op_GET, wire.Op_PUT, wire.Op_DELETE}).Draw(t, "kind"),
+			Field: someFields.Draw(t, "field"), Value: []byte(someValues.Draw(t, "value")),
+			Delta: rapid.SampledFrom([]int64{-3, 0, 1, 2, math.MaxInt64}).Draw(t, "delta"),
+			Min:   someBounds.Draw(t, "min"), Max: someBounds.Draw(t, "max"), Refused: rapid.Bool().Draw(t, "refused"),
+		}
+	}), 0, 6)
+)
+
+func TestALeadingNumberIsWhatTheParserFinds(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		value := someValues.Draw(t, "value")
+		for _, field := range []string{"n", "m", "nn", "n.m", "0"} {
+			if got, ok := leadingNumber([]byte(value), field); ok {
+				if want, err := strconv.ParseInt(gjson.Get(value, field).Raw, 10, 64); err != nil || got != want {
+					t.Fatalf("%s of %s is taken for %d", field, value, got)
+				}
+			}
+		}
+	})
+}
+
+func TestShortcutsAgreeWithAReplay(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		for range 30 {
+			value, ops := []byte(someValues.Draw(t, "value")), someOps.Draw(t, "ops")
+			running := StartRunning(value)
+			for i := range ops {
+				running.Apply(ops[i : i+1])
+				want, same := Replay(value, ops[:i+1])
+				if got := running.Value(); string(got) != string(want) {
+					t.Fatalf("after %v, %s is %s, not %s", ops[:i+1], value, want, got)
+				}
+				if StillValid(value, value, ops[:i+1]) != same {
+					t.Fatalf("on %s, whether %v are valid is not %t", value, ops[:i+1], same)
+				}
+			}
+		}
+	})
+}
