@@ -179,7 +179,7 @@ var mutants = []mutant{
 		{"range m.attempts.Branches(command.Attempt.Workflow)", "range m.attempts.Branches(command.Attempt.Workflow)[:0]"},
 	}},
 	{name: "wait-borrows-its-command", file: "internal/txn/wait.go", edits: []edit{
-		{"kept := wire.Copy(w)", "kept := &wire.Wait{Gateway: w.Gateway, Command: w.Command, SinceUs: w.SinceUs}"},
+		{"kept := m.attempts.Copy(t, w)", "kept := &wire.Wait{Gateway: w.Gateway, Command: w.Command, SinceUs: w.SinceUs}"},
 	}},
 	{name: "no-compensation", file: "internal/txn/undo.go", bench: true, edits: []edit{
 		{"if mayStand(c) {", "if m.handToOutbox(c); !t.Decided && (c.Result == nil || c.Result.Kind == wire.Result_DONE) {"},
@@ -511,7 +511,7 @@ var mutants = []mutant{
 		{`item.ClockUs, item.OwedSpans`, `item.ClockUs, nil`},
 	}},
 	{name: "given-up-write-counts-only-once-returned", file: "internal/txn/release.go", edits: []edit{
-		{"a.Refusable && r != nil && r.External", "a.Refusable && r != nil && r.External && r.LastWrite == 0"},
+		{"r != nil && r.External", "r != nil && r.External && r.LastWrite == 0"},
 	}},
 	{name: "restore-keeps-its-leadership", file: "internal/txn/operator.go", edits: []edit{
 		{`Loss{History: restored,`, `Loss{History: m.log.Leadership,`},
@@ -526,7 +526,7 @@ var mutants = []mutant{
 		{` && d.feeds[ready].Acknowledged() > 0`, ``},
 	}},
 	{name: "backlog-leaves-out-homes", file: "internal/txn/delivery.go", edits: []edit{
-		{`m.dispatch.Owed(service)`, `m.outbox.Owed(service)`},
+		{`m.dispatch.Owed(service) <`, `m.outbox.Owed(service) <`},
 	}},
 	{name: "queued-read-joins-a-deadlock", file: "internal/txn/claims/readqueue.go", edits: []edit{
 		{" && !c.Awaited(t) {", " {"},
