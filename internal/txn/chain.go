@@ -75,7 +75,7 @@ func missedInChain(t *attempts.Attempt, seal *wire.Seal, v *wire.Verdict) bool {
 	}
 	rows := intents.RowsOf(v)
 	return slices.ContainsFunc(seal.Records, func(a *wire.Access) bool {
-		row := rows[a.Base.Resource]
+		row := rows.Find(a.Base.Resource)
 		return a.Chains && row != nil && !bytes.Equal(row.Value, a.Base.Value)
 	})
 }
