@@ -211,7 +211,7 @@ var mutants = []mutant{
 		{"abort == nil && command.Attempt.Incarnation <= t.Incarnation &&", "abort == nil &&"},
 	}},
 	{name: "intent-pins-nothing", file: "internal/txn/intents/intents.go", edits: []edit{
-		{"\tin.pin(t, intent, seal)\n", ""},
+		{"\tin.pin(intent, seal)\n", ""},
 	}},
 	{name: "new-watch-misses-an-intent", file: "internal/txn/resources/tree.go", edits: []edit{
 		{"\tt.owner.Watching()\n", ""},

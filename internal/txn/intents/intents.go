@@ -147,7 +147,7 @@ func (in *Table) Start(t *attempts.Attempt) {
 	intent := in.rows.Insert(t.Born)
 	intent.Attempt, intent.SinceUs = t.Born, in.log.ClockUs
 	in.lock(t, seal)
-	in.pin(t, intent, seal)
+	in.pin(intent, seal)
 	if isPromise(seal) {
 		in.startPromise(t, intent)
 	}

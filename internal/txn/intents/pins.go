@@ -20,7 +20,7 @@ import (
 // The log keeps no value of a lane's record or of a held call's resource, and whoever asks what is owed to one watches it first.
 // So an intent pins those only once they are watched, and most never get a row.
 
-func (in *Table) pin(t *attempts.Attempt, intent *wire.PendingIntent, seal *wire.Seal) {
+func (in *Table) pin(intent *wire.PendingIntent, seal *wire.Seal) {
 	for _, a := range seal.Records {
 		if a.Account || a.Embedded || !slices.ContainsFunc(a.Ops, record.Writes) {
 			if r := in.resources.Get(a.Base.Resource); a.Refusable && r != nil && r.LastWrite != 0 {
@@ -28,8 +28,7 @@ func (in *Table) pin(t *attempts.Attempt, intent *wire.PendingIntent, seal *wire
 			}
 			continue
 		}
-		timesItsRepair := t.Claimant && record.Exact(a.Ops) // see resources.NoteRepair
-		if !in.needsRow(seal, a) && !timesItsRepair {
+		if !in.needsRow(seal, a) {
 			continue
 		}
 		r := in.resources.Use(a.Base.Resource)

@@ -78,12 +78,18 @@ const repairTimesKept = 3
 // NoteRepair remembers for how long a repair claimed a resource, if that is a busy one.
 func (t *Table) NoteRepair(name string, us int64) {
 	r, m := t.remembered(name)
-	if r == nil && len(m.encodedRepairTimes) == 0 {
+	if r == nil && len(m.encodedRepairTimes) == 0 && !t.showsBusyByHint(name) {
 		return
 	}
 	r = t.Use(name)
 	r.Edit()
 	r.RepairTimesUs = cluster.KeepLast(r.RepairTimesUs, us, repairTimesKept)
+}
+
+// showsBusyByHint is for a lane's record, which has no row however busy it is.
+func (t *Table) showsBusyByHint(name string) bool {
+	_, position, _ := t.HintOf(name)
+	return position != 0 && !t.givesHintsRows()
 }
 
 // RepairTime is how long a repair of a record can be expected to take. It is the quickest of the last few, so that one

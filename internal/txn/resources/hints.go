@@ -48,6 +48,6 @@ func (t *Table) Latest(a *wire.Access) *wire.Base {
 
 // HintOf returns a record's hint, and the position of its verdict.
 func (t *Table) HintOf(name string) (value []byte, position uint64, known bool) {
-	_, hint := t.remembered(hints + name)
+	_, hint := t.remembered(t.name.Join(hints, name))
 	return hint.value, hint.version, hint.known
 }
