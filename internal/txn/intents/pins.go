@@ -94,7 +94,9 @@ func (in *Table) unpinned(t *attempts.Attempt) (names []string) {
 	for _, name := range in.rows.Get(t.Born).Owed {
 		pinned[name] = true
 	}
-	return slices.DeleteFunc(names, func(name string) bool { return !in.resources.Watched(name) || pinned[name] || pinned[resources.Root(name)] })
+	return slices.DeleteFunc(names, func(name string) bool {
+		return !in.resources.Watched(name) || pinned[name] || pinned[resources.Root(name)]
+	})
 }
 
 // PinHolds has others wait, until the verdict, on the resources of the holds whose purchases an intent would release.
