@@ -54,23 +54,23 @@ func (r *SealRoom) Prefetch(trips *prefetch.Queue) { prefetch.Of(trips, r) }
 // PrefetchParts follows Prefetch.
 func (r *SealRoom) PrefetchParts(trips *prefetch.Queue) { r.prefetch(trips) }
 
-// stock is one allocation for all the values of a type that a copy needs.
-type stock[T any] struct {
+// supply is one allocation for all the values of a type that a copy needs.
+type supply[T any] struct {
 	need  int
 	taken []T
 }
 
-// keptValues bounds the stock that one seal leaves to the next, and prefetchedBytes what is worth loading ahead.
+// keptValues bounds the supply that one seal leaves to the next, and prefetchedBytes what is worth loading ahead.
 const keptValues, prefetchedBytes = 64, 2048
 
-func (s *stock[T]) makeRoom() {
+func (s *supply[T]) makeRoom() {
 	if cap(s.taken) < s.need {
 		s.taken = slices.Grow([]T(nil), s.need)
 	}
 }
 
 // take returns nil for none. To append to its result changes no other value.
-func (s *stock[T]) take(n int) []T {
+func (s *supply[T]) take(n int) []T {
 	if n == 0 {
 		return nil
 	}
@@ -79,23 +79,23 @@ func (s *stock[T]) take(n int) []T {
 	return s.taken[from : from+n : from+n]
 }
 
-func (s *stock[T]) one() *T { return &s.take(1)[0] }
+func (s *supply[T]) one() *T { return &s.take(1)[0] }
 
-func (s *stock[T]) wipe() {
+func (s *supply[T]) wipe() {
 	clear(s.taken)
 	if s.need, s.taken = 0, s.taken[:0]; cap(s.taken) > keptValues {
 		s.taken = nil
 	}
 }
 
-func (s *stock[T]) prefetch(trips *prefetch.Queue) {
+func (s *supply[T]) prefetch(trips *prefetch.Queue) {
 	if len(s.taken) > 0 {
 		prefetch.Front(trips, &s.taken[0], min(uintptr(len(s.taken))*unsafe.Sizeof(s.taken[0]), prefetchedBytes))
 	}
 }
 
-// text is the stock of a copy's strings and bytes.
-type text struct{ stock[byte] }
+// text is the supply of a copy's strings and bytes.
+type text struct{ supply[byte] }
 
 func (t *text) wipe() { *t = text{} }
 

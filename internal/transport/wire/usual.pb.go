@@ -77,18 +77,18 @@ func (a *arenas) reset() {
 
 type keeper struct {
 	bytes             text
-	int64s            stock[int64]
-	listsOfAccess     stock[*Access]
-	listsOfHeld       stock[*Held]
-	listsOfOp         stock[*Op]
-	listsOfOpaqueRead stock[*OpaqueRead]
-	ofAccess          stock[Access]
-	ofBase            stock[Base]
-	ofDecider         stock[Decider]
-	ofHeld            stock[Held]
-	ofOp              stock[Op]
-	ofOpaqueRead      stock[OpaqueRead]
-	strings           stock[string]
+	int64s            supply[int64]
+	listsOfAccess     supply[*Access]
+	listsOfHeld       supply[*Held]
+	listsOfOp         supply[*Op]
+	listsOfOpaqueRead supply[*OpaqueRead]
+	ofAccess          supply[Access]
+	ofBase            supply[Base]
+	ofDecider         supply[Decider]
+	ofHeld            supply[Held]
+	ofOp              supply[Op]
+	ofOpaqueRead      supply[OpaqueRead]
+	strings           supply[string]
 }
 
 func (k *keeper) makeRoom() {

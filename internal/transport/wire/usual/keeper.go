@@ -15,7 +15,7 @@ var kept = []string{"Access", "Attempt", "Base", "Decider", "Held", "Lookup", "O
 
 // keepers writes two passes over each of those. The first counts what the second will need.
 func (g generator) keepers(messages map[string]*protogen.Message) {
-	g.stocks(messages)
+	g.supplies(messages)
 	for _, name := range kept {
 		var count, keep []string
 		for _, f := range messages[name].Fields {
@@ -35,30 +35,30 @@ func (g generator) keepers(messages map[string]*protogen.Message) {
 	}
 }
 
-// stocks writes the type that has the memory of a copy.
-func (g generator) stocks(messages map[string]*protogen.Message) {
-	types := map[string]string{"bytes": "text", "strings": "stock[string]", "int64s": "stock[int64]"}
+// supplies writes the type that has the memory of a copy.
+func (g generator) supplies(messages map[string]*protogen.Message) {
+	types := map[string]string{"bytes": "text", "strings": "supply[string]", "int64s": "supply[int64]"}
 	for _, name := range kept {
 		for _, f := range messages[name].Fields {
 			if part := keptMessage(f); part != "" {
-				types["of"+part] = "stock[" + part + "]"
+				types["of"+part] = "supply[" + part + "]"
 				if f.Desc.IsList() {
-					types["listsOf"+part] = "stock[*" + part + "]"
+					types["listsOf"+part] = "supply[*" + part + "]"
 				}
 			}
 		}
 	}
-	stocks := slices.Sorted(maps.Keys(types))
+	supplies := slices.Sorted(maps.Keys(types))
 	g.P("type keeper struct {")
-	for _, stock := range stocks {
-		g.P(stock, " ", types[stock])
+	for _, supply := range supplies {
+		g.P(supply, " ", types[supply])
 	}
 	g.P("}\n")
 	queue := g.QualifiedGoIdent(protogen.GoImportPath("sluice/internal/gotune/prefetch").Ident("Queue"))
 	for _, method := range [][2]string{{"makeRoom()", "makeRoom()"}, {"wipe()", "wipe()"}, {"prefetch(trips *" + queue + ")", "prefetch(trips)"}} {
 		g.printf("func (k *keeper) %s {", method[0])
-		for _, stock := range stocks {
-			g.printf("k.%s.%s", stock, method[1])
+		for _, supply := range supplies {
+			g.printf("k.%s.%s", supply, method[1])
 		}
 		g.P("}\n")
 	}
