@@ -1317,9 +1317,13 @@ type Shortcut struct {
 	RecordPrefix string `protobuf:"bytes,5,opt,name=record_prefix,json=recordPrefix,proto3" json:"record_prefix,omitempty"`
 	RecordKey    string `protobuf:"bytes,6,opt,name=record_key,json=recordKey,proto3" json:"record_key,omitempty"`
 	// The tool's schema in a form that is easy to check. A call with any other argument must be asked.
-	Arguments     []*ArgumentRule `protobuf:"bytes,7,rep,name=arguments,proto3" json:"arguments,omitempty"`
-	Amount        string          `protobuf:"bytes,8,opt,name=amount,proto3" json:"amount,omitempty"`                                 // for an add, the argument that a Headroom limits
-	NeedsNoLoad   bool            `protobuf:"varint,9,opt,name=needs_no_load,json=needsNoLoad,proto3" json:"needs_no_load,omitempty"` // the write commits without its record's value, so it need not be asked even before that
+	Arguments   []*ArgumentRule `protobuf:"bytes,7,rep,name=arguments,proto3" json:"arguments,omitempty"`
+	Amount      string          `protobuf:"bytes,8,opt,name=amount,proto3" json:"amount,omitempty"`                                 // for an add, the argument that a Headroom limits
+	NeedsNoLoad bool            `protobuf:"varint,9,opt,name=needs_no_load,json=needsNoLoad,proto3" json:"needs_no_load,omitempty"` // the write commits without its record's value, so it need not be asked even before that
+	// Only in Answer.shortcut. The call is answered OK with the tag 0, if this is among the editions of the run's last
+	// answer from a gateway, and its arguments do not contain the text \u0000.
+	Edition       uint64          `protobuf:"fixed64,10,opt,name=edition,proto3" json:"edition,omitempty"`
+	Members       []*ArgumentRule `protobuf:"bytes,11,rep,name=members,proto3" json:"members,omitempty"` // if there are any, an argument of the type "object" may have these and no other
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1415,6 +1419,20 @@ func (x *Shortcut) GetNeedsNoLoad() bool {
 		return x.NeedsNoLoad
 	}
 	return false
+}
+
+func (x *Shortcut) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
+}
+
+func (x *Shortcut) GetMembers() []*ArgumentRule {
+	if x != nil {
+		return x.Members
+	}
+	return nil
 }
 
 // ArgumentRule accepts strings, booleans, and integers that have no fraction or exponent.
@@ -3724,11 +3742,15 @@ type Answer struct {
 	Waits         []*ServiceWait `protobuf:"bytes,7,rep,name=waits,proto3" json:"waits,omitempty"`            // the requests to a service that this call waited for
 	Status        *uint32        `protobuf:"varint,260,opt,name=status,proto3,oneof" json:"status,omitempty"` // for REFUSED: the HTTP status of a service's refusal, whose body is value_json
 	// For OK: a hosted function has taken effect, but this is why its result is not known. The workflow must not go on.
-	Lost          string          `protobuf:"bytes,261,opt,name=lost,proto3" json:"lost,omitempty"`
-	ToolKind      Answer_ToolKind `protobuf:"varint,262,opt,name=tool_kind,json=toolKind,proto3,enum=sluice.v1.Answer_ToolKind" json:"tool_kind,omitempty"` // for OK and HELD
-	Collection    string          `protobuf:"bytes,263,opt,name=collection,proto3" json:"collection,omitempty"`                                             // as in Tool, unless the tool came with its collection
-	Headroom      []*Headroom     `protobuf:"bytes,8,rep,name=headroom,proto3" json:"headroom,omitempty"`                                                   // on a stream, after a check of a record that was true
-	Chains        bool            `protobuf:"varint,12700,opt,name=chains,proto3" json:"chains,omitempty"`                                                  // it is a get in a collection that chains, so the run's commit may offer a Fence
+	Lost       string          `protobuf:"bytes,261,opt,name=lost,proto3" json:"lost,omitempty"`
+	ToolKind   Answer_ToolKind `protobuf:"varint,262,opt,name=tool_kind,json=toolKind,proto3,enum=sluice.v1.Answer_ToolKind" json:"tool_kind,omitempty"` // for OK and HELD
+	Collection string          `protobuf:"bytes,263,opt,name=collection,proto3" json:"collection,omitempty"`                                             // as in Tool, unless the tool came with its collection
+	Headroom   []*Headroom     `protobuf:"bytes,8,rep,name=headroom,proto3" json:"headroom,omitempty"`                                                   // on a stream, after a check of a record that was true
+	Chains     bool            `protobuf:"varint,12700,opt,name=chains,proto3" json:"chains,omitempty"`                                                  // it is a get in a collection that chains, so the run's commit may offer a Fence
+	// An edition stands for what this gateway knows of one database's tables. These are of the databases that a first run
+	// on a stream has used, unless any of its calls could make a later write there fail.
+	Editions      []uint64  `protobuf:"fixed64,9,rep,packed,name=editions,proto3" json:"editions,omitempty"`
+	Shortcut      *Shortcut `protobuf:"bytes,10,opt,name=shortcut,proto3" json:"shortcut,omitempty"` // for later calls of this tool on this stream, which writes to a table. It replaces an earlier one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3861,6 +3883,20 @@ func (x *Answer) GetChains() bool {
 	return false
 }
 
+func (x *Answer) GetEditions() []uint64 {
+	if x != nil {
+		return x.Editions
+	}
+	return nil
+}
+
+func (x *Answer) GetShortcut() *Shortcut {
+	if x != nil {
+		return x.Shortcut
+	}
+	return nil
+}
+
 // Headroom says how the gateway would answer an add to the record that a call has checked, if that add
 // were the run's next call on the record. The client may then give that answer itself: see Shortcut.
 // It reserves nothing. Like any other, the answer is checked against the committed value at the commit.
@@ -3869,6 +3905,7 @@ type Headroom struct {
 	Tool          string                 `protobuf:"bytes,1,opt,name=tool,proto3" json:"tool,omitempty"`
 	MaxAmount     uint32                 `protobuf:"varint,2,opt,name=max_amount,json=maxAmount,proto3" json:"max_amount,omitempty"` // any amount from 1 to this is answered OK, with the value null
 	Tag           uint64                 `protobuf:"fixed64,3,opt,name=tag,proto3" json:"tag,omitempty"`                             // of that answer
+	Edition       uint64                 `protobuf:"fixed64,4,opt,name=edition,proto3" json:"edition,omitempty"`                     // if set, it must be among the editions of the run's last answer from a gateway
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3920,6 +3957,13 @@ func (x *Headroom) GetMaxAmount() uint32 {
 func (x *Headroom) GetTag() uint64 {
 	if x != nil {
 		return x.Tag
+	}
+	return 0
+}
+
+func (x *Headroom) GetEdition() uint64 {
+	if x != nil {
+		return x.Edition
 	}
 	return 0
 }
@@ -11092,7 +11136,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x13records_in_database\x18\xeeK \x01(\bR\x11recordsInDatabase\x1aQ\n" +
 	"\x0eShortcutsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.sluice.v1.ShortcutR\x05value:\x028\x01J\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xac\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.sluice.v1.ShortcutR\x05value:\x028\x01J\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xf9\x02\n" +
 	"\bShortcut\x12\x1b\n" +
 	"\tmax_bytes\x18\x01 \x01(\rR\bmaxBytes\x12\x1a\n" +
 	"\brequired\x18\x02 \x03(\tR\brequired\x12\x14\n" +
@@ -11103,7 +11147,10 @@ const file_api_sluice_proto_rawDesc = "" +
 	"record_key\x18\x06 \x01(\tR\trecordKey\x125\n" +
 	"\targuments\x18\a \x03(\v2\x17.sluice.v1.ArgumentRuleR\targuments\x12\x16\n" +
 	"\x06amount\x18\b \x01(\tR\x06amount\x12\"\n" +
-	"\rneeds_no_load\x18\t \x01(\bR\vneedsNoLoad\"\xc4\x01\n" +
+	"\rneeds_no_load\x18\t \x01(\bR\vneedsNoLoad\x12\x18\n" +
+	"\aedition\x18\n" +
+	" \x01(\x06R\aedition\x121\n" +
+	"\amembers\x18\v \x03(\v2\x17.sluice.v1.ArgumentRuleR\amembers\"\xc4\x01\n" +
 	"\fArgumentRule\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x1a\n" +
@@ -11319,7 +11366,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"unset_json\x18\x90\b \x01(\tR\tunsetJson\"g\n" +
 	"\fCallResponse\x12)\n" +
 	"\x06answer\x18\x01 \x01(\v2\x11.sluice.v1.AnswerR\x06answer\x12,\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\"\x95\x05\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x12.sluice.v1.OutcomeR\aoutcome\"\xe2\x05\n" +
 	"\x06Answer\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.sluice.v1.Answer.KindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -11337,7 +11384,10 @@ const file_api_sluice_proto_rawDesc = "" +
 	"collection\x18\x87\x02 \x01(\tR\n" +
 	"collection\x12/\n" +
 	"\bheadroom\x18\b \x03(\v2\x13.sluice.v1.HeadroomR\bheadroom\x12\x17\n" +
-	"\x06chains\x18\x9cc \x01(\bR\x06chains\"G\n" +
+	"\x06chains\x18\x9cc \x01(\bR\x06chains\x12\x1a\n" +
+	"\beditions\x18\t \x03(\x06R\beditions\x12/\n" +
+	"\bshortcut\x18\n" +
+	" \x01(\v2\x13.sluice.v1.ShortcutR\bshortcut\"G\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x06\n" +
 	"\x02OK\x10\x01\x12\v\n" +
@@ -11349,12 +11399,13 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x15TOOL_KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05READS\x10\x01\x12\v\n" +
 	"\aCHANGES\x10\x02B\t\n" +
-	"\a_status\"O\n" +
+	"\a_status\"i\n" +
 	"\bHeadroom\x12\x12\n" +
 	"\x04tool\x18\x01 \x01(\tR\x04tool\x12\x1d\n" +
 	"\n" +
 	"max_amount\x18\x02 \x01(\rR\tmaxAmount\x12\x10\n" +
-	"\x03tag\x18\x03 \x01(\x06R\x03tag\"g\n" +
+	"\x03tag\x18\x03 \x01(\x06R\x03tag\x12\x18\n" +
+	"\aedition\x18\x04 \x01(\x06R\aedition\"g\n" +
 	"\vServiceWait\x12\x1a\n" +
 	"\banswered\x18\x01 \x01(\bR\banswered\x12\x1d\n" +
 	"\n" +
@@ -12336,202 +12387,204 @@ var file_api_sluice_proto_depIdxs = []int32{
 	78,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
 	135, // 1: sluice.v1.Welcome.shortcuts:type_name -> sluice.v1.Welcome.ShortcutsEntry
 	22,  // 2: sluice.v1.Shortcut.arguments:type_name -> sluice.v1.ArgumentRule
-	25,  // 3: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
-	26,  // 4: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
-	27,  // 5: sluice.v1.Request.heartbeat:type_name -> sluice.v1.Heartbeat
-	36,  // 6: sluice.v1.Request.begin:type_name -> sluice.v1.BeginRequest
-	38,  // 7: sluice.v1.Request.call:type_name -> sluice.v1.CallRequest
-	45,  // 8: sluice.v1.Request.commit:type_name -> sluice.v1.CommitRequest
-	49,  // 9: sluice.v1.Request.abort:type_name -> sluice.v1.AbortRequest
-	53,  // 10: sluice.v1.Request.submit:type_name -> sluice.v1.SubmitRequest
-	58,  // 11: sluice.v1.Request.submission:type_name -> sluice.v1.GetSubmissionRequest
-	61,  // 12: sluice.v1.Request.steer:type_name -> sluice.v1.SteerRequest
-	62,  // 13: sluice.v1.Request.take:type_name -> sluice.v1.Take
-	67,  // 14: sluice.v1.Request.record_steps:type_name -> sluice.v1.RecordSteps
-	68,  // 15: sluice.v1.Request.release:type_name -> sluice.v1.Release
-	54,  // 16: sluice.v1.Request.signal:type_name -> sluice.v1.SignalRequest
-	51,  // 17: sluice.v1.Request.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	39,  // 18: sluice.v1.Request.note:type_name -> sluice.v1.Note
-	29,  // 19: sluice.v1.Request.register:type_name -> sluice.v1.Register
-	34,  // 20: sluice.v1.Request.return:type_name -> sluice.v1.Return
-	28,  // 21: sluice.v1.Response.lease:type_name -> sluice.v1.Lease
-	37,  // 22: sluice.v1.Response.begin:type_name -> sluice.v1.BeginResponse
-	41,  // 23: sluice.v1.Response.call:type_name -> sluice.v1.CallResponse
-	46,  // 24: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
-	52,  // 25: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
-	59,  // 26: sluice.v1.Response.submission:type_name -> sluice.v1.Submission
-	64,  // 27: sluice.v1.Response.assignments:type_name -> sluice.v1.Assignments
-	69,  // 28: sluice.v1.Response.acknowledgement:type_name -> sluice.v1.Acknowledgement
-	55,  // 29: sluice.v1.Response.signal:type_name -> sluice.v1.SignalResponse
-	75,  // 30: sluice.v1.Response.error:type_name -> sluice.v1.Error
-	52,  // 31: sluice.v1.Response.outcome:type_name -> sluice.v1.Outcome
-	20,  // 32: sluice.v1.Response.registered:type_name -> sluice.v1.Welcome
-	35,  // 33: sluice.v1.Response.returned:type_name -> sluice.v1.Returned
-	33,  // 34: sluice.v1.Response.invoke:type_name -> sluice.v1.Invocation
-	30,  // 35: sluice.v1.Register.declarations:type_name -> sluice.v1.Declaration
-	32,  // 36: sluice.v1.Declaration.tool:type_name -> sluice.v1.ToolDeclaration
-	31,  // 37: sluice.v1.Declaration.collection:type_name -> sluice.v1.CollectionDeclaration
-	3,   // 38: sluice.v1.Return.kind:type_name -> sluice.v1.Return.Kind
-	52,  // 39: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
-	40,  // 40: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
-	40,  // 41: sluice.v1.Note.made:type_name -> sluice.v1.MadeCall
-	42,  // 42: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
-	52,  // 43: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
-	4,   // 44: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
-	75,  // 45: sluice.v1.Answer.error:type_name -> sluice.v1.Error
-	44,  // 46: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
-	5,   // 47: sluice.v1.Answer.tool_kind:type_name -> sluice.v1.Answer.ToolKind
-	43,  // 48: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
-	40,  // 49: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
-	53,  // 50: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
-	133, // 51: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
-	78,  // 52: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
-	50,  // 53: sluice.v1.CommitRequest.skipped:type_name -> sluice.v1.SkippedRepeat
-	0,   // 54: sluice.v1.CommitRequest.fence:type_name -> sluice.v1.Fence
-	52,  // 55: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
-	47,  // 56: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
-	42,  // 57: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
-	48,  // 58: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
-	78,  // 59: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
-	6,   // 60: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
-	75,  // 61: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
-	2,   // 62: sluice.v1.SubmitRequest.priority:type_name -> sluice.v1.Priority
-	1,   // 63: sluice.v1.SubmitRequest.after:type_name -> sluice.v1.After
-	7,   // 64: sluice.v1.SignalResponse.result:type_name -> sluice.v1.SignalResponse.Result
-	57,  // 65: sluice.v1.Woke.effects:type_name -> sluice.v1.Ending
-	57,  // 66: sluice.v1.Woke.children:type_name -> sluice.v1.Ending
-	57,  // 67: sluice.v1.Woke.failure:type_name -> sluice.v1.Ending
-	8,   // 68: sluice.v1.Ending.state:type_name -> sluice.v1.Ending.State
-	9,   // 69: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
-	52,  // 70: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
-	60,  // 71: sluice.v1.Submission.question:type_name -> sluice.v1.Question
-	2,   // 72: sluice.v1.Submission.priority:type_name -> sluice.v1.Priority
-	1,   // 73: sluice.v1.Submission.after:type_name -> sluice.v1.After
-	10,  // 74: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
-	63,  // 75: sluice.v1.Take.offers:type_name -> sluice.v1.Offer
-	65,  // 76: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
-	66,  // 77: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
-	56,  // 78: sluice.v1.Assignment.woke:type_name -> sluice.v1.Woke
-	66,  // 79: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
-	11,  // 80: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
-	60,  // 81: sluice.v1.Release.question:type_name -> sluice.v1.Question
-	9,   // 82: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
-	73,  // 83: sluice.v1.ListSchedulesResponse.schedules:type_name -> sluice.v1.Schedule
-	59,  // 84: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
-	12,  // 85: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
-	78,  // 86: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
-	90,  // 87: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
-	85,  // 88: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
-	89,  // 89: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
-	82,  // 90: sluice.v1.Status.homes:type_name -> sluice.v1.Home
-	81,  // 91: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
-	85,  // 92: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
-	90,  // 93: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
-	13,  // 94: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
-	86,  // 95: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
-	93,  // 96: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
-	96,  // 97: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
-	14,  // 98: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
-	28,  // 99: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
-	101, // 100: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
-	102, // 101: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
-	121, // 102: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
-	105, // 103: sluice.v1.ListOwedResponse.owed:type_name -> sluice.v1.Owed
-	90,  // 104: sluice.v1.ListOwedResponse.services:type_name -> sluice.v1.ServiceStatus
-	15,  // 105: sluice.v1.Owed.state:type_name -> sluice.v1.Owed.State
-	108, // 106: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
-	16,  // 107: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
-	114, // 108: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
-	30,  // 109: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
-	118, // 110: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
-	16,  // 111: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
-	121, // 112: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
-	124, // 113: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
-	122, // 114: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
-	123, // 115: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
-	17,  // 116: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
-	18,  // 117: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
-	128, // 118: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
-	52,  // 119: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
-	52,  // 120: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
-	131, // 121: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
-	134, // 122: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
-	108, // 123: sluice.v1.History.parked:type_name -> sluice.v1.Parked
-	118, // 124: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
-	104, // 125: sluice.v1.History.late:type_name -> sluice.v1.ListOwedResponse
-	132, // 126: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
-	133, // 127: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
-	132, // 128: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
-	52,  // 129: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
-	4,   // 130: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
-	75,  // 131: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
-	19,  // 132: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
-	21,  // 133: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
-	36,  // 134: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
-	38,  // 135: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
-	45,  // 136: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
-	49,  // 137: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
-	53,  // 138: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
-	58,  // 139: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
-	61,  // 140: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
-	54,  // 141: sluice.v1.Sluice.Signal:input_type -> sluice.v1.SignalRequest
-	51,  // 142: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
-	76,  // 143: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
-	79,  // 144: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
-	91,  // 145: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
-	94,  // 146: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
-	97,  // 147: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
-	99,  // 148: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
-	126, // 149: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
-	129, // 150: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
-	70,  // 151: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
-	71,  // 152: sluice.v1.Admin.ListSchedules:input_type -> sluice.v1.ListSchedulesRequest
-	106, // 153: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
-	103, // 154: sluice.v1.Admin.ListOwed:input_type -> sluice.v1.ListOwedRequest
-	109, // 155: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
-	116, // 156: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
-	119, // 157: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
-	124, // 158: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
-	111, // 159: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
-	115, // 160: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
-	113, // 161: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
-	83,  // 162: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
-	87,  // 163: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
-	37,  // 164: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
-	41,  // 165: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
-	46,  // 166: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
-	52,  // 167: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
-	59,  // 168: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
-	59,  // 169: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
-	59,  // 170: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
-	55,  // 171: sluice.v1.Sluice.Signal:output_type -> sluice.v1.SignalResponse
-	52,  // 172: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
-	77,  // 173: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
-	80,  // 174: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
-	92,  // 175: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
-	95,  // 176: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
-	98,  // 177: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
-	100, // 178: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
-	127, // 179: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
-	130, // 180: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
-	74,  // 181: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
-	72,  // 182: sluice.v1.Admin.ListSchedules:output_type -> sluice.v1.ListSchedulesResponse
-	107, // 183: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
-	104, // 184: sluice.v1.Admin.ListOwed:output_type -> sluice.v1.ListOwedResponse
-	110, // 185: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
-	117, // 186: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
-	120, // 187: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
-	125, // 188: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
-	112, // 189: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
-	112, // 190: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
-	112, // 191: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
-	84,  // 192: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
-	88,  // 193: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
-	164, // [164:194] is the sub-list for method output_type
-	134, // [134:164] is the sub-list for method input_type
-	134, // [134:134] is the sub-list for extension type_name
-	134, // [134:134] is the sub-list for extension extendee
-	0,   // [0:134] is the sub-list for field type_name
+	22,  // 3: sluice.v1.Shortcut.members:type_name -> sluice.v1.ArgumentRule
+	25,  // 4: sluice.v1.WorkRequest.requests:type_name -> sluice.v1.Request
+	26,  // 5: sluice.v1.WorkResponse.responses:type_name -> sluice.v1.Response
+	27,  // 6: sluice.v1.Request.heartbeat:type_name -> sluice.v1.Heartbeat
+	36,  // 7: sluice.v1.Request.begin:type_name -> sluice.v1.BeginRequest
+	38,  // 8: sluice.v1.Request.call:type_name -> sluice.v1.CallRequest
+	45,  // 9: sluice.v1.Request.commit:type_name -> sluice.v1.CommitRequest
+	49,  // 10: sluice.v1.Request.abort:type_name -> sluice.v1.AbortRequest
+	53,  // 11: sluice.v1.Request.submit:type_name -> sluice.v1.SubmitRequest
+	58,  // 12: sluice.v1.Request.submission:type_name -> sluice.v1.GetSubmissionRequest
+	61,  // 13: sluice.v1.Request.steer:type_name -> sluice.v1.SteerRequest
+	62,  // 14: sluice.v1.Request.take:type_name -> sluice.v1.Take
+	67,  // 15: sluice.v1.Request.record_steps:type_name -> sluice.v1.RecordSteps
+	68,  // 16: sluice.v1.Request.release:type_name -> sluice.v1.Release
+	54,  // 17: sluice.v1.Request.signal:type_name -> sluice.v1.SignalRequest
+	51,  // 18: sluice.v1.Request.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	39,  // 19: sluice.v1.Request.note:type_name -> sluice.v1.Note
+	29,  // 20: sluice.v1.Request.register:type_name -> sluice.v1.Register
+	34,  // 21: sluice.v1.Request.return:type_name -> sluice.v1.Return
+	28,  // 22: sluice.v1.Response.lease:type_name -> sluice.v1.Lease
+	37,  // 23: sluice.v1.Response.begin:type_name -> sluice.v1.BeginResponse
+	41,  // 24: sluice.v1.Response.call:type_name -> sluice.v1.CallResponse
+	46,  // 25: sluice.v1.Response.commit:type_name -> sluice.v1.CommitResponse
+	52,  // 26: sluice.v1.Response.abort:type_name -> sluice.v1.Outcome
+	59,  // 27: sluice.v1.Response.submission:type_name -> sluice.v1.Submission
+	64,  // 28: sluice.v1.Response.assignments:type_name -> sluice.v1.Assignments
+	69,  // 29: sluice.v1.Response.acknowledgement:type_name -> sluice.v1.Acknowledgement
+	55,  // 30: sluice.v1.Response.signal:type_name -> sluice.v1.SignalResponse
+	75,  // 31: sluice.v1.Response.error:type_name -> sluice.v1.Error
+	52,  // 32: sluice.v1.Response.outcome:type_name -> sluice.v1.Outcome
+	20,  // 33: sluice.v1.Response.registered:type_name -> sluice.v1.Welcome
+	35,  // 34: sluice.v1.Response.returned:type_name -> sluice.v1.Returned
+	33,  // 35: sluice.v1.Response.invoke:type_name -> sluice.v1.Invocation
+	30,  // 36: sluice.v1.Register.declarations:type_name -> sluice.v1.Declaration
+	32,  // 37: sluice.v1.Declaration.tool:type_name -> sluice.v1.ToolDeclaration
+	31,  // 38: sluice.v1.Declaration.collection:type_name -> sluice.v1.CollectionDeclaration
+	3,   // 39: sluice.v1.Return.kind:type_name -> sluice.v1.Return.Kind
+	52,  // 40: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
+	40,  // 41: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
+	40,  // 42: sluice.v1.Note.made:type_name -> sluice.v1.MadeCall
+	42,  // 43: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
+	52,  // 44: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
+	4,   // 45: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
+	75,  // 46: sluice.v1.Answer.error:type_name -> sluice.v1.Error
+	44,  // 47: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
+	5,   // 48: sluice.v1.Answer.tool_kind:type_name -> sluice.v1.Answer.ToolKind
+	43,  // 49: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
+	21,  // 50: sluice.v1.Answer.shortcut:type_name -> sluice.v1.Shortcut
+	40,  // 51: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
+	53,  // 52: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
+	133, // 53: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
+	78,  // 54: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
+	50,  // 55: sluice.v1.CommitRequest.skipped:type_name -> sluice.v1.SkippedRepeat
+	0,   // 56: sluice.v1.CommitRequest.fence:type_name -> sluice.v1.Fence
+	52,  // 57: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
+	47,  // 58: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
+	42,  // 59: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
+	48,  // 60: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
+	78,  // 61: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
+	6,   // 62: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
+	75,  // 63: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
+	2,   // 64: sluice.v1.SubmitRequest.priority:type_name -> sluice.v1.Priority
+	1,   // 65: sluice.v1.SubmitRequest.after:type_name -> sluice.v1.After
+	7,   // 66: sluice.v1.SignalResponse.result:type_name -> sluice.v1.SignalResponse.Result
+	57,  // 67: sluice.v1.Woke.effects:type_name -> sluice.v1.Ending
+	57,  // 68: sluice.v1.Woke.children:type_name -> sluice.v1.Ending
+	57,  // 69: sluice.v1.Woke.failure:type_name -> sluice.v1.Ending
+	8,   // 70: sluice.v1.Ending.state:type_name -> sluice.v1.Ending.State
+	9,   // 71: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
+	52,  // 72: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
+	60,  // 73: sluice.v1.Submission.question:type_name -> sluice.v1.Question
+	2,   // 74: sluice.v1.Submission.priority:type_name -> sluice.v1.Priority
+	1,   // 75: sluice.v1.Submission.after:type_name -> sluice.v1.After
+	10,  // 76: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
+	63,  // 77: sluice.v1.Take.offers:type_name -> sluice.v1.Offer
+	65,  // 78: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
+	66,  // 79: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
+	56,  // 80: sluice.v1.Assignment.woke:type_name -> sluice.v1.Woke
+	66,  // 81: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
+	11,  // 82: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
+	60,  // 83: sluice.v1.Release.question:type_name -> sluice.v1.Question
+	9,   // 84: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
+	73,  // 85: sluice.v1.ListSchedulesResponse.schedules:type_name -> sluice.v1.Schedule
+	59,  // 86: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
+	12,  // 87: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
+	78,  // 88: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
+	90,  // 89: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
+	85,  // 90: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
+	89,  // 91: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
+	82,  // 92: sluice.v1.Status.homes:type_name -> sluice.v1.Home
+	81,  // 93: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
+	85,  // 94: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
+	90,  // 95: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
+	13,  // 96: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
+	86,  // 97: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
+	93,  // 98: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
+	96,  // 99: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
+	14,  // 100: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
+	28,  // 101: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
+	101, // 102: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
+	102, // 103: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
+	121, // 104: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
+	105, // 105: sluice.v1.ListOwedResponse.owed:type_name -> sluice.v1.Owed
+	90,  // 106: sluice.v1.ListOwedResponse.services:type_name -> sluice.v1.ServiceStatus
+	15,  // 107: sluice.v1.Owed.state:type_name -> sluice.v1.Owed.State
+	108, // 108: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
+	16,  // 109: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
+	114, // 110: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
+	30,  // 111: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
+	118, // 112: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
+	16,  // 113: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
+	121, // 114: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
+	124, // 115: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
+	122, // 116: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
+	123, // 117: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
+	17,  // 118: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
+	18,  // 119: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
+	128, // 120: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
+	52,  // 121: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
+	52,  // 122: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
+	131, // 123: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
+	134, // 124: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
+	108, // 125: sluice.v1.History.parked:type_name -> sluice.v1.Parked
+	118, // 126: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
+	104, // 127: sluice.v1.History.late:type_name -> sluice.v1.ListOwedResponse
+	132, // 128: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
+	133, // 129: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
+	132, // 130: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
+	52,  // 131: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
+	4,   // 132: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
+	75,  // 133: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
+	19,  // 134: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
+	21,  // 135: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
+	36,  // 136: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
+	38,  // 137: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
+	45,  // 138: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
+	49,  // 139: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
+	53,  // 140: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
+	58,  // 141: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
+	61,  // 142: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
+	54,  // 143: sluice.v1.Sluice.Signal:input_type -> sluice.v1.SignalRequest
+	51,  // 144: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
+	76,  // 145: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
+	79,  // 146: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
+	91,  // 147: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
+	94,  // 148: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
+	97,  // 149: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
+	99,  // 150: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
+	126, // 151: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
+	129, // 152: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
+	70,  // 153: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
+	71,  // 154: sluice.v1.Admin.ListSchedules:input_type -> sluice.v1.ListSchedulesRequest
+	106, // 155: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
+	103, // 156: sluice.v1.Admin.ListOwed:input_type -> sluice.v1.ListOwedRequest
+	109, // 157: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
+	116, // 158: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
+	119, // 159: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
+	124, // 160: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
+	111, // 161: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
+	115, // 162: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
+	113, // 163: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
+	83,  // 164: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
+	87,  // 165: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
+	37,  // 166: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
+	41,  // 167: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
+	46,  // 168: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
+	52,  // 169: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
+	59,  // 170: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
+	59,  // 171: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
+	59,  // 172: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
+	55,  // 173: sluice.v1.Sluice.Signal:output_type -> sluice.v1.SignalResponse
+	52,  // 174: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
+	77,  // 175: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
+	80,  // 176: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
+	92,  // 177: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
+	95,  // 178: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
+	98,  // 179: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
+	100, // 180: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
+	127, // 181: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
+	130, // 182: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
+	74,  // 183: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
+	72,  // 184: sluice.v1.Admin.ListSchedules:output_type -> sluice.v1.ListSchedulesResponse
+	107, // 185: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
+	104, // 186: sluice.v1.Admin.ListOwed:output_type -> sluice.v1.ListOwedResponse
+	110, // 187: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
+	117, // 188: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
+	120, // 189: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
+	125, // 190: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
+	112, // 191: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
+	112, // 192: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
+	112, // 193: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
+	84,  // 194: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
+	88,  // 195: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
+	166, // [166:196] is the sub-list for method output_type
+	136, // [136:166] is the sub-list for method input_type
+	136, // [136:136] is the sub-list for extension type_name
+	136, // [136:136] is the sub-list for extension extendee
+	0,   // [0:136] is the sub-list for field type_name
 }
 
 func init() { file_api_sluice_proto_init() }

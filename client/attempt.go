@@ -270,6 +270,7 @@ func (t *attempt) sendCall(c *call) {
 			t.end(r.Outcome)
 		case r.GetAnswer() != nil:
 			t.keepReceipt(r.Answer)
+			c.stream.keepOffer(c.tool, r.Answer.Shortcut)
 			t.run.answer(c, r.Answer)
 		default:
 			t.reject(resp.GetError())

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"sluice/api"
+	"sluice/internal/catalog/fastcheck"
 	"sluice/internal/catalog/placeholder"
 )
 
@@ -15,18 +16,48 @@ func (r *run) takeShortcut(c *call) {
 	if t.phase != open || s != t.client.link.Load().stream || s == nil || r.unanswered > 0 || s.backlogged.Load() || c.index >= s.welcome.MaxCalls {
 		return
 	}
-	switch shortcut := s.shortcuts[c.tool]; {
+	switch shortcut, offer := s.shortcuts[c.tool], s.offer(c.tool); {
+	case offer != nil && slices.Contains(r.editions(), offer.Edition) && offer.Accepts(c.arguments, r.referable):
+		c.answer = blindOK
 	case shortcut == nil || !shortcut.Accepts(c.arguments, r.referable):
 		return
 	case shortcut.Tool.Held:
 		c.answer = held(t.prefix, c.index, 0)
 	case shortcut.Amount != "":
-		c.answer = shortcut.Within(r.headroom(shortcut.Record(c.arguments)), c.arguments)
+		c.answer = shortcut.Within(r.headroom(shortcut.Record(c.arguments)), r.editions(), c.arguments)
 	case shortcut.NeedsNoLoad, r.loaded(shortcut.Record(c.arguments)):
 		c.answer = blindOK
 	}
 	if c.answer != nil {
 		s.note(&api.Note{Workflow: t.workflow.ID, Attempt: t.info.ID, Run: r.number, Made: r.unseenBy(s)})
+	}
+}
+
+// editions returns those of the run's last answer from a gateway.
+func (r *run) editions() []uint64 {
+	for _, earlier := range slices.Backward(r.calls) {
+		if earlier.answered != nil {
+			return earlier.answer.GetEditions()
+		}
+	}
+	return nil
+}
+
+// offer returns the shortcut that an earlier answer has offered for a tool, or nil.
+func (s *stream) offer(tool string) *fastcheck.Shortcut {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.offers[tool]
+}
+
+func (s *stream) keepOffer(tool string, offered *api.Shortcut) {
+	if offered == nil {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if known := s.offers[tool]; known == nil || known.Edition != offered.Edition {
+		s.offers[tool] = fastcheck.NewShortcut(&api.Tool{Name: tool}, offered)
 	}
 }
 

@@ -58,6 +58,7 @@ type stream struct {
 	heartbeat *api.Request // goes ahead of the queue
 	queue     []queued     // at most one for each caller that is waiting, and each call that was noted
 	handlers  handlers
+	offers    map[string]*fastcheck.Shortcut // by tool
 }
 
 type queued struct {
@@ -67,7 +68,7 @@ type queued struct {
 
 // openStream does not wait for the connection. Requests are queued until it is made.
 func openStream(ctx context.Context, address string, config Config) *stream {
-	s := &stream{ready: make(chan struct{}, 1), beats: make(chan beat, maxSilentBeats)}
+	s := &stream{ready: make(chan struct{}, 1), beats: make(chan beat, maxSilentBeats), offers: map[string]*fastcheck.Shortcut{}}
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	go func() {
 		err := s.connect(address, config)

@@ -40,7 +40,7 @@ func (t *Tool) Shortcut() *api.Shortcut {
 
 // takesHeadroom reports whether a tool is a buffered add whose answer depends only on its amount and its record's value.
 func (t *Tool) takesHeadroom() bool {
-	if t.Records == nil || t.op.kind != wire.Op_ADD || t.Tier != Bufferable || t.Decider() != "" {
+	if t.Records == nil || t.op.kind != wire.Op_ADD || t.Tier != Bufferable || t.Decider() != "" && !t.InLane() {
 		return false
 	}
 	constant := func(n *number) bool { return n == nil || n.argument == "" }
@@ -76,7 +76,8 @@ func (t *Tool) describeChecks(s *api.Shortcut) bool {
 		if t.op.value != "" {
 			s.Required = []string{t.op.value}
 		}
-		return t.Records.Table == nil && t.Request == nil && describeName(s, t.op.key, len(t.Records.Name+"/"), true)
+		// A table's add takes only a headroom, which is for a row that has been loaded. Its other writes have TableShortcut.
+		return (t.Records.Table == nil || !t.Blind()) && t.Request == nil && describeName(s, t.op.key, len(t.Records.Name+"/"), true)
 	}
 	for _, resource := range t.resources {
 		if !describeName(s, resource, 0, true) {

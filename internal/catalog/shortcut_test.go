@@ -31,7 +31,7 @@ func TestTheUsualCallsHaveAShortcut(t *testing.T) {
 			t.Errorf("%s %s would be asked", tool, arguments)
 		}
 	}
-	if offered["get"].Record(`{"key":"a"}`) != "inventory/a" || offered["restock"].Within(nil, `{"key":"a","qty":1}`) != nil {
+	if offered["get"].Record(`{"key":"a"}`) != "inventory/a" || offered["restock"].Within(nil, nil, `{"key":"a","qty":1}`) != nil {
 		t.Error("a read names no record, or an add without headroom is not asked")
 	}
 }

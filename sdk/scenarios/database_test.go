@@ -49,12 +49,18 @@ func init() {
 func playWithADatabase(t *testing.T, binary string, command []string) {
 	db := pgtest.Start(t)
 	db.Run(t, "CREATE TABLE prices (item text PRIMARY KEY, price numeric(20, 2) CONSTRAINT not_free CHECK (price > 0))")
-	rig, shop := StartShop(t, binary, time.Minute, strings.ReplaceAll(databaseTools, "$DATABASE", db.URL))
+	rig, shop := StartShop(t, binary, time.Minute, strings.ReplaceAll(databaseTools+tableTools, "$DATABASE", db.URL))
 	r := startRunner(t, command, rig.GatewayList())
 	refusedByTheDatabase(stage{r, rig, shop, "free"})
 	readingBackWhatTheDatabaseRounds(stage{r, rig, shop, "rounded"})
 	decliningOnWhatTheDatabaseRounds(stage{r, rig, shop, "declined"})
 	equal(t, "the table", db.Text(t, "SELECT item, price FROM prices"), "rounded,1.24")
+	db.Run(t, tableSchema)
+	v := newValve(t, rig.GatewayAddrs()[0])
+	r = startRunner(t, command, v.Listener.Addr().String())
+	tableWritesThatCannotFailAreNotAsked(stage{r, rig, shop, "fits"}, v, db)
+	tableWritesThatMayFailAreAsked(stage{r, rig, shop, "misfits"})
+	anAlteredTableCostsARepair(stage{r, rig, shop, "altered"}, db)
 }
 
 func (s stage) price(price float64) object {

@@ -218,21 +218,80 @@ func (f *Schema) Rules() (rules []*api.ArgumentRule, ok bool) {
 				return nil, false
 			}
 		default:
-			rules = append(rules, &api.ArgumentRule{
-				Name: name, Type: p.kind, Required: p.required,
-				Minimum: p.minimum, Maximum: p.maximum, MinLength: p.minLength, MaxLength: p.maxLength,
-			})
+			rules = append(rules, p.describe(name))
 		}
 	}
 	return rules, true
 }
 
+func (p *rule) describe(name string) *api.ArgumentRule {
+	return &api.ArgumentRule{
+		Name: name, Type: p.kind, Required: p.required,
+		Minimum: p.minimum, Maximum: p.maximum, MinLength: p.minLength, MaxLength: p.maxLength,
+	}
+}
+
+// Narrowed is Rules for the arguments that also have the wanted members. It is not ok if it cannot describe any such.
+func (f *Schema) Narrowed(wanted ...*api.ArgumentRule) (rules []*api.ArgumentRule, ok bool) {
+	rest := &Schema{properties: maps.Clone(f.properties)}
+	for _, w := range wanted {
+		delete(rest.properties, w.Name)
+	}
+	rules, ok = rest.Rules()
+	for _, w := range wanted {
+		p, declared := f.properties[w.Name]
+		if !declared {
+			p = f.others
+		}
+		both := p.intersect(w)
+		rules, ok = append(rules, both), ok && both != nil
+	}
+	return rules, ok
+}
+
+// intersect returns a required rule that accepts only what both accept, or nil.
+func (p *rule) intersect(w *api.ArgumentRule) *api.ArgumentRule {
+	if p == nil || p.enum != nil || p.items != nil || p.orNull != nil {
+		return nil
+	}
+	both := p.describe(w.Name)
+	switch both.Required = true; {
+	case w.Type == "":
+	case p.allows(w.Type), w.Type == "integer" && p.allows("number"):
+		both.Type = w.Type
+	default:
+		return nil
+	}
+	both.Minimum, both.Maximum = max(both.Minimum, w.Minimum), min(both.Maximum, w.Maximum)
+	both.MinLength, both.MaxLength = max(both.MinLength, w.MinLength), min(both.MaxLength, w.MaxLength)
+	return both
+}
+
+// NarrowedMembers is Narrowed for an argument that is an object, with no member but the wanted ones.
+func (f *Schema) NarrowedMembers(argument string, wanted []*api.ArgumentRule) (rules []*api.ArgumentRule, ok bool) {
+	members := Parse("{}")
+	if p := f.properties[argument]; p != nil && p.members != nil {
+		members = p.members
+	}
+	rules, ok = members.Narrowed(wanted...)
+	others := len(rules) - len(wanted)
+	return rules[others:], ok && !slices.ContainsFunc(rules[:others], (*api.ArgumentRule).GetRequired)
+}
+
+// Any returns a rule with no bounds.
+func Any(name, kind string) *api.ArgumentRule {
+	return &api.ArgumentRule{Name: name, Type: kind, Minimum: math.MinInt64, Maximum: math.MaxInt64, MaxLength: math.MaxInt64}
+}
+
 // fromRules reverses Rules. A gateway may have made them narrower than the tool's schema.
-func fromRules(rules []*api.ArgumentRule) *Schema {
+func fromRules(rules, members []*api.ArgumentRule) *Schema {
 	flat := &Schema{properties: map[string]*rule{}}
 	for _, r := range rules {
 		flat.properties[r.Name] = &rule{
 			kind: r.Type, required: r.Required, minimum: r.Minimum, maximum: r.Maximum, minLength: r.MinLength, maxLength: r.MaxLength,
+		}
+		if r.Type == "object" && len(members) > 0 {
+			flat.properties[r.Name].members = fromRules(members, nil)
 		}
 		if r.Required {
 			flat.required++

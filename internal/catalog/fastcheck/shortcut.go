@@ -29,13 +29,19 @@ func Shortcuts(welcome *api.Welcome) map[string]*Shortcut {
 	shortcuts := map[string]*Shortcut{}
 	for _, tool := range welcome.Tools {
 		if offered := welcome.Shortcuts[tool.Name]; offered != nil {
-			s := &Shortcut{Shortcut: offered, Tool: tool}
-			if shortcuts[tool.Name] = s; offered.MaxBytes > 0 {
-				s.schema = fromRules(offered.Arguments)
-			}
+			shortcuts[tool.Name] = NewShortcut(tool, offered)
 		}
 	}
 	return shortcuts
+}
+
+// NewShortcut readies one that a gateway offers.
+func NewShortcut(tool *api.Tool, offered *api.Shortcut) *Shortcut {
+	s := &Shortcut{Shortcut: offered, Tool: tool}
+	if offered.MaxBytes > 0 {
+		s.schema = fromRules(offered.Arguments, offered.Members)
+	}
+	return s
 }
 
 // Accepts reports whether a gateway is sure to find the arguments valid. quotable says which placeholders they may hold.
@@ -51,6 +57,9 @@ func (s *Shortcut) Accepts(arguments string, quotable func(placeholder.Placehold
 	if string(compact) != arguments {
 		arguments = string(compact)
 	}
+	if s.Edition != 0 && strings.Contains(arguments, `\u0000`) { // which PostgreSQL cannot store
+		return false
+	}
 	return s.schema.Accepts(arguments) && s.quotesOnly(arguments, quotable) &&
 		all(arguments, s.Required, gjson.Result.Exists) && all(arguments, s.Paths, isPath) && all(arguments, s.Segments, isSegment)
 }
@@ -63,10 +72,10 @@ func (s *Shortcut) Record(arguments string) string {
 	return s.RecordPrefix + gjson.Get(arguments, s.RecordKey).String()
 }
 
-// Within returns the answer to a valid add if some headroom covers its amount, and otherwise nil.
-func (s *Shortcut) Within(headroom []*api.Headroom, arguments string) *api.Answer {
+// Within returns the answer to a valid add if some headroom covers its amount, and otherwise nil. editions are those of the run's last answer.
+func (s *Shortcut) Within(headroom []*api.Headroom, editions []uint64, arguments string) *api.Answer {
 	for _, room := range headroom {
-		if room.Tool != s.Tool.Name {
+		if room.Tool != s.Tool.Name || room.Edition != 0 && !slices.Contains(editions, room.Edition) {
 			continue
 		}
 		amount, err := strconv.ParseUint(gjson.Get(arguments, s.Amount).Raw, 10, 32)

@@ -37,6 +37,14 @@ type BlindWriter interface {
 	FitsAnyRecord(step *Step) bool
 }
 
+// Outliner is a BlindWriter that can say which writes fit, so that a worker need not ask.
+type Outliner interface {
+	// Edition is not 0, and changes after any outline has.
+	Edition() uint64
+	// Outline returns nil if it would have to ask.
+	Outline(records *catalog.Records) *catalog.Outline
+}
+
 // Rehearser is a Decider that can try writes out. Every service that decides has one.
 type Rehearser interface {
 	// Rehearse applies the steps and rolls them back. The last is a get, and Done's Value is what that finds.

@@ -134,6 +134,23 @@ func (c *Relay) FitsAnyRecord(records *catalog.Records, resource string, op *wir
 	return ok && writer.FitsAnyRecord(&driver.Step{Records: records, Key: resource[len(records.Name)+1:], Op: op})
 }
 
+// Edition is driver.Outliner's, or 0 for any other driver.
+func (c *Relay) Edition(service *catalog.Service) uint64 {
+	config := &c.latest.Load().config
+	if outliner, ok := config.Drivers[service.Name].(driver.Outliner); ok {
+		return outliner.Edition() + config.Catalog.Version<<32 // a new version may have other tools
+	}
+	return 0
+}
+
+// Outline is driver.Outliner's, or nil for any other driver. Ask for the edition first.
+func (c *Relay) Outline(records *catalog.Records) *catalog.Outline {
+	if outliner, ok := c.latest.Load().config.Drivers[records.Service.Name].(driver.Outliner); ok {
+		return outliner.Outline(records)
+	}
+	return nil
+}
+
 // Rehearse returns what the last of the steps finds in its record, once a database has made the others. It changes nothing.
 func (c *Relay) Rehearse(ctx context.Context, service *catalog.Service, steps []*wire.Step) ([]byte, []*api.ServiceWait, *api.Error) {
 	e := c.newRead(service)

@@ -78,6 +78,7 @@ type Attempt struct {
 	unheard         bool         // it has made calls since txn last heard of it
 	heardUs         int64        // when that was, by the log's clock
 	absent          bool         // its caller is
+	null            tag          // see nullTag
 	prefix          string       // of its placeholders, once that has been needed
 	submittedAs     string       // its name, if it has one
 	describedRuns   uint32       // DescribeRun has returned the runs below this

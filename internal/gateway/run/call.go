@@ -44,7 +44,8 @@ type Call struct {
 	refusedByService bool
 	unfit            bool       // see unfit.go
 	vetted           *wire.Step // the write as its decider last let it pass
-	failsNow         bool       // its review could not get its answer again
+	hindranceAsked   bool
+	failsNow         bool // its review could not get its answer again
 	// Only in an attempt with details: the answer that the workflow was told, and the last that it was reviewed with.
 	shown, latest *api.Answer
 }
@@ -141,8 +142,12 @@ func (t *Attempt) enterRun(run uint32, made []*api.MadeCall) *api.Error {
 		t.run, t.previous, t.calls, t.repair = run, t.calls, nil, nil
 	}
 	for _, m := range made {
-		if _, err := t.place(m.Index, request{m.Tool, m.ArgumentsJson, m.UnsetJson}, tag(m.Tag)); err != nil {
+		c, err := t.place(m.Index, request{m.Tool, m.ArgumentsJson, m.UnsetJson}, tag(m.Tag))
+		if err != nil {
 			return err
+		}
+		if c.told == 0 {
+			c.told = t.tagOfOffer(c)
 		}
 	}
 	return nil
@@ -304,6 +309,7 @@ func (t *Attempt) Answer(ctx context.Context, c *Call) (*api.CallResponse, error
 	t.noteAnswer(c, answer, true)
 	t.tell(c, tag(answer.Tag))
 	answer.Receipt, answer.Waits = t.receipt(c), c.waits
+	t.addOffers(c, answer)
 	answer.FailureCounts = answer.Kind == api.Answer_FAILED && c.toldSomething()
 	return &api.CallResponse{Answer: answer}, nil
 }

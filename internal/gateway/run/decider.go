@@ -188,6 +188,7 @@ func (t *Attempt) addDecider(ctx context.Context, seal *wire.Seal) (calls []*Cal
 	calls = t.deciderCalls()
 	steps := t.steps(seal, calls)
 	t.spareSeenTables(calls, steps)
+	t.askHindrancesOfShortcuts(ctx, calls, steps)
 	switch i := slices.IndexFunc(t.calls, func(c *Call) bool { return c.counts() && c.Tool.Decides }); {
 	case i < 0:
 		t.nameDecider(seal, calls, steps)

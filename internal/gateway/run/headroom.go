@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"sluice/api"
+	"sluice/internal/catalog"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/record"
 )
@@ -13,19 +14,49 @@ import (
 // This gateway would answer them from the value that it has just checked, so the client's answer is as fresh as
 // its own. Only a yes is given away. A refusal may end a workflow that is never validated, and needs a confirmed value.
 func (t *Attempt) headroom(c *Call, value []byte) (rooms []*api.Headroom) {
-	if t.id.Lease == 0 || t.run > 1 { // only a client on a stream takes shortcuts, and only in its first run
+	if !t.takesShortcuts() {
 		return nil
 	}
+	var edition uint64
+	var outline *catalog.Outline
+	if c.Tool.Service.HasLane {
+		edition, outline = t.runner.Relay.Edition(c.Tool.Service), t.runner.Relay.Outline(c.Tool.Records)
+		if outline == nil || len(value) == 0 { // whether an add can make a row depends on its other columns
+			return nil
+		}
+	}
 	for _, add := range c.Tool.Records.UnitAdds {
-		if amount := maxAmount(value, add.Op); amount > 0 && (t.permits == nil || t.permits(add.Tool)) {
-			rooms = append(rooms, &api.Headroom{Tool: add.Tool, MaxAmount: amount, Tag: t.tagValue(ok(nil)).Tag})
+		unit := add.Op
+		if outline != nil {
+			unit = withinColumn(unit, outline.Column(unit.Field))
+		}
+		if amount := maxAmount(value, unit); amount > 0 && (t.permits == nil || t.permits(add.Tool)) {
+			rooms = append(rooms, &api.Headroom{Tool: add.Tool, MaxAmount: amount, Tag: uint64(t.nullTag()), Edition: edition})
 		}
 	}
 	return rooms
 }
 
+// withinColumn gives an add the bounds of its column's type too. It returns nil if those are not known.
+func withinColumn(unit *wire.Op, column *api.ArgumentRule) *wire.Op {
+	if column.GetType() != "integer" {
+		return nil
+	}
+	bounded := &wire.Op{Kind: unit.Kind, Field: unit.Field, Delta: unit.Delta, Min: &column.Minimum, Max: &column.Maximum}
+	if unit.Min != nil && *unit.Min > column.Minimum {
+		bounded.Min = unit.Min
+	}
+	if unit.Max != nil && *unit.Max < column.Maximum {
+		bounded.Max = unit.Max
+	}
+	return bounded
+}
+
 // maxAmount returns the amount up to which no multiple of an add of 1 or -1 is refused.
 func maxAmount(value []byte, unit *wire.Op) uint32 {
+	if unit == nil {
+		return 0
+	}
 	if _, refused := record.Apply(value, unit); refused {
 		return 0
 	}

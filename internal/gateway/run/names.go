@@ -117,19 +117,27 @@ func (t *Attempt) underminesLaterCall(c *Call) bool {
 
 // tagValue adds an answer's value to its tag, which so far has only its kind.
 func (t *Attempt) tagValue(answer *api.Answer) *api.Answer {
-	if answer.Tag != 0 && answer.Kind != api.Answer_HELD {
-		told := []byte(answer.ValueJson)
-		if answer.Status != nil {
-			told = binary.BigEndian.AppendUint32(told, *answer.Status)
-		}
-		if answer.Error != nil {
-			// A workflow may act on the reason, as in "only 3 left". No JSON has a zero byte.
-			told = append(append(told, 0), answer.Error.GetMessage()...)
-		}
-		value := t.sign(forTag, told)
-		answer.Tag |= binary.BigEndian.Uint64(value[:]) << 2
+	switch {
+	case answer.Tag == 0 || answer.Kind == api.Answer_HELD:
+	case answer.Tag == uint64(okTag) && answer.ValueJson == "null" && answer.Status == nil && answer.Error == nil:
+		answer.Tag = uint64(t.nullTag())
+	default:
+		answer.Tag = t.sumTag(answer)
 	}
 	return answer
+}
+
+func (t *Attempt) sumTag(answer *api.Answer) uint64 {
+	told := []byte(answer.ValueJson)
+	if answer.Status != nil {
+		told = binary.BigEndian.AppendUint32(told, *answer.Status)
+	}
+	if answer.Error != nil {
+		// A workflow may act on the reason, as in "only 3 left". No JSON has a zero byte.
+		told = append(append(told, 0), answer.Error.GetMessage()...)
+	}
+	value := t.sign(forTag, told)
+	return answer.Tag | binary.BigEndian.Uint64(value[:])<<2
 }
 
 // InputDigest stands for the input of a workflow id, and for the name under which it was submitted, if any. It is never 0.

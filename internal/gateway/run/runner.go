@@ -54,6 +54,7 @@ type Runner struct {
 	// answer under it, whatever becomes of the worker that made the call.
 	life         context.Context
 	begun        atomic.Uint64 // counts the Begins
+	offers       sync.Map      // by tool: see offer.go
 	laneReads    laneReads
 	recentWrites recentWrites
 	contention   contention

@@ -107,6 +107,7 @@ func (t *Attempt) askHindrance(ctx context.Context, c *Call, step *wire.Step) er
 	if t.sealed {
 		return nil
 	}
+	c.hindranceAsked = true
 	var hindrance driver.Hindrance
 	t.unlocked(func() { hindrance = t.runner.Relay.Hindrance(ctx, c.Tool, step) })
 	if ctx.Err() != nil {

@@ -32,7 +32,7 @@ func (t *attempt) takeShortcut(m *made) bool {
 	case shortcut.Tool.Held:
 		m.answer = &api.Answer{Kind: api.Answer_HELD, ValueJson: `"` + placeholder.For(t.prefix, len(t.run.calls)) + `"`}
 	case shortcut.Amount != "":
-		m.answer = shortcut.Within(t.headroom(shortcut.Record(m.arguments)), m.arguments)
+		m.answer = shortcut.Within(t.headroom(shortcut.Record(m.arguments)), nil, m.arguments)
 	case shortcut.NeedsNoLoad, t.loaded(shortcut.Record(m.arguments)):
 		m.answer = &api.Answer{Kind: api.Answer_OK, ValueJson: "null"}
 	}

@@ -6,6 +6,7 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/url"
 	"slices"
 	"strings"
@@ -40,8 +41,9 @@ type Driver struct {
 	primary   *primary
 	trying    sync.Mutex // to connect, for Obstacle
 	timeZone  string
-	prepared  atomic.Bool // its own tables exist
-	indexing  sync.Once   // of documents
+	prepared  atomic.Bool   // its own tables exist
+	edition   atomic.Uint64 // always odd: see outline.go
+	indexing  sync.Once     // of documents
 	shares    *shares
 	exporting chan struct{}       // limits the sessions that Varies opens
 	canceller chan *pgconn.PgConn // holds that session (cancel.go), or nil, while nobody uses it
@@ -107,6 +109,7 @@ func New(service *catalog.Service) (*Driver, error) {
 	config.ConnConfig.RuntimeParams["application_name"] = "sluice"
 	config.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"
 	d := &Driver{service: service, timeZone: "UTC", shares: newShares(service.Postgres.Connections), exporting: make(chan struct{}, 1)}
+	d.edition.Store(rand.Uint64() | 1)
 	passwords := []string{config.ConnConfig.Password}
 	if address, err := url.Parse(service.Postgres.URL); err == nil {
 		passwords = append(passwords, address.Query()["sslpassword"]...)

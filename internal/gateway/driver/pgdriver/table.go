@@ -122,7 +122,8 @@ type table struct {
 	loaded       atomic.Bool             // a load has succeeded under this description
 	folding      atomic.Pointer[folding] // once the lane has asked for it
 	manySQL      string                  // see readMany
-	restless     atomic.Int32            // see restlessIntents
+	outline      *catalog.Outline
+	restless     atomic.Int32 // see restlessIntents
 	fragments
 
 	promises atomic.Pointer[promising] // once a pass has asked for it
@@ -188,14 +189,18 @@ func (d *Driver) describeTable(ctx context.Context, conn *pgconn.PgConn, records
 		err = t.parse(text)
 	}
 	if err != nil {
-		d.tables.Delete(records)
+		if _, had := d.tables.LoadAndDelete(records); had {
+			d.edition.Add(2)
+		}
 		return nil, err
 	}
 	if known := d.cachedTable(records); known != nil && known.text == text {
 		return known, nil // with what the lane has found out about it
 	}
-	t.text = text
-	d.tables.Store(records, t)
+	t.text, t.outline = text, outlineOf(t)
+	if old, had := d.tables.Swap(records, t); had && old.(*table).text != text {
+		d.edition.Add(2)
+	}
 	return t, nil
 }
 

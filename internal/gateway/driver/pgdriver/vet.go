@@ -160,9 +160,11 @@ var (
 	plainUUID    = regexp.MustCompile(`^[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}$`)
 )
 
+// modifierHeader is what PostgreSQL adds to the modifiers of varchar, char and numeric.
+const modifierHeader = 4
+
 // plainlyFits reports whether text is a valid value of a common type. False means that the server must be asked.
 func plainlyFits(oid uint32, modifier int, text string) bool {
-	const header = 4 // PostgreSQL adds this to the modifiers of varchar, char and numeric
 	parses := func(layout string) bool {
 		t, err := time.Parse(layout, text)
 		return err == nil && t.Year() > 0
@@ -172,14 +174,14 @@ func plainlyFits(oid uint32, modifier int, text string) bool {
 		_, err := strconv.ParseInt(text, 10, (&column{OID: oid}).integerBits())
 		return err == nil
 	case pgtype.TextOID, pgtype.VarcharOID, pgtype.BPCharOID:
-		return modifier < 0 || utf8.RuneCountInString(text) <= modifier-header
+		return modifier < 0 || utf8.RuneCountInString(text) <= modifier-modifierHeader
 	case pgtype.BoolOID:
 		return text == "true" || text == "false"
 	case pgtype.Float4OID, pgtype.Float8OID:
 		return plainDecimal.MatchString(text)
 	case pgtype.NumericOID:
 		parts := plainDecimal.FindStringSubmatch(text)
-		precision, scale := (modifier-header)>>16, (modifier-header)&0xffff
+		precision, scale := (modifier-modifierHeader)>>16, (modifier-modifierHeader)&0xffff
 		return parts != nil && (modifier < 0 || len(parts[1]) < precision-scale) // rounding may add a digit
 	case pgtype.UUIDOID:
 		return plainUUID.MatchString(text)

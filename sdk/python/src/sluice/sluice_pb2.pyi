@@ -63,7 +63,7 @@ class Welcome(_message.Message):
     def __init__(self, tools: _Optional[_Iterable[_Union[Tool, _Mapping]]] = ..., shortcuts: _Optional[_Mapping[str, Shortcut]] = ..., max_calls: _Optional[int] = ..., claims_at_begin: bool = ..., level: _Optional[int] = ..., records_in_database: bool = ...) -> None: ...
 
 class Shortcut(_message.Message):
-    __slots__ = ("max_bytes", "required", "paths", "segments", "record_prefix", "record_key", "arguments", "amount", "needs_no_load")
+    __slots__ = ("max_bytes", "required", "paths", "segments", "record_prefix", "record_key", "arguments", "amount", "needs_no_load", "edition", "members")
     MAX_BYTES_FIELD_NUMBER: _ClassVar[int]
     REQUIRED_FIELD_NUMBER: _ClassVar[int]
     PATHS_FIELD_NUMBER: _ClassVar[int]
@@ -73,6 +73,8 @@ class Shortcut(_message.Message):
     ARGUMENTS_FIELD_NUMBER: _ClassVar[int]
     AMOUNT_FIELD_NUMBER: _ClassVar[int]
     NEEDS_NO_LOAD_FIELD_NUMBER: _ClassVar[int]
+    EDITION_FIELD_NUMBER: _ClassVar[int]
+    MEMBERS_FIELD_NUMBER: _ClassVar[int]
     max_bytes: int
     required: _containers.RepeatedScalarFieldContainer[str]
     paths: _containers.RepeatedScalarFieldContainer[str]
@@ -82,7 +84,9 @@ class Shortcut(_message.Message):
     arguments: _containers.RepeatedCompositeFieldContainer[ArgumentRule]
     amount: str
     needs_no_load: bool
-    def __init__(self, max_bytes: _Optional[int] = ..., required: _Optional[_Iterable[str]] = ..., paths: _Optional[_Iterable[str]] = ..., segments: _Optional[_Iterable[str]] = ..., record_prefix: _Optional[str] = ..., record_key: _Optional[str] = ..., arguments: _Optional[_Iterable[_Union[ArgumentRule, _Mapping]]] = ..., amount: _Optional[str] = ..., needs_no_load: bool = ...) -> None: ...
+    edition: int
+    members: _containers.RepeatedCompositeFieldContainer[ArgumentRule]
+    def __init__(self, max_bytes: _Optional[int] = ..., required: _Optional[_Iterable[str]] = ..., paths: _Optional[_Iterable[str]] = ..., segments: _Optional[_Iterable[str]] = ..., record_prefix: _Optional[str] = ..., record_key: _Optional[str] = ..., arguments: _Optional[_Iterable[_Union[ArgumentRule, _Mapping]]] = ..., amount: _Optional[str] = ..., needs_no_load: bool = ..., edition: _Optional[int] = ..., members: _Optional[_Iterable[_Union[ArgumentRule, _Mapping]]] = ...) -> None: ...
 
 class ArgumentRule(_message.Message):
     __slots__ = ("name", "type", "required", "minimum", "maximum", "min_length", "max_length")
@@ -468,7 +472,7 @@ class CallResponse(_message.Message):
     def __init__(self, answer: _Optional[_Union[Answer, _Mapping]] = ..., outcome: _Optional[_Union[Outcome, _Mapping]] = ...) -> None: ...
 
 class Answer(_message.Message):
-    __slots__ = ("kind", "value_json", "error", "tag", "order_independent", "receipt", "failure_counts", "waits", "status", "lost", "tool_kind", "collection", "headroom", "chains")
+    __slots__ = ("kind", "value_json", "error", "tag", "order_independent", "receipt", "failure_counts", "waits", "status", "lost", "tool_kind", "collection", "headroom", "chains", "editions", "shortcut")
     class Kind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = ()
         KIND_UNSPECIFIED: _ClassVar[Answer.Kind]
@@ -503,6 +507,8 @@ class Answer(_message.Message):
     COLLECTION_FIELD_NUMBER: _ClassVar[int]
     HEADROOM_FIELD_NUMBER: _ClassVar[int]
     CHAINS_FIELD_NUMBER: _ClassVar[int]
+    EDITIONS_FIELD_NUMBER: _ClassVar[int]
+    SHORTCUT_FIELD_NUMBER: _ClassVar[int]
     kind: Answer.Kind
     value_json: str
     error: Error
@@ -517,17 +523,21 @@ class Answer(_message.Message):
     collection: str
     headroom: _containers.RepeatedCompositeFieldContainer[Headroom]
     chains: bool
-    def __init__(self, kind: _Optional[_Union[Answer.Kind, str]] = ..., value_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., tag: _Optional[int] = ..., order_independent: bool = ..., receipt: _Optional[bytes] = ..., failure_counts: bool = ..., waits: _Optional[_Iterable[_Union[ServiceWait, _Mapping]]] = ..., status: _Optional[int] = ..., lost: _Optional[str] = ..., tool_kind: _Optional[_Union[Answer.ToolKind, str]] = ..., collection: _Optional[str] = ..., headroom: _Optional[_Iterable[_Union[Headroom, _Mapping]]] = ..., chains: bool = ...) -> None: ...
+    editions: _containers.RepeatedScalarFieldContainer[int]
+    shortcut: Shortcut
+    def __init__(self, kind: _Optional[_Union[Answer.Kind, str]] = ..., value_json: _Optional[str] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., tag: _Optional[int] = ..., order_independent: bool = ..., receipt: _Optional[bytes] = ..., failure_counts: bool = ..., waits: _Optional[_Iterable[_Union[ServiceWait, _Mapping]]] = ..., status: _Optional[int] = ..., lost: _Optional[str] = ..., tool_kind: _Optional[_Union[Answer.ToolKind, str]] = ..., collection: _Optional[str] = ..., headroom: _Optional[_Iterable[_Union[Headroom, _Mapping]]] = ..., chains: bool = ..., editions: _Optional[_Iterable[int]] = ..., shortcut: _Optional[_Union[Shortcut, _Mapping]] = ...) -> None: ...
 
 class Headroom(_message.Message):
-    __slots__ = ("tool", "max_amount", "tag")
+    __slots__ = ("tool", "max_amount", "tag", "edition")
     TOOL_FIELD_NUMBER: _ClassVar[int]
     MAX_AMOUNT_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
+    EDITION_FIELD_NUMBER: _ClassVar[int]
     tool: str
     max_amount: int
     tag: int
-    def __init__(self, tool: _Optional[str] = ..., max_amount: _Optional[int] = ..., tag: _Optional[int] = ...) -> None: ...
+    edition: int
+    def __init__(self, tool: _Optional[str] = ..., max_amount: _Optional[int] = ..., tag: _Optional[int] = ..., edition: _Optional[int] = ...) -> None: ...
 
 class ServiceWait(_message.Message):
     __slots__ = ("answered", "elapsed_us", "service_us")

@@ -17,15 +17,23 @@ type Answered = Signature & { answer?: pb.Answer; record?: string };
 /** What a gateway has said about its tools. */
 export class Shortcuts {
   readonly #tools: Map<string, pb.Tool>;
+  readonly #offers = new Map<string, pb.Shortcut>(); // by tool, those that came with answers
 
   constructor(private readonly welcome: pb.Welcome) {
     this.#tools = new Map(welcome.tools.map((tool) => [tool.name, tool]));
   }
 
-  /** Answers a call, if the gateway is sure to give that answer and has nothing to fetch for it. */
-  answer(call: Answered, earlier: Answered[], prefix: string): pb.Answer | undefined {
+  keepOffer(tool: string, offered: pb.Shortcut | undefined): void {
+    if (offered) this.#offers.set(tool, offered);
+  }
+
+  /** Answers a call, if the gateway is sure to give that answer and has nothing to fetch for it. `editions` are those of the run's last answer. */
+  answer(call: Answered, earlier: Answered[], prefix: string, editions: bigint[]): pb.Answer | undefined {
+    if (earlier.length >= this.welcome.maxCalls || earlier.some(({ answer }) => !answer)) return undefined;
+    const offer = this.#offers.get(call.tool);
+    if (offer && editions.includes(offer.edition)) return fitsTable(offer, call.argumentsJson) ? ok(0n) : undefined;
     const [tool, shortcut] = this.#find(call);
-    if (!shortcut?.maxBytes || earlier.length >= this.welcome.maxCalls || earlier.some(({ answer }) => !answer)) return undefined;
+    if (!shortcut?.maxBytes) return undefined;
     const args = accepted(shortcut, call.argumentsJson);
     const referable = (index: number) => tool.held && this.#referable(earlier[index]);
     if (!args || !referencesOnly(call.argumentsJson, prefix, referable)) return undefined;
@@ -35,7 +43,7 @@ export class Shortcuts {
     if (!last) return undefined; // the gateway may not have loaded the record, and the commit would wait for that
     if (!shortcut.amount) return ok(0n);
     const amount = args[shortcut.amount];
-    const room = last.headroom.find((room) => room.tool === call.tool);
+    const room = last.headroom.find((room) => room.tool === call.tool && (!room.edition || editions.includes(room.edition)));
     return room && typeof amount === "number" && amount >= 1 && amount <= room.maxAmount ? ok(room.tag) : undefined;
   }
 
@@ -68,16 +76,29 @@ function accepted(shortcut: pb.Shortcut, json: string): Arguments | undefined {
   if (!json.startsWith("{") || Buffer.byteLength(json) > shortcut.maxBytes || oddlySpelled.test(json)) return undefined;
   const args: Arguments = JSON.parse(json);
   const valid =
-    Object.entries(args).every(([name, value]) => shortcut.arguments.some((rule) => rule.name === name && fits(rule, value))) &&
-    shortcut.arguments.every((rule) => !rule.required || Object.hasOwn(args, rule.name)) &&
+    membersFit(shortcut.arguments, args, shortcut.members) &&
     shortcut.required.every((name) => Object.hasOwn(args, name)) &&
     shortcut.paths.every((name) => isPath(args[name])) &&
     shortcut.segments.every((name) => isPath(args[name]) && !String(args[name]).includes("/"));
   return valid ? args : undefined;
 }
 
-function fits({ type, minimum, maximum, minLength, maxLength }: pb.ArgumentRule, value: unknown): boolean {
+/** PostgreSQL cannot store U+0000, and a row takes no placeholder. */
+function fitsTable(offer: pb.Shortcut, json: string): boolean {
+  return !json.includes("\\u0000") && !!accepted(offer, json) && referencesOnly(json, "", () => false);
+}
+
+function membersFit(rules: pb.ArgumentRule[], object: object, inner: pb.ArgumentRule[] = []): boolean {
+  return (
+    Object.entries(object).every(([name, value]) => rules.some((rule) => rule.name === name && fits(rule, value, inner))) &&
+    rules.every((rule) => !rule.required || Object.hasOwn(object, rule.name))
+  );
+}
+
+function fits({ type, minimum, maximum, minLength, maxLength }: pb.ArgumentRule, value: unknown, members: pb.ArgumentRule[]): boolean {
   switch (typeof value) {
+    case "object":
+      return type === "object" && members.length > 0 && value !== null && !Array.isArray(value) && membersFit(members, value);
     case "string":
       // A code point is one or two of the units that length counts.
       return (!type || type === "string") && minLength <= Math.ceil(value.length / 2) && value.length <= maxLength;

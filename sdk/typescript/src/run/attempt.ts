@@ -58,6 +58,7 @@ export class OpenAttempt {
   #inputDigest = 0n; // as Begin was told
   #idUndecided = false; // likewise
   #prefix = ""; // of its placeholders, likewise
+  #editions: bigint[] = []; // of its last answer
   #stream?: Stream; // where the last Begin or Abort went
   #phase: "beginning" | "open" | "aborting" = "beginning"; // on that stream
 
@@ -108,7 +109,7 @@ export class OpenAttempt {
   takeShortcut(call: Call): void {
     const stream = this.#stream;
     if (this.#phase !== "open" || !stream || stream !== this.job.link.stream || stream.backlogged) return;
-    call.answer = stream.shortcuts?.answer(call, this.run.calls.slice(0, -1), this.#prefix);
+    call.answer = stream.shortcuts?.answer(call, this.run.calls.slice(0, -1), this.#prefix, this.#editions);
     if (call.answer) stream.note({ workflow: this.job.id, attempt: this.info.id, run: 1, made: this.run.unseenBy(stream) });
   }
 
@@ -240,6 +241,8 @@ export class OpenAttempt {
       if (decided(outcome)) return this.#end(outcome);
       if (!answer) return this.#reject(errorIn(response));
       this.#keepReceipts([answer]);
+      stream.shortcuts?.keepOffer(tool, answer.shortcut);
+      if (call === this.run.calls.at(-1)) this.#editions = answer.editions;
       call.answer = answer;
       call.answered.set();
     });

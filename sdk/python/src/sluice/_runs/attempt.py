@@ -123,7 +123,7 @@ class AttemptState:
             return False
         if stream.backlogged or len(self.run.calls) > stream.welcome.max_calls:
             return False
-        answer = self.run.shortcut(entry, stream.shortcuts, self._prefix)
+        answer = self.run.shortcut(entry, stream, self._prefix)
         if answer is not None:
             entry.settle(answer)
             request = pb.Request()
@@ -302,6 +302,7 @@ class AttemptState:
             elif call.HasField("answer"):
                 answer = call.answer
                 self._keep_receipts(answer)
+                self.run.take_offers(entry, answer)
                 entry.settle(answer)
             else:
                 self._reject(from_wire(response.error))

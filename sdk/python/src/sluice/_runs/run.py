@@ -100,6 +100,7 @@ class Run:
         self.number = number
         self.repair = repair or pb.Repair()
         self.calls: list[Entry] = []
+        self.editions: Sequence[int] = ()  # of its last answer from a gateway
         self.tools: dict[str, pb.Tool | None] = {}  # the entries of the client's list that it has gone by
         self.unchecked: list[tuple[Entry, pb.Tool | None, str]] = []  # see `late_repeat`
         self.sealed = False
@@ -173,14 +174,24 @@ class Run:
             entry.settle(answer)
         return entry
 
-    def shortcut(self, entry: Entry, shortcuts: Mapping[str, Shortcut], prefix: str) -> pb.Answer | None:
+    def take_offers(self, entry: Entry, answer: pb.Answer) -> None:
+        """Keeps what a gateway's answer says of later writes to tables."""
+        if self.calls and entry is self.calls[-1]:
+            self.editions = answer.editions
+        if entry.stream is not None and answer.HasField("shortcut"):
+            tool = entry.made.tool
+            entry.stream.offers[tool] = Shortcut(pb.Tool(name=tool), answer.shortcut)
+
+    def shortcut(self, entry: Entry, stream: Stream, prefix: str) -> pb.Answer | None:
         """Answers the newest call, if the gateway is sure to give that answer and has nothing to fetch for it."""
-        call = entry.made
-        shortcut = shortcuts.get(call.tool)
+        call, shortcuts = entry.made, stream.shortcuts
+        shortcut = stream.offers.get(call.tool)
+        if shortcut is None or shortcut.edition not in self.editions:
+            shortcut = shortcuts.get(call.tool)
         if shortcut is None or not shortcut.max_bytes:
             return None
         earlier, last = self.calls[:-1], None
-        if not shortcut.held and not shortcut.needs_no_load:
+        if not (shortcut.held or shortcut.needs_no_load or shortcut.edition):
             last = _last_answer_on(shortcut.record(call.arguments_json), earlier, shortcuts)
             if last is None:
                 return None  # the gateway may not have loaded the record, and the commit would wait for that
@@ -201,7 +212,8 @@ class Run:
             return _ok(0)
         amount = arguments.get(shortcut.amount)
         for room in last.headroom:
-            if room.tool == call.tool and type(amount) is int and 1 <= amount <= room.max_amount:
+            applies = room.tool == call.tool and (not room.edition or room.edition in self.editions)
+            if applies and type(amount) is int and 1 <= amount <= room.max_amount:
                 return _ok(room.tag)
         return None
 

@@ -6,7 +6,7 @@ The commit checks these answers like a transcript's, so a mistake here costs a r
 
 import json
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from .. import sluice_pb2 as pb
@@ -17,6 +17,32 @@ _PLACEHOLDER = re.compile(r"\{\{sluice:([\w-]+:)(\d{1,9})(?:\.[\w-]+)*\}\}", re.
 _ODD_IN_A_NAME = re.compile(r"[{\x00-\x1f\x7f-\x9f]")
 
 
+class _Members:
+    """The rules for the members of an object."""
+
+    def __init__(self, rules: Sequence[pb.ArgumentRule], required: Sequence[str] = (), inner: "_Members | None" = None):
+        self._rules = {r.name: (r.type, r.minimum, r.maximum, r.min_length, r.max_length) for r in rules}
+        self._inner = inner  # for a member of the type "object"
+        self._required = {*required, *(rule.name for rule in rules if rule.required)}
+
+    def accepts(self, value: object) -> bool:
+        return (
+            isinstance(value, dict) and value.keys() >= self._required and all(map(self._fits, value, value.values()))
+        )
+
+    def _fits(self, name: str, value: object) -> bool:
+        if name not in self._rules:
+            return False
+        kind, minimum, maximum, min_length, max_length = self._rules[name]
+        if isinstance(value, str):
+            return kind in ("", "string") and min_length <= len(value) <= max_length
+        if kind == "object":
+            return self._inner is not None and self._inner.accepts(value)
+        if isinstance(value, bool):
+            return kind in ("", "boolean")
+        return isinstance(value, int) and kind in ("", "integer", "number") and minimum <= value <= maximum
+
+
 class Shortcut:
     """What a gateway has said about one tool. Its fields are copied, because reading a message's is slow."""
 
@@ -24,8 +50,9 @@ class Shortcut:
         self.name, self.tier, self.held, self.amount = tool.name, tool.tier, tool.held, offered.amount
         self.record_key, self._record_prefix = offered.record_key, offered.record_prefix
         self.needs_no_load, self.max_bytes = offered.needs_no_load, offered.max_bytes
-        self._rules = {r.name: (r.type, r.minimum, r.maximum, r.min_length, r.max_length) for r in offered.arguments}
-        self._required = {*offered.required, *(rule.name for rule in offered.arguments if rule.required)}
+        self.edition = offered.edition
+        inner = _Members(offered.members) if offered.members else None
+        self._arguments = _Members(offered.arguments, offered.required, inner)
         self._paths, self._segments = list(offered.paths), list(offered.segments)
 
     def accepted(self, arguments_json: str, referable: Callable[[str, int], bool]) -> dict[str, Any] | None:
@@ -35,11 +62,11 @@ class Shortcut:
         """
         if not self.max_bytes or len(arguments_json.encode()) > self.max_bytes:
             return None
+        if self.edition and "\\u0000" in arguments_json:  # which PostgreSQL cannot store
+            return None
         arguments = json.loads(arguments_json)
         valid = (
-            isinstance(arguments, dict)
-            and arguments.keys() >= self._required
-            and all(map(self._fits, arguments, arguments.values()))
+            self._arguments.accepts(arguments)
             and all(map(_is_path, map(arguments.get, self._paths)))
             and all(map(_is_segment, map(arguments.get, self._segments)))
             and ("{{" not in arguments_json or self._references_only(arguments_json, referable))
@@ -50,16 +77,6 @@ class Shortcut:
         """Names the record of a call, if the gateway has said how."""
         arguments = json.loads(arguments_json) if self.record_key else None
         return f"{self._record_prefix}{arguments.get(self.record_key)}" if isinstance(arguments, dict) else None
-
-    def _fits(self, name: str, value: object) -> bool:
-        if name not in self._rules:
-            return False
-        kind, minimum, maximum, min_length, max_length = self._rules[name]
-        if isinstance(value, str):
-            return kind in ("", "string") and min_length <= len(value) <= max_length
-        if isinstance(value, bool):
-            return kind in ("", "boolean")
-        return isinstance(value, int) and kind in ("", "integer", "number") and minimum <= value <= maximum
 
     def _references_only(self, arguments_json: str, referable: Callable[[str, int], bool]) -> bool:
         for marker in _MARKER.finditer(arguments_json):

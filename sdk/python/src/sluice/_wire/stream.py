@@ -34,6 +34,7 @@ class Stream:
     def __init__(self, address: str, tls: ssl.SSLContext | None, token: str | None, lock: threading.RLock):
         self.welcome = pb.Welcome()  # filled in before any response is handled
         self.shortcuts: dict[str, Shortcut] = {}  # likewise
+        self.offers: dict[str, Shortcut] = {}  # by tool, those that came with answers
         self.backlogged = False  # as the last heartbeat was told
         self.on_invocation: Callable[[pb.Invocation], None] | None = None  # set before any function is offered
         self._socket: WebSocket | None = None
