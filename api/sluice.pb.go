@@ -2885,10 +2885,11 @@ type Invocation struct {
 	// Run nothing, and return the arguments with their defaults filled in, or null if they have them all.
 	// For an irreversible function, return null, or REFUSED if the function could not be given the arguments.
 	// It is asked only of a worker that has registered with completes.
-	Complete      bool   `protobuf:"varint,9,opt,name=complete,proto3" json:"complete,omitempty"`
-	UnsetJson     string `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"` // of arguments_json: see "Unset fields"
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Complete         bool                `protobuf:"varint,9,opt,name=complete,proto3" json:"complete,omitempty"`
+	UnsetJson        string              `protobuf:"bytes,1040,opt,name=unset_json,json=unsetJson,proto3" json:"unset_json,omitempty"`                       // of arguments_json: see "Unset fields"
+	CollectionTables []*Invocation_Table `protobuf:"bytes,12800,rep,name=collection_tables,json=collectionTables,proto3" json:"collection_tables,omitempty"` // which a change or an undo must not write through a session of its own
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Invocation) Reset() {
@@ -2989,6 +2990,13 @@ func (x *Invocation) GetUnsetJson() string {
 		return x.UnsetJson
 	}
 	return ""
+}
+
+func (x *Invocation) GetCollectionTables() []*Invocation_Table {
+	if x != nil {
+		return x.CollectionTables
+	}
+	return nil
 }
 
 // Return says how an Invocation ended. If it has a ticket and its stream ends before the answer, send it again on the
@@ -11122,6 +11130,59 @@ func (x *HistoryDelivery) GetLastError() string {
 	return ""
 }
 
+// Table is one in PostgreSQL that holds a collection.
+type Invocation_Table struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // quoted as in SQL
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Invocation_Table) Reset() {
+	*x = Invocation_Table{}
+	mi := &file_api_sluice_proto_msgTypes[116]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Invocation_Table) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Invocation_Table) ProtoMessage() {}
+
+func (x *Invocation_Table) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[116]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Invocation_Table.ProtoReflect.Descriptor instead.
+func (*Invocation_Table) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{13, 0}
+}
+
+func (x *Invocation_Table) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *Invocation_Table) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 var File_api_sluice_proto protoreflect.FileDescriptor
 
 const file_api_sluice_proto_rawDesc = "" +
@@ -11276,7 +11337,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\tisolation\x18\x94\n" +
 	" \x01(\tR\tisolation\x12-\n" +
 	"\x12result_schema_json\x18\xf4N \x01(\tR\x10resultSchemaJsonB\x14\n" +
-	"\x12_undo_leaves_trace\"\x8e\x02\n" +
+	"\x12_undo_leaves_trace\"\x90\x03\n" +
 	"\n" +
 	"Invocation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -11290,7 +11351,11 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06ticket\x18\b \x01(\fR\x06ticket\x12\x1a\n" +
 	"\bcomplete\x18\t \x01(\bR\bcomplete\x12\x1e\n" +
 	"\n" +
-	"unset_json\x18\x90\b \x01(\tR\tunsetJson\"\xb7\x02\n" +
+	"unset_json\x18\x90\b \x01(\tR\tunsetJson\x12I\n" +
+	"\x11collection_tables\x18\x80d \x03(\v2\x1b.sluice.v1.Invocation.TableR\x10collectionTables\x1a5\n" +
+	"\x05Table\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xb7\x02\n" +
 	"\x06Return\x12\x1e\n" +
 	"\n" +
 	"invocation\x18\x01 \x01(\x04R\n" +
@@ -12244,7 +12309,7 @@ func file_api_sluice_proto_rawDescGZIP() []byte {
 }
 
 var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 20)
-var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 116)
+var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 117)
 var file_api_sluice_proto_goTypes = []any{
 	(Fence)(0),                      // 0: sluice.v1.Fence
 	(After)(0),                      // 1: sluice.v1.After
@@ -12382,6 +12447,7 @@ var file_api_sluice_proto_goTypes = []any{
 	(*HistoryStep)(nil),             // 133: sluice.v1.HistoryStep
 	(*HistoryDelivery)(nil),         // 134: sluice.v1.HistoryDelivery
 	nil,                             // 135: sluice.v1.Welcome.ShortcutsEntry
+	(*Invocation_Table)(nil),        // 136: sluice.v1.Invocation.Table
 }
 var file_api_sluice_proto_depIdxs = []int32{
 	78,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
@@ -12423,168 +12489,169 @@ var file_api_sluice_proto_depIdxs = []int32{
 	30,  // 36: sluice.v1.Register.declarations:type_name -> sluice.v1.Declaration
 	32,  // 37: sluice.v1.Declaration.tool:type_name -> sluice.v1.ToolDeclaration
 	31,  // 38: sluice.v1.Declaration.collection:type_name -> sluice.v1.CollectionDeclaration
-	3,   // 39: sluice.v1.Return.kind:type_name -> sluice.v1.Return.Kind
-	52,  // 40: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
-	40,  // 41: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
-	40,  // 42: sluice.v1.Note.made:type_name -> sluice.v1.MadeCall
-	42,  // 43: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
-	52,  // 44: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
-	4,   // 45: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
-	75,  // 46: sluice.v1.Answer.error:type_name -> sluice.v1.Error
-	44,  // 47: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
-	5,   // 48: sluice.v1.Answer.tool_kind:type_name -> sluice.v1.Answer.ToolKind
-	43,  // 49: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
-	21,  // 50: sluice.v1.Answer.shortcut:type_name -> sluice.v1.Shortcut
-	40,  // 51: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
-	53,  // 52: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
-	133, // 53: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
-	78,  // 54: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
-	50,  // 55: sluice.v1.CommitRequest.skipped:type_name -> sluice.v1.SkippedRepeat
-	0,   // 56: sluice.v1.CommitRequest.fence:type_name -> sluice.v1.Fence
-	52,  // 57: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
-	47,  // 58: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
-	42,  // 59: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
-	48,  // 60: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
-	78,  // 61: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
-	6,   // 62: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
-	75,  // 63: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
-	2,   // 64: sluice.v1.SubmitRequest.priority:type_name -> sluice.v1.Priority
-	1,   // 65: sluice.v1.SubmitRequest.after:type_name -> sluice.v1.After
-	7,   // 66: sluice.v1.SignalResponse.result:type_name -> sluice.v1.SignalResponse.Result
-	57,  // 67: sluice.v1.Woke.effects:type_name -> sluice.v1.Ending
-	57,  // 68: sluice.v1.Woke.children:type_name -> sluice.v1.Ending
-	57,  // 69: sluice.v1.Woke.failure:type_name -> sluice.v1.Ending
-	8,   // 70: sluice.v1.Ending.state:type_name -> sluice.v1.Ending.State
-	9,   // 71: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
-	52,  // 72: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
-	60,  // 73: sluice.v1.Submission.question:type_name -> sluice.v1.Question
-	2,   // 74: sluice.v1.Submission.priority:type_name -> sluice.v1.Priority
-	1,   // 75: sluice.v1.Submission.after:type_name -> sluice.v1.After
-	10,  // 76: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
-	63,  // 77: sluice.v1.Take.offers:type_name -> sluice.v1.Offer
-	65,  // 78: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
-	66,  // 79: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
-	56,  // 80: sluice.v1.Assignment.woke:type_name -> sluice.v1.Woke
-	66,  // 81: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
-	11,  // 82: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
-	60,  // 83: sluice.v1.Release.question:type_name -> sluice.v1.Question
-	9,   // 84: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
-	73,  // 85: sluice.v1.ListSchedulesResponse.schedules:type_name -> sluice.v1.Schedule
-	59,  // 86: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
-	12,  // 87: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
-	78,  // 88: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
-	90,  // 89: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
-	85,  // 90: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
-	89,  // 91: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
-	82,  // 92: sluice.v1.Status.homes:type_name -> sluice.v1.Home
-	81,  // 93: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
-	85,  // 94: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
-	90,  // 95: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
-	13,  // 96: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
-	86,  // 97: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
-	93,  // 98: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
-	96,  // 99: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
-	14,  // 100: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
-	28,  // 101: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
-	101, // 102: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
-	102, // 103: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
-	121, // 104: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
-	105, // 105: sluice.v1.ListOwedResponse.owed:type_name -> sluice.v1.Owed
-	90,  // 106: sluice.v1.ListOwedResponse.services:type_name -> sluice.v1.ServiceStatus
-	15,  // 107: sluice.v1.Owed.state:type_name -> sluice.v1.Owed.State
-	108, // 108: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
-	16,  // 109: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
-	114, // 110: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
-	30,  // 111: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
-	118, // 112: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
-	16,  // 113: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
-	121, // 114: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
-	124, // 115: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
-	122, // 116: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
-	123, // 117: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
-	17,  // 118: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
-	18,  // 119: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
-	128, // 120: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
-	52,  // 121: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
-	52,  // 122: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
-	131, // 123: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
-	134, // 124: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
-	108, // 125: sluice.v1.History.parked:type_name -> sluice.v1.Parked
-	118, // 126: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
-	104, // 127: sluice.v1.History.late:type_name -> sluice.v1.ListOwedResponse
-	132, // 128: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
-	133, // 129: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
-	132, // 130: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
-	52,  // 131: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
-	4,   // 132: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
-	75,  // 133: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
-	19,  // 134: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
-	21,  // 135: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
-	36,  // 136: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
-	38,  // 137: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
-	45,  // 138: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
-	49,  // 139: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
-	53,  // 140: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
-	58,  // 141: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
-	61,  // 142: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
-	54,  // 143: sluice.v1.Sluice.Signal:input_type -> sluice.v1.SignalRequest
-	51,  // 144: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
-	76,  // 145: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
-	79,  // 146: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
-	91,  // 147: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
-	94,  // 148: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
-	97,  // 149: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
-	99,  // 150: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
-	126, // 151: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
-	129, // 152: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
-	70,  // 153: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
-	71,  // 154: sluice.v1.Admin.ListSchedules:input_type -> sluice.v1.ListSchedulesRequest
-	106, // 155: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
-	103, // 156: sluice.v1.Admin.ListOwed:input_type -> sluice.v1.ListOwedRequest
-	109, // 157: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
-	116, // 158: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
-	119, // 159: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
-	124, // 160: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
-	111, // 161: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
-	115, // 162: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
-	113, // 163: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
-	83,  // 164: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
-	87,  // 165: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
-	37,  // 166: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
-	41,  // 167: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
-	46,  // 168: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
-	52,  // 169: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
-	59,  // 170: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
-	59,  // 171: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
-	59,  // 172: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
-	55,  // 173: sluice.v1.Sluice.Signal:output_type -> sluice.v1.SignalResponse
-	52,  // 174: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
-	77,  // 175: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
-	80,  // 176: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
-	92,  // 177: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
-	95,  // 178: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
-	98,  // 179: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
-	100, // 180: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
-	127, // 181: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
-	130, // 182: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
-	74,  // 183: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
-	72,  // 184: sluice.v1.Admin.ListSchedules:output_type -> sluice.v1.ListSchedulesResponse
-	107, // 185: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
-	104, // 186: sluice.v1.Admin.ListOwed:output_type -> sluice.v1.ListOwedResponse
-	110, // 187: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
-	117, // 188: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
-	120, // 189: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
-	125, // 190: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
-	112, // 191: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
-	112, // 192: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
-	112, // 193: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
-	84,  // 194: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
-	88,  // 195: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
-	166, // [166:196] is the sub-list for method output_type
-	136, // [136:166] is the sub-list for method input_type
-	136, // [136:136] is the sub-list for extension type_name
-	136, // [136:136] is the sub-list for extension extendee
-	0,   // [0:136] is the sub-list for field type_name
+	136, // 39: sluice.v1.Invocation.collection_tables:type_name -> sluice.v1.Invocation.Table
+	3,   // 40: sluice.v1.Return.kind:type_name -> sluice.v1.Return.Kind
+	52,  // 41: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
+	40,  // 42: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
+	40,  // 43: sluice.v1.Note.made:type_name -> sluice.v1.MadeCall
+	42,  // 44: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
+	52,  // 45: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
+	4,   // 46: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
+	75,  // 47: sluice.v1.Answer.error:type_name -> sluice.v1.Error
+	44,  // 48: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
+	5,   // 49: sluice.v1.Answer.tool_kind:type_name -> sluice.v1.Answer.ToolKind
+	43,  // 50: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
+	21,  // 51: sluice.v1.Answer.shortcut:type_name -> sluice.v1.Shortcut
+	40,  // 52: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
+	53,  // 53: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
+	133, // 54: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
+	78,  // 55: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
+	50,  // 56: sluice.v1.CommitRequest.skipped:type_name -> sluice.v1.SkippedRepeat
+	0,   // 57: sluice.v1.CommitRequest.fence:type_name -> sluice.v1.Fence
+	52,  // 58: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
+	47,  // 59: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
+	42,  // 60: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
+	48,  // 61: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
+	78,  // 62: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
+	6,   // 63: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
+	75,  // 64: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
+	2,   // 65: sluice.v1.SubmitRequest.priority:type_name -> sluice.v1.Priority
+	1,   // 66: sluice.v1.SubmitRequest.after:type_name -> sluice.v1.After
+	7,   // 67: sluice.v1.SignalResponse.result:type_name -> sluice.v1.SignalResponse.Result
+	57,  // 68: sluice.v1.Woke.effects:type_name -> sluice.v1.Ending
+	57,  // 69: sluice.v1.Woke.children:type_name -> sluice.v1.Ending
+	57,  // 70: sluice.v1.Woke.failure:type_name -> sluice.v1.Ending
+	8,   // 71: sluice.v1.Ending.state:type_name -> sluice.v1.Ending.State
+	9,   // 72: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
+	52,  // 73: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
+	60,  // 74: sluice.v1.Submission.question:type_name -> sluice.v1.Question
+	2,   // 75: sluice.v1.Submission.priority:type_name -> sluice.v1.Priority
+	1,   // 76: sluice.v1.Submission.after:type_name -> sluice.v1.After
+	10,  // 77: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
+	63,  // 78: sluice.v1.Take.offers:type_name -> sluice.v1.Offer
+	65,  // 79: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
+	66,  // 80: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
+	56,  // 81: sluice.v1.Assignment.woke:type_name -> sluice.v1.Woke
+	66,  // 82: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
+	11,  // 83: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
+	60,  // 84: sluice.v1.Release.question:type_name -> sluice.v1.Question
+	9,   // 85: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
+	73,  // 86: sluice.v1.ListSchedulesResponse.schedules:type_name -> sluice.v1.Schedule
+	59,  // 87: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
+	12,  // 88: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
+	78,  // 89: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
+	90,  // 90: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
+	85,  // 91: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
+	89,  // 92: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
+	82,  // 93: sluice.v1.Status.homes:type_name -> sluice.v1.Home
+	81,  // 94: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
+	85,  // 95: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
+	90,  // 96: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
+	13,  // 97: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
+	86,  // 98: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
+	93,  // 99: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
+	96,  // 100: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
+	14,  // 101: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
+	28,  // 102: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
+	101, // 103: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
+	102, // 104: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
+	121, // 105: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
+	105, // 106: sluice.v1.ListOwedResponse.owed:type_name -> sluice.v1.Owed
+	90,  // 107: sluice.v1.ListOwedResponse.services:type_name -> sluice.v1.ServiceStatus
+	15,  // 108: sluice.v1.Owed.state:type_name -> sluice.v1.Owed.State
+	108, // 109: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
+	16,  // 110: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
+	114, // 111: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
+	30,  // 112: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
+	118, // 113: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
+	16,  // 114: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
+	121, // 115: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
+	124, // 116: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
+	122, // 117: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
+	123, // 118: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
+	17,  // 119: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
+	18,  // 120: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
+	128, // 121: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
+	52,  // 122: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
+	52,  // 123: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
+	131, // 124: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
+	134, // 125: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
+	108, // 126: sluice.v1.History.parked:type_name -> sluice.v1.Parked
+	118, // 127: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
+	104, // 128: sluice.v1.History.late:type_name -> sluice.v1.ListOwedResponse
+	132, // 129: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
+	133, // 130: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
+	132, // 131: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
+	52,  // 132: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
+	4,   // 133: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
+	75,  // 134: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
+	19,  // 135: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
+	21,  // 136: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
+	36,  // 137: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
+	38,  // 138: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
+	45,  // 139: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
+	49,  // 140: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
+	53,  // 141: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
+	58,  // 142: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
+	61,  // 143: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
+	54,  // 144: sluice.v1.Sluice.Signal:input_type -> sluice.v1.SignalRequest
+	51,  // 145: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
+	76,  // 146: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
+	79,  // 147: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
+	91,  // 148: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
+	94,  // 149: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
+	97,  // 150: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
+	99,  // 151: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
+	126, // 152: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
+	129, // 153: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
+	70,  // 154: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
+	71,  // 155: sluice.v1.Admin.ListSchedules:input_type -> sluice.v1.ListSchedulesRequest
+	106, // 156: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
+	103, // 157: sluice.v1.Admin.ListOwed:input_type -> sluice.v1.ListOwedRequest
+	109, // 158: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
+	116, // 159: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
+	119, // 160: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
+	124, // 161: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
+	111, // 162: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
+	115, // 163: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
+	113, // 164: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
+	83,  // 165: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
+	87,  // 166: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
+	37,  // 167: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
+	41,  // 168: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
+	46,  // 169: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
+	52,  // 170: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
+	59,  // 171: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
+	59,  // 172: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
+	59,  // 173: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
+	55,  // 174: sluice.v1.Sluice.Signal:output_type -> sluice.v1.SignalResponse
+	52,  // 175: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
+	77,  // 176: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
+	80,  // 177: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
+	92,  // 178: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
+	95,  // 179: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
+	98,  // 180: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
+	100, // 181: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
+	127, // 182: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
+	130, // 183: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
+	74,  // 184: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
+	72,  // 185: sluice.v1.Admin.ListSchedules:output_type -> sluice.v1.ListSchedulesResponse
+	107, // 186: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
+	104, // 187: sluice.v1.Admin.ListOwed:output_type -> sluice.v1.ListOwedResponse
+	110, // 188: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
+	117, // 189: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
+	120, // 190: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
+	125, // 191: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
+	112, // 192: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
+	112, // 193: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
+	112, // 194: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
+	84,  // 195: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
+	88,  // 196: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
+	167, // [167:197] is the sub-list for method output_type
+	137, // [137:167] is the sub-list for method input_type
+	137, // [137:137] is the sub-list for extension type_name
+	137, // [137:137] is the sub-list for extension extendee
+	0,   // [0:137] is the sub-list for field type_name
 }
 
 func init() { file_api_sluice_proto_init() }
@@ -12644,7 +12711,7 @@ func file_api_sluice_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_sluice_proto_rawDesc), len(file_api_sluice_proto_rawDesc)),
 			NumEnums:      20,
-			NumMessages:   116,
+			NumMessages:   117,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -24,3 +24,16 @@ func TestPythonSQLAlchemyGuide(t *testing.T) {
 	must(t, err)
 	equal(t, "the output", string(out), guideCode(t, page, "text"))
 }
+
+func TestPythonSessionsAsTools(t *testing.T) {
+	t.Parallel()
+	url := startDatabase(t)
+	rig := Start(t, Build(t, "sluice/cmd/sluice"), "runtime.lease = '1m'\nservices.shop = { driver = 'postgres', url = '"+url+"' }\n"+
+		"records.shelf = { service = 'shop', table = 'shelf', key_columns = ['sku'], columns = ['qty'] }\n"+
+		"tools.shelf = { records = 'shelf', op = 'get', key = '{sku}' }")
+	_, address, _ := strings.Cut(url, "://")
+	suite := exec.CommandContext(t.Context(), python, "-m", "pytest", "-q", "-p", "no:cacheprovider", "../python/tests/sessions.py")
+	suite.Stdout, suite.Stderr = t.Output(), t.Output()
+	suite.Env = append(os.Environ(), "SLUICE_GATEWAY="+rig.GatewayList(), "ENGINE_URL=postgresql+psycopg://"+address)
+	must(t, suite.Run())
+}

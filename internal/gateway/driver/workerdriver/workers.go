@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
@@ -235,8 +237,20 @@ func (w *Workers) invocationOf(call *driver.Call, deadline time.Time) *api.Invoc
 	}
 	if call.Job != nil {
 		invocation.Workflow, invocation.Ticket = call.Job.Effects[0].Workflow, w.ticket(call, deadline)
+		invocation.CollectionTables = collectionTables(w.cluster.Catalog())
 	}
 	return invocation
+}
+
+func collectionTables(tools *catalog.Catalog) (tables []*api.Invocation_Table) {
+	for _, service := range tools.Services {
+		for _, records := range service.Postgres.Collections {
+			if !records.Documents {
+				tables = append(tables, &api.Invocation_Table{Service: service.Name, Name: pgx.Identifier(records.Table.Name).Sanitize()})
+			}
+		}
+	}
+	return tables
 }
 
 // Check has nothing to find: a worker's declaration is the configuration.

@@ -306,7 +306,14 @@ class ToolDeclaration(_message.Message):
     def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., keyed: bool = ..., remembers_refusals: bool = ..., resources: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., key_lifetime_ms: _Optional[int] = ..., repeat: bool = ..., unkeyed: bool = ..., no_resources: bool = ..., never_refuses: bool = ..., may_refuse: bool = ..., undo_leaves_trace: bool = ..., isolation: _Optional[str] = ..., result_schema_json: _Optional[str] = ...) -> None: ...
 
 class Invocation(_message.Message):
-    __slots__ = ("id", "name", "arguments_json", "key", "undo", "result_json", "workflow", "ticket", "complete", "unset_json")
+    __slots__ = ("id", "name", "arguments_json", "key", "undo", "result_json", "workflow", "ticket", "complete", "unset_json", "collection_tables")
+    class Table(_message.Message):
+        __slots__ = ("service", "name")
+        SERVICE_FIELD_NUMBER: _ClassVar[int]
+        NAME_FIELD_NUMBER: _ClassVar[int]
+        service: str
+        name: str
+        def __init__(self, service: _Optional[str] = ..., name: _Optional[str] = ...) -> None: ...
     ID_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     ARGUMENTS_JSON_FIELD_NUMBER: _ClassVar[int]
@@ -317,6 +324,7 @@ class Invocation(_message.Message):
     TICKET_FIELD_NUMBER: _ClassVar[int]
     COMPLETE_FIELD_NUMBER: _ClassVar[int]
     UNSET_JSON_FIELD_NUMBER: _ClassVar[int]
+    COLLECTION_TABLES_FIELD_NUMBER: _ClassVar[int]
     id: int
     name: str
     arguments_json: str
@@ -327,7 +335,8 @@ class Invocation(_message.Message):
     ticket: bytes
     complete: bool
     unset_json: str
-    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., arguments_json: _Optional[str] = ..., key: _Optional[str] = ..., undo: bool = ..., result_json: _Optional[str] = ..., workflow: _Optional[str] = ..., ticket: _Optional[bytes] = ..., complete: bool = ..., unset_json: _Optional[str] = ...) -> None: ...
+    collection_tables: _containers.RepeatedCompositeFieldContainer[Invocation.Table]
+    def __init__(self, id: _Optional[int] = ..., name: _Optional[str] = ..., arguments_json: _Optional[str] = ..., key: _Optional[str] = ..., undo: bool = ..., result_json: _Optional[str] = ..., workflow: _Optional[str] = ..., ticket: _Optional[bytes] = ..., complete: bool = ..., unset_json: _Optional[str] = ..., collection_tables: _Optional[_Iterable[_Union[Invocation.Table, _Mapping]]] = ...) -> None: ...
 
 class Return(_message.Message):
     __slots__ = ("invocation", "ticket", "kind", "value_json", "message", "retry_after_ms", "unset_json", "unrun")

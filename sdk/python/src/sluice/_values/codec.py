@@ -65,10 +65,10 @@ class Codec:
             self._adapter: pydantic.TypeAdapter[Any] = pydantic.TypeAdapter(kind)
             self.schema = self._adapter.json_schema(by_alias=by_alias, schema_generator=WithBase64)
         except (pydantic.PydanticUserError, pydantic.PydanticUndefinedAnnotation) as error:
-            raise TypeError(
-                f"{what} cannot be sent as JSON, since its type is {kind!r}: "
-                "use a dataclass, a Pydantic model, or dicts, lists, strings and numbers"
-            ) from error
+            cure = "use a dataclass, a Pydantic model, or dicts, lists, strings and numbers"
+            if getattr(error, "code", None) == "typed-dict-version":
+                cure = "before Python 3.12, import TypedDict from typing_extensions, and not from typing"
+            raise TypeError(f"{what} cannot be sent as JSON, since its type is {kind!r}: {cure}") from error
         self.core_schema = self._adapter.core_schema
         self._bytes = places_in(self.core_schema, by_alias)
         self.fractions = Fractions(self.core_schema, by_alias)

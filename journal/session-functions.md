@@ -1,0 +1,21 @@
+# Code with a session, as a tool
+
+A trial as a new user, on a shop with SQLAlchemy, needed a table of keys and a wrapper of twelve lines for each database. The guide's own wrapper stored no result, so it could not return an id.
+Worse, the model once charged in a currency that had no account. The function raised `NoResultFound`, which says nothing about its effect, so the call was run until it would return, and that customer was blocked. Freeing the customer took three commands and a minute's wait.
+
+`sluice.sqlalchemy` owns the transaction, so it knows what an exception means.
+
+| question | options | chosen |
+| --- | --- | --- |
+| Who commits? | Give the function a session and trust it not to commit. Or join its session to an outer transaction | The second. Existing code calls `commit`, which then only releases a savepoint |
+| Is a refusal stored? | Only roll back. Or roll back to a savepoint, and commit the refusal under the key | The second. Otherwise a slow first run could commit after its twin had been refused |
+| Which errors are refusals? | A list of the user's classes. Or all but those that speak of the server | The second, by SQLSTATE. Each has surely been rolled back, so a wrong guess costs a needless refusal or a retry, and never an effect |
+| And for an owed call? | | Only `Refused`. A bug in an undo is mended by a deploy, where a refusal would park it |
+| Has it written a collection's table? | Listen to the ORM's flushes, read the counters, or read `pg_locks` | The locks, after the deferred triggers have run. They show triggers and raw SQL, need no first reading, and a write that was rolled back has lost its lock |
+| Which tables are those? | The worker reads a note in the database. Or the gateway sends the names with each call | The second, which needs no grant and follows a change of the file at once. A name does not say which database it is in, so all services' names are barred unless the user names the service |
+
+The result is made JSON before the commit, so one that cannot be sent is a refusal and not a lost result. The caller gets what that JSON loads as, so a repeat gets just what the first run got.
+
+An engine with `AUTOCOMMIT` would commit the key and each statement apart. The first `SAVEPOINT` fails there, and the call is refused before anything is written.
+
+**Not built.** A session does not join the workflow's transaction. Other programs see a reversible call's rows until its undo.

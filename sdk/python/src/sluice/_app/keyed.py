@@ -1,0 +1,134 @@
+"""The SQL by which a function with a session acts once for each key. Its key and its answer commit with its changes."""
+
+import json
+from collections.abc import Callable, Sequence
+from datetime import timedelta
+from typing import Any
+
+from sqlalchemy import Connection, exc, text
+
+from .._errors import Refused, Retry
+from .._values.codec import plain
+from .._values.json import decode, encode
+
+INSTALL = """CREATE SCHEMA IF NOT EXISTS sluice_functions;
+CREATE TABLE IF NOT EXISTS sluice_functions.calls (key text PRIMARY KEY, answer text, expires timestamptz NOT NULL);
+CREATE INDEX IF NOT EXISTS calls_expires ON sluice_functions.calls (expires);"""
+
+_IS_INSTALLED = text(
+    """SELECT count(*) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE nspname = 'sluice_functions' AND relname = 'calls'"""
+)
+# The insert waits for any other run with that key. Two rows that have expired go for each that comes.
+_CLAIM = text(
+    """WITH old AS (DELETE FROM sluice_functions.calls WHERE key IN (
+        SELECT key FROM sluice_functions.calls WHERE expires < now() AND key <> :key
+        ORDER BY expires LIMIT 2 FOR UPDATE SKIP LOCKED))
+    INSERT INTO sluice_functions.calls AS calls (key, expires) VALUES (:key, now() + make_interval(secs => :seconds))
+    ON CONFLICT (key) DO UPDATE SET answer = coalesce(calls.answer, '{}') RETURNING answer"""
+)
+# A confirmed call must survive the server's crash.
+_ANSWER = text(
+    """UPDATE sluice_functions.calls SET answer = :answer WHERE key = :key
+    RETURNING set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'on'), true)"""
+)
+_WRITTEN = text(
+    """SELECT name FROM json_array_elements_text(CAST(:tables AS json)) name, LATERAL parse_ident(name) parts
+    JOIN pg_class c ON relname = parts[cardinality(parts)] JOIN pg_namespace n ON n.oid = relnamespace
+    JOIN pg_locks ON pid = pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock')
+        AND (relation = c.oid OR relation IN (SELECT relid FROM pg_partition_tree(c.oid)))
+    WHERE cardinality(parts) = 1 OR nspname = parts[cardinality(parts) - 1] LIMIT 1"""
+)
+# These classes of SQLSTATE speak of the server or of a rival, and not of the call's arguments.
+_PASSING = ("08", "40", "53", "55P03", "57", "58")
+_NO_TRANSACTION = "25P01"
+
+
+def install(connection: Connection) -> None:
+    """Makes the table of keys, unless it exists."""
+    if connection.scalar(_IS_INSTALLED):
+        return
+    try:
+        connection.exec_driver_sql("SELECT pg_advisory_xact_lock(hashtext('sluice_functions'))")
+        for statement in INSTALL.splitlines():
+            connection.exec_driver_sql(statement)
+    except exc.ProgrammingError as error:
+        raise Retry(
+            f"the table of keys cannot be made ({error.orig}). Have the database's owner run sluice.sqlalchemy.INSTALL, "
+            "and grant this role USAGE on the schema sluice_functions and all privileges on its table",
+            after=5,
+        ) from error
+
+
+def _state_of(error: exc.DBAPIError) -> str | None:
+    return getattr(error.orig, "sqlstate", None) or getattr(error.orig, "pgcode", None)
+
+
+def is_passing(error: BaseException) -> bool:
+    """Reports whether the same call may fare better later."""
+    if isinstance(error, exc.DBAPIError):
+        state = _state_of(error)
+        return state.startswith(_PASSING) if state else isinstance(error, exc.OperationalError | exc.InterfaceError)
+    return isinstance(error, Retry | exc.TimeoutError)
+
+
+def refusal_of(error: Exception) -> Refused:
+    """Leaves out a failed statement's text, which a model need not hear."""
+    if isinstance(error, Refused):
+        return error
+    cause = error.orig if isinstance(error, exc.StatementError) and error.orig else error
+    return Refused(f"{type(cause).__name__}: {cause}")
+
+
+class KeyedRun:
+    """One run of a call or an undo. Each method takes the connection of its one transaction."""
+
+    def __init__(self, key: str, lifetime: timedelta, barred: Sequence[str]):
+        self._key, self._lifetime, self._barred = key, lifetime, barred
+
+    def begin(self, connection: Connection) -> str | None:
+        """Returns the answer of an earlier run, or None."""
+        try:
+            connection.exec_driver_sql("SAVEPOINT sluice_call")
+        except exc.DBAPIError as error:
+            if _state_of(error) != _NO_TRANSACTION:
+                raise
+            raise Refused("its engine has the isolation level AUTOCOMMIT: give the Database one without") from error
+        answer: str | None = connection.scalar(_CLAIM, {"key": self._key, "seconds": self._lifetime.total_seconds()})
+        connection.exec_driver_sql("SAVEPOINT sluice_call")
+        return answer
+
+    def accept(self, connection: Connection, result: str) -> str:
+        """Raises if a deferred constraint fails, or if the run has written a collection's table."""
+        connection.exec_driver_sql("SET CONSTRAINTS ALL IMMEDIATE")
+        if self._barred and (table := connection.scalar(_WRITTEN, {"tables": json.dumps(list(self._barred))})):
+            raise Refused(
+                f"its session writes {table}, the table of a collection, where nothing would order that with the "
+                "collection's reads and writes: use a record tool. If this is another database's table of that name, "
+                "give the Database its service"
+            )
+        return self._store(connection, {"result": result})
+
+    def refuse(self, connection: Connection, refusal: Refused) -> str:
+        """Raises unless all that the run has done is taken back."""
+        connection.exec_driver_sql("ROLLBACK TO sluice_call")
+        try:
+            data = encode(plain(refusal.data))
+        except (TypeError, ValueError):
+            data = "null"
+        return self._store(connection, {"refusal": str(refusal), "data": data})
+
+    def _store(self, connection: Connection, members: dict[str, str]) -> str:
+        answer = json.dumps(members)
+        connection.execute(_ANSWER, {"key": self._key, "answer": answer}).one()
+        return answer
+
+
+def conclude(answer: str, load: Callable[[str], Any]) -> Any:
+    """Returns the result in an answer that has committed, or raises its refusal."""
+    members = json.loads(answer)
+    if "refusal" in members:
+        raise Refused(members["refusal"], decode(members["data"]))
+    if "result" not in members:
+        raise RuntimeError("an earlier run has sent COMMIT past its session, so nobody knows what that run did")
+    return load(members["result"])

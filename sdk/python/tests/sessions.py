@@ -1,0 +1,165 @@
+"""sluice.sqlalchemy, on the database that TestPythonSessionsAsTools starts."""
+
+import asyncio
+import os
+from decimal import Decimal
+
+import pytest
+from sqlalchemy import create_engine, event, text
+from sqlalchemy.ext.asyncio import async_sessionmaker, create_async_engine
+from sqlalchemy.orm import sessionmaker
+
+import sluice
+from sluice.sqlalchemy import Database
+
+URL = os.environ["ENGINE_URL"]
+engine, observer = create_engine(URL), create_engine(URL)
+app = sluice.App()
+shop = Database(app, sessionmaker(engine))
+UNDOABLE = {"undo_leaves_trace": False, "resources": ["notes"]}
+runs = []
+
+
+def sql(statement):
+    with observer.begin() as connection:
+        result = connection.exec_driver_sql(statement)
+        return result.scalar() if result.returns_rows else None
+
+
+def erase(db, result, how):
+    db.execute(text("DELETE FROM notes WHERE id = :id"), {"id": result[0]})
+
+
+def write(db, how: str) -> tuple[int, Decimal]:
+    runs.append(how)
+    id = db.scalar(text("INSERT INTO notes (how) VALUES (:how) RETURNING id"), {"how": how})
+    if how == "commits and raises":
+        db.commit()
+        raise LookupError("no such currency")
+    if how == "returns no JSON":
+        return object()
+    if how == "deadlocks once" and len(runs) == 1:
+        db.execute(text("DO $$BEGIN RAISE deadlock_detected; END$$"))
+    if how.isupper():
+        db.execute(text(how))
+    return id, Decimal("0.10")
+
+
+note = shop.reversible(undo=erase, **UNDOABLE)(write)
+elsewhere = Database(app, sessionmaker(engine), service="").reversible(undo=erase, name="elsewhere", **UNDOABLE)(write)
+autocommitting = Database(app, sessionmaker(engine.execution_options(isolation_level="AUTOCOMMIT")))
+unsafe = autocommitting.reversible(undo=erase, name="unsafe", **UNDOABLE)(write)
+later = shop.irreversible(never_refuses=True, name="later", resources=["notes"])(write)
+
+
+@shop.read(resources=["notes"])
+def count(db, statement: str = "SELECT count(*) FROM notes") -> int:
+    return db.scalar(text(statement))
+
+
+async def erase_awaited(db, result, fails):
+    await db.execute(text("DELETE FROM notes WHERE id = :id"), {"id": result})
+
+
+@Database(app, async_sessionmaker(create_async_engine(URL))).reversible(undo=erase_awaited, **UNDOABLE)
+async def note_awaited(db, fails: bool) -> int:
+    id = await db.scalar(text("INSERT INTO notes (how) VALUES ('awaited') RETURNING id"))
+    await db.commit()
+    await asyncio.sleep(0)
+    return id // (not fails)
+
+
+@pytest.fixture(scope="module", autouse=True)
+def worker():
+    sql("""CREATE TABLE notes (id serial PRIMARY KEY, how text, parent int REFERENCES notes INITIALLY DEFERRED);
+        CREATE TABLE shelf (sku text PRIMARY KEY, qty int) PARTITION BY LIST (sku);
+        CREATE TABLE all_shelves PARTITION OF shelf DEFAULT; INSERT INTO shelf VALUES ('a', 1); CREATE TABLE fees ();
+        CREATE FUNCTION take() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN DELETE FROM all_shelves; RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER take AFTER INSERT ON fees INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION take()""")
+    with app:
+        yield
+
+
+@pytest.fixture(autouse=True)
+def empty():
+    runs.clear()
+    sql("DELETE FROM notes")
+
+
+def notes():
+    return app.run(count).value
+
+
+def test_a_call_stands_with_its_commit_and_is_undone_by_an_abort():
+    assert app.run(lambda tx: note(tx, "plain")[1]).value == Decimal("0.10")
+    with pytest.raises(ZeroDivisionError):
+        app.run(lambda tx: [note(tx, "plain"), 1 / 0])
+    assert notes() == 1
+
+
+@pytest.mark.parametrize(
+    ("how", "reason"),
+    [
+        ("commits and raises", "LookupError: no such currency"),
+        ("returns no JSON", "write"),
+        ("SELECT 1 / 0", "division by zero"),
+        ("UPDATE NOTES SET PARENT = -1", "foreign key"),
+        ("UPDATE SHELF SET QTY = 0", "the table of a collection"),
+        ("INSERT INTO FEES DEFAULT VALUES", "the table of a collection"),
+    ],
+)
+def test_an_error_is_a_refusal_that_leaves_nothing(how, reason):
+    with pytest.raises(sluice.RefusedError, match=reason):
+        app.run(lambda tx: note(tx, how))
+    assert (notes(), sql("SELECT qty FROM shelf")) == (0, 1)
+
+
+def test_only_a_write_of_this_services_collection_is_barred():
+    app.run(lambda tx: [note(tx, "SELECT * FROM SHELF FOR SHARE"), elsewhere(tx, "UPDATE SHELF SET QTY = 1")] and None)
+    assert notes() == 2
+
+
+def test_a_deadlock_has_the_call_run_again():
+    app.run(lambda tx: note(tx, "deadlocks once")[0])
+    assert (len(runs), notes()) == (2, 1)
+
+
+@pytest.mark.parametrize("how", ["plain", "commits and raises"])
+def test_a_lost_answer_to_the_commit_runs_nothing_twice(how):
+    def lose_the_answer(connection):
+        if runs and not lost:
+            lost.append(connection.connection.commit())
+            raise ConnectionResetError
+
+    lost = []
+    event.listen(engine, "commit", lose_the_answer)
+    try:
+        assert app.run(lambda tx: note(tx, how)[0]).value == sql("SELECT id FROM notes")
+    except sluice.RefusedError:
+        assert how != "plain"
+    finally:
+        event.remove(engine, "commit", lose_the_answer)
+    assert (lost, runs, notes()) == ([None], [how], how == "plain")
+
+
+def test_an_engine_with_autocommit_is_refused_before_any_effect():
+    with pytest.raises(sluice.RefusedError, match="AUTOCOMMIT"):
+        app.run(lambda tx: unsafe(tx, "plain"))
+    assert runs == []
+
+
+def test_an_irreversible_call_runs_after_the_commit():
+    app.run(lambda tx: [later(tx, "plain"), runs.append("the workflow has ended")] and None)
+    assert (notes(), runs) == (1, ["the workflow has ended", "plain"])
+
+
+def test_a_read_cannot_write():
+    with pytest.raises(sluice.RefusedError, match="read-only"):
+        app.run(lambda tx: count(tx, "INSERT INTO notes DEFAULT VALUES RETURNING id"))
+
+
+def test_an_async_session_is_committed_refused_and_undone():
+    app.run(lambda tx: note_awaited(tx, False))
+    with pytest.raises(sluice.RefusedError, match="ZeroDivisionError"):
+        app.run(lambda tx: [note_awaited(tx, False), note_awaited(tx, True)])
+    assert notes() == 1
