@@ -28,7 +28,7 @@ type session struct {
 	level uint32
 	since time.Time
 
-	replies link.Frames // to the commands of the task that is being applied. Only the machine's holder uses it
+	replies link.Frames // to the commands of the entry that is being applied. Only the machine's holder uses it
 }
 
 type proposal struct {
