@@ -455,6 +455,11 @@ func (f *flow) seal(budget time.Duration) {
 	command := &wire.Command{Body: &wire.Command_Seal{Seal: seal}}
 	command.StopsClock = !f.firm && command.MayClaimWidely()
 	f.do(command, func(r *wire.Reply) {
+		if c := r.Stale.Changing; c != nil && c.WithinUs == 0 {
+			f.run = wire.Copy(seal)
+			f.say("stale, and must queue again for %s", c.Resource)
+			return
+		}
 		news := map[string]bool{}
 		for _, b := range r.Bases {
 			if delete(f.bases, b.Resource); b.State == wire.Base_KNOWN {

@@ -2,10 +2,13 @@ package txn
 
 import (
 	"bytes"
+	"slices"
 
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/claims"
+	"sluice/internal/txn/intents"
+	"sluice/internal/txn/record"
 )
 
 // A crowded row takes one overwrite in each turn, and its next repair needs the value that the last one has committed.
@@ -15,13 +18,18 @@ import (
 // Its run is never told what that intent is going to write, since the database may refuse that. It reads a committed row,
 // as any first run does. Its next seal follows that intent in the lane, where the database checks its read like any other.
 
-// quickRepairUs is more than a repair takes that calls no model, apart from its wait for the lane.
-const quickRepairUs = 100_000
+const (
+	// quickRepairUs is more than a repair takes that calls no model, apart from its wait for the lane.
+	quickRepairUs = 100_000
+	// maxSentAhead is the count of repairs from which a seal waits for verdicts. Its gateway may be unable to load the row.
+	maxSentAhead = 4
+)
 
 // makeWayForSuccessor follows the start of an intent, whose locks take the place of its claims. So adds follow it in its own batch.
-// A slow repair keeps its claims. If another program made it stale, those adds would spoil its next run too.
+// A slow repair keeps its claims. If another program made it stale, writes to what it has searched could spoil its next run too.
 func (m *Machine) makeWayForSuccessor(t *attempts.Attempt) {
-	if m.hasSuccessor(t) && m.claims.UnnamedReads(t, t.Seal()) == nil && m.claims.HeldUs(t) < quickRepairUs+m.intents.VerdictWithinUs(t) {
+	if m.isRepairInQuickLane(t) && (t.Seal().Decline == nil || m.keepsTurnsOverlapped()) &&
+		m.claims.UnnamedReads(t, t.Seal()) == nil && m.claims.HeldUs(t) < quickRepairUs+m.intents.VerdictWithinUs(t) {
 		m.claims.Release(t)
 	}
 }
@@ -32,18 +40,24 @@ func (m *Machine) letsOthersFollow(seal *wire.Seal) bool {
 	return m.claims.OthersMayMove() && m.intents.WillChangeReadsOf(seal)
 }
 
-// hasSuccessor reports whether an attempt is a repair whose verdict should come soon.
-func (m *Machine) hasSuccessor(t *attempts.Attempt) bool {
-	return t != nil && t.HasIntent && t.Repairs > 0 && t.Seal().Decline == nil && m.intents.VerdictWithinUs(t) > 0
+// isRepairInQuickLane reports whether an attempt is a repair whose verdict should come soon.
+func (m *Machine) isRepairInQuickLane(t *attempts.Attempt) bool {
+	return t != nil && t.HasIntent && t.Repairs > 0 && m.intents.VerdictWithinUs(t) > 0
 }
 
 // sendAhead returns the reply to a successor, or nil for any other seal that an intent blocks.
 func (m *Machine) sendAhead(t *attempts.Attempt, seal *wire.Seal, o *claims.Blocker) *wire.Reply {
-	if t.Repairs > 0 || seal.Ask != nil || seal.Decline != nil || !claims.Overwrite(seal, o.Resource).GetDecided() {
+	if t.Repairs > 0 && !m.keepsTurnsOverlapped() || t.Repairs >= maxSentAhead || seal.Ask != nil || seal.Decline != nil || !claims.Overwrite(seal, o.Resource).GetDecided() {
 		return nil
 	}
 	ahead := m.intents.AheadOn(o.Resource)
-	if ahead == nil || !m.hasSuccessor(ahead.Overwriter) || bytes.Equal(ahead.From, ahead.To) { // or there would be nothing to see
+	if ahead == nil || !m.isRepairInQuickLane(ahead.Overwriter) || ahead.Overwriter.Seal().Decline != nil || bytes.Equal(ahead.From, ahead.To) { // or there would be nothing to see
+		return nil
+	}
+	changesToo := func(a *wire.Access) bool {
+		return a.Base.Resource != o.Resource && record.Exact(a.Ops) && m.intents.WillChange(a.Base.Resource)
+	}
+	if m.keepsTurnsOverlapped() && slices.ContainsFunc(seal.Records, changesToo) { // which would spoil its repair
 		return nil
 	}
 	repair, _ := m.validate(t, seal)
@@ -53,4 +67,27 @@ func (m *Machine) sendAhead(t *attempts.Attempt, seal *wire.Seal, o *claims.Bloc
 	}
 	m.startRepair(t, seal, repair)
 	return repair
+}
+
+// rowToQueueFor returns a row that a verdict has found changed, if others are about to change it again, or "". The seal then goes back
+// to the head of that row's queue, and is not repaired on the verdict's value. So nobody waits for two of a model's pauses in a row. Otherwise:
+//
+//	A's model thinks under a claim, and another program changes the row     it thinks again, while the same adds wait on
+//	A is stale, and B follows it in the lane                                A is repaired on a value that B replaces
+func (m *Machine) rowToQueueFor(t *attempts.Attempt, seal *wire.Seal, rows intents.Rows) string {
+	if !m.keepsTurnsOverlapped() || m.intents.IsPassedBy(seal) {
+		return ""
+	}
+	var awaited []string
+	if m.claims.HeldUs(t) >= quickRepairUs {
+		awaited = m.claims.AwaitedOn(t)
+	}
+	for _, a := range seal.Records {
+		name, row := a.Base.Resource, rows.Find(a.Base.Resource)
+		changed := a.Decided && !a.Chains && record.Exact(a.Ops) && row != nil && !bytes.Equal(row.Value, a.Base.Value)
+		if changed && (m.intents.WillChange(name) || slices.Contains(awaited, name)) {
+			return name
+		}
+	}
+	return ""
 }

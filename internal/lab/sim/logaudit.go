@@ -208,7 +208,9 @@ func (a *logAudit) note(gateway uint64, reply *wire.Reply) {
 	if slices.ContainsFunc(reply.Bases, (*wire.Base).GetDeferred) {
 		w.count("log: a reader met deferred writes")
 	}
-	if reply.Stale.GetChanging() != nil {
+	if changing := reply.Stale.GetChanging(); changing != nil && changing.WithinUs == 0 {
+		w.count("log: a stale seal went back to its row's queue")
+	} else if changing != nil {
 		w.count("log: a successor was sent back to watch its row")
 	}
 	for _, job := range reply.Jobs {

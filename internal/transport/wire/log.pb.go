@@ -5970,9 +5970,9 @@ func (x *Stale) GetOvertaken() []string {
 type Changing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
-	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"` // the value that the intent has read
-	WithinUs      int64                  `protobuf:"varint,3,opt,name=within_us,json=withinUs,proto3" json:"within_us,omitempty"`
-	To            []byte                 `protobuf:"bytes,1450,opt,name=to,proto3" json:"to,omitempty"` // if set, adds follow that intent, and no other value is worth a repair
+	From          []byte                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`                          // the value that the intent has read
+	WithinUs      int64                  `protobuf:"varint,3,opt,name=within_us,json=withinUs,proto3" json:"within_us,omitempty"` // or 0 if the same run is to be sealed again at once, and so wait in the row's queue
+	To            []byte                 `protobuf:"bytes,1450,opt,name=to,proto3" json:"to,omitempty"`                           // if set, adds follow that intent, and no other value is worth a repair
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -16,6 +16,7 @@ import (
 type Ahead struct {
 	Overwriter *attempts.Attempt // the last that has read the row
 	From, To   []byte            // what that has read, and what the last writer leaves
+	ReadAt     uint64            // the position of that read
 	Followed   bool              // by other writers
 }
 
@@ -23,7 +24,7 @@ type Ahead struct {
 func (in *Table) AheadOn(row string) (ahead *Ahead) {
 	for _, t := range in.writersInLane(row) {
 		if a := claims.Overwrite(t.Seal(), row); a != nil {
-			ahead = &Ahead{Overwriter: t, From: a.Base.Value, To: a.Base.Value}
+			ahead = &Ahead{Overwriter: t, From: a.Base.Value, To: a.Base.Value, ReadAt: a.Base.Position}
 		}
 		if ahead != nil {
 			ahead.To, _ = record.Replay(ahead.To, accessTo(t.Seal(), row).Ops)
@@ -52,6 +53,9 @@ func (in *Table) writersInLane(row string) (writers []*attempts.Attempt) {
 // follows reports whether a seal overwrites a row, and has read the very value that the intents leave there. The database has then
 // applied them already, as a rule, so the seal need not wait for their verdicts. If not, the database finds it stale, since it
 // checks that read behind them. The hints are older than such a value, whenever they were logged.
+//
+// A repair also follows if it has loaded the row later than the last overwrite did, and found a third value. That is another program's,
+// and is what the lane will find, whether it has come before that overwrite or after it.
 func (in *Table) follows(seal *wire.Seal, row string) bool {
 	if a := accessTo(seal, row); a.GetChains() {
 		return in.followsChain(seal, a)
@@ -60,7 +64,12 @@ func (in *Table) follows(seal *wire.Seal, row string) bool {
 	if !a.GetDecided() || laneOf(seal) == "" || isPromise(seal) {
 		return false
 	}
-	if ahead := in.AheadOn(row); ahead == nil || !bytes.Equal(ahead.To, a.Base.Value) {
+	ahead := in.AheadOn(row)
+	if ahead == nil {
+		return false
+	}
+	sawAThirdValue := seal.Number > 1 && a.Base.Position >= ahead.ReadAt && !ahead.Followed && !bytes.Equal(ahead.From, a.Base.Value)
+	if !bytes.Equal(ahead.To, a.Base.Value) && !(sawAThirdValue && in.followsAStaleIntent()) {
 		return false
 	}
 	a.Base.Position = in.log.Position
