@@ -92,6 +92,7 @@ type document struct {
 	Schema    Schema          `toml:"schema"`
 	RTT       *string         `toml:"rtt"`
 	Durable   bool            `toml:"durable"`
+	Standbys  bool            `toml:"standbys"`
 }
 
 type keyspaceTable struct {
@@ -162,12 +163,16 @@ func (p *parser) workload(doc document) *Workload {
 		LedgerStore: p.stores[Ledger],
 		RTT:         p.duration("rtt", new(orDefault(doc.RTT, "0s"))),
 		Durable:     doc.Durable,
+		Standbys:    doc.Standbys,
 	}
 	oneOf(p, "inventory", w.Store, Stub, Postgres)
 	oneOf(p, "ledger", w.LedgerStore, Stub, Postgres)
 	oneOf(p, "schema", w.Schema, Plain, Keyed, Audited)
 	if w.LedgerStore == Postgres {
 		p.requirePostgres("ledger", Inventory)
+	}
+	if w.Standbys {
+		p.requirePostgres("standbys", Inventory)
 	}
 	if w.Schema != Plain {
 		p.requirePostgres("schema", Inventory)
