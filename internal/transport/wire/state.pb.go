@@ -1018,66 +1018,69 @@ func (x *AttemptRow) GetStandsBackUntilUs() int64 {
 	return 0
 }
 
-// SubmissionRow is a submitted workflow that has not ended. Its input and its steps are in BlobRows.
+// SubmissionRow is a submitted workflow that has not ended. Its input and its steps are in BlobRows, unless they are short.
 type SubmissionRow struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Workflow         string                 `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
-	ShelvedAt        uint64                 `protobuf:"varint,1350,opt,name=shelved_at,json=shelvedAt,proto3" json:"shelved_at,omitempty"` // the position at which it first went to disk in its present state, or 0
-	Woken            bool                   `protobuf:"varint,1351,opt,name=woken,proto3" json:"woken,omitempty"`                          // the waker has made it wait, and it has not been granted since
-	BlobBytes        uint64                 `protobuf:"varint,1352,opt,name=blob_bytes,json=blobBytes,proto3" json:"blob_bytes,omitempty"` // of its input, and of its other blobs that are not steps
-	DueSetMs         int64                  `protobuf:"varint,840,opt,name=due_set_ms,json=dueSetMs,proto3" json:"due_set_ms,omitempty"`   // the time of day from which due_ms was counted; 0 below level 3
-	AtMs             int64                  `protobuf:"varint,841,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`                 // as in its request
-	Key              string                 `protobuf:"bytes,1400,opt,name=key,proto3" json:"key,omitempty"`                               // likewise, or its parent's, and so is
-	Priority         api.Priority           `protobuf:"varint,1401,opt,name=priority,proto3,enum=sluice.v1.Priority" json:"priority,omitempty"`
-	TurnMs           int64                  `protobuf:"varint,1402,opt,name=turn_ms,json=turnMs,proto3" json:"turn_ms,omitempty"` // when the row before it with its key was granted, by the clock of due_ms, and
-	Turn             uint64                 `protobuf:"varint,1403,opt,name=turn,proto3" json:"turn,omitempty"`                   // that grant
-	Name             string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Digest           uint64                 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	Born             uint64                 `protobuf:"varint,4,opt,name=born,proto3" json:"born,omitempty"`
-	State            api.Submission_State   `protobuf:"varint,5,opt,name=state,proto3,enum=sluice.v1.Submission_State" json:"state,omitempty"`
-	DueMs            int64                  `protobuf:"varint,6,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"` // by the log's clock and ClusterRow.due_offset_ms. At level 3, a time of day
-	Grant            uint64                 `protobuf:"varint,7,opt,name=grant,proto3" json:"grant,omitempty"`              // while it is RUNNING, with
-	Lease            uint64                 `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
-	Attempt          uint32                 `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`                                             // an open attempt that has left its worker, or 0
-	LastUndo         uint64                 `protobuf:"varint,10,opt,name=last_undo,json=lastUndo,proto3" json:"last_undo,omitempty"`                          // before level 3, the compensation that its next attempt waits for
-	OwedUndos        uint32                 `protobuf:"varint,410,opt,name=owed_undos,json=owedUndos,proto3" json:"owed_undos,omitempty"`                      // the compensations of its attempts that are in the outbox
-	AnswerDigests    []uint64               `protobuf:"fixed64,411,rep,packed,name=answer_digests,json=answerDigests,proto3" json:"answer_digests,omitempty"`  // as in Outcome
-	HasBuriedReads   bool                   `protobuf:"varint,412,opt,name=has_buried_reads,json=hasBuriedReads,proto3" json:"has_buried_reads,omitempty"`     // a BlobRow has those of `attempt`
-	Outrun           uint32                 `protobuf:"varint,413,opt,name=outrun,proto3" json:"outrun,omitempty"`                                             // its attempts that ended because their effects changed after every yes
-	Progress         uint32                 `protobuf:"varint,414,opt,name=progress,proto3" json:"progress,omitempty"`                                         // the pending calls and questions of its run when it last paused, and
-	FurthestProgress uint32                 `protobuf:"varint,415,opt,name=furthest_progress,json=furthestProgress,proto3" json:"furthest_progress,omitempty"` // the most at any pause
-	WastedAnswers    uint32                 `protobuf:"varint,416,opt,name=wasted_answers,json=wastedAnswers,proto3" json:"wasted_answers,omitempty"`          // the answers since then after which it made refused calls again, and got no further
-	Compensated      uint32                 `protobuf:"varint,810,opt,name=compensated,proto3" json:"compensated,omitempty"`                                   // its attempts whose reversible calls had to be undone at their end
-	RefusedBy        string                 `protobuf:"bytes,870,opt,name=refused_by,json=refusedBy,proto3" json:"refused_by,omitempty"`                       // the bound that turned its last attempt away, if it may be slowed for that
-	Obstacle         *Obstacle              `protobuf:"bytes,1000,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
-	Stalled          bool                   `protobuf:"varint,811,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // as in the last KeepAlive under its present grant
-	TimedOut         uint64                 `protobuf:"varint,430,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"` // the grant of its last lost attempt, if that ran out of time and may yet be excused
-	Excused          bool                   `protobuf:"varint,431,opt,name=excused,proto3" json:"excused,omitempty"`                   // its present grant's attempt has been
-	Starts           uint32                 `protobuf:"varint,11,opt,name=starts,proto3" json:"starts,omitempty"`
-	Lost             uint32                 `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
-	Company          uint32                 `protobuf:"varint,12200,opt,name=company,proto3" json:"company,omitempty"` // of a suspect: see submissions/suspects.go
-	Retries          uint32                 `protobuf:"varint,13,opt,name=retries,proto3" json:"retries,omitempty"`    // in a row
-	Reason           string                 `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
-	Question         *api.Question          `protobuf:"bytes,15,opt,name=question,proto3" json:"question,omitempty"`
-	StepKeys         []byte                 `protobuf:"bytes,16,opt,name=step_keys,json=stepKeys,proto3" json:"step_keys,omitempty"` // one after another
-	StepBytes        uint64                 `protobuf:"varint,17,opt,name=step_bytes,json=stepBytes,proto3" json:"step_bytes,omitempty"`
-	Watchers         []*Waiter              `protobuf:"bytes,18,rep,name=watchers,proto3" json:"watchers,omitempty"`
-	ExpiresUs        int64                  `protobuf:"varint,19,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`                      // when its grant ends unless it has an open attempt, and
-	Attempted        bool                   `protobuf:"varint,20,opt,name=attempted,proto3" json:"attempted,omitempty"`                                       // whether it has had one
-	Raised           uint32                 `protobuf:"varint,1040,opt,name=raised,proto3" json:"raised,omitempty"`                                           // the tries that it has used
-	HandedBackBy     []uint64               `protobuf:"fixed64,1041,rep,packed,name=handed_back_by,json=handedBackBy,proto3" json:"handed_back_by,omitempty"` // the schemas that cannot parse its input. A PARKED row that has some is unfit
-	Schema           uint64                 `protobuf:"fixed64,1045,opt,name=schema,proto3" json:"schema,omitempty"`                                          // of the worker that has its present grant
-	Branches         uint32                 `protobuf:"varint,1042,opt,name=branches,proto3" json:"branches,omitempty"`                                       // how many attempts its present grant may have side by side, if several, and
-	LostBranch       string                 `protobuf:"bytes,1043,opt,name=lost_branch,json=lostBranch,proto3" json:"lost_branch,omitempty"`                  // why one of them counts as a lost attempt, if one does
-	Winner           uint32                 `protobuf:"varint,1046,opt,name=winner,proto3" json:"winner,omitempty"`                                           // the attempt that has won its race by asking a person, if one has
-	DropsStepsOf     uint64                 `protobuf:"varint,1044,opt,name=drops_steps_of,json=dropsStepsOf,proto3" json:"drops_steps_of,omitempty"`         // the last grant of which a step was dropped for want of memory
-	Stage            *Stage                 `protobuf:"bytes,1370,opt,name=stage,proto3" json:"stage,omitempty"`
-	Joins            []*Listener            `protobuf:"bytes,1371,rep,name=joins,proto3" json:"joins,omitempty"`                                                  // the stages that wait for its end
-	OnFailure        string                 `protobuf:"bytes,1372,opt,name=on_failure,json=onFailure,proto3" json:"on_failure,omitempty"`                         // as in the Offer of the worker that was last given it
-	Derived          bool                   `protobuf:"varint,7400,opt,name=derived,proto3" json:"derived,omitempty"`                                             // as in its request
-	ExactDigest      uint64                 `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"`                 // as in Attempt
-	Cancelled        string                 `protobuf:"bytes,8401,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                                          // why an operator has stopped it, while another branch had an intent
-	AbortedUnheard   []uint32               `protobuf:"fixed32,8402,rep,packed,name=aborted_unheard,json=abortedUnheard,proto3" json:"aborted_unheard,omitempty"` // the latest attempts that were aborted with no grant, before the log knew whose they were
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These come first, since the recording of a step loads only the front of the row.
+	Workflow         string               `protobuf:"bytes,1,opt,name=workflow,proto3" json:"workflow,omitempty"`
+	Name             string               `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	State            api.Submission_State `protobuf:"varint,5,opt,name=state,proto3,enum=sluice.v1.Submission_State" json:"state,omitempty"`
+	Grant            uint64               `protobuf:"varint,7,opt,name=grant,proto3" json:"grant,omitempty"` // while it is RUNNING, with
+	Lease            uint64               `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
+	DropsStepsOf     uint64               `protobuf:"varint,1044,opt,name=drops_steps_of,json=dropsStepsOf,proto3" json:"drops_steps_of,omitempty"` // the last grant of which a step was dropped for want of memory
+	StepKeys         []byte               `protobuf:"bytes,16,opt,name=step_keys,json=stepKeys,proto3" json:"step_keys,omitempty"`                  // of the steps that are blobs, one after another
+	StepsInRow       []byte               `protobuf:"bytes,12100,opt,name=steps_in_row,json=stepsInRow,proto3" json:"steps_in_row,omitempty"`       // from level 6: see submissions/inrow.go
+	Input            string               `protobuf:"bytes,12101,opt,name=input,proto3" json:"input,omitempty"`                                     // likewise. If it is empty, the input is a blob
+	ShelvedAt        uint64               `protobuf:"varint,1350,opt,name=shelved_at,json=shelvedAt,proto3" json:"shelved_at,omitempty"`            // the position at which it first went to disk in its present state, or 0
+	Woken            bool                 `protobuf:"varint,1351,opt,name=woken,proto3" json:"woken,omitempty"`                                     // the waker has made it wait, and it has not been granted since
+	BlobBytes        uint64               `protobuf:"varint,1352,opt,name=blob_bytes,json=blobBytes,proto3" json:"blob_bytes,omitempty"`            // of its input, and of its other blobs that are not steps
+	DueSetMs         int64                `protobuf:"varint,840,opt,name=due_set_ms,json=dueSetMs,proto3" json:"due_set_ms,omitempty"`              // the time of day from which due_ms was counted; 0 below level 3
+	AtMs             int64                `protobuf:"varint,841,opt,name=at_ms,json=atMs,proto3" json:"at_ms,omitempty"`                            // as in its request
+	Key              string               `protobuf:"bytes,1400,opt,name=key,proto3" json:"key,omitempty"`                                          // likewise, or its parent's, and so is
+	Priority         api.Priority         `protobuf:"varint,1401,opt,name=priority,proto3,enum=sluice.v1.Priority" json:"priority,omitempty"`
+	TurnMs           int64                `protobuf:"varint,1402,opt,name=turn_ms,json=turnMs,proto3" json:"turn_ms,omitempty"` // when the row before it with its key was granted, by the clock of due_ms, and
+	Turn             uint64               `protobuf:"varint,1403,opt,name=turn,proto3" json:"turn,omitempty"`                   // that grant
+	Digest           uint64               `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	Born             uint64               `protobuf:"varint,4,opt,name=born,proto3" json:"born,omitempty"`
+	DueMs            int64                `protobuf:"varint,6,opt,name=due_ms,json=dueMs,proto3" json:"due_ms,omitempty"`                                    // by the log's clock and ClusterRow.due_offset_ms. At level 3, a time of day
+	Attempt          uint32               `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`                                             // an open attempt that has left its worker, or 0
+	LastUndo         uint64               `protobuf:"varint,10,opt,name=last_undo,json=lastUndo,proto3" json:"last_undo,omitempty"`                          // before level 3, the compensation that its next attempt waits for
+	OwedUndos        uint32               `protobuf:"varint,410,opt,name=owed_undos,json=owedUndos,proto3" json:"owed_undos,omitempty"`                      // the compensations of its attempts that are in the outbox
+	AnswerDigests    []uint64             `protobuf:"fixed64,411,rep,packed,name=answer_digests,json=answerDigests,proto3" json:"answer_digests,omitempty"`  // as in Outcome
+	HasBuriedReads   bool                 `protobuf:"varint,412,opt,name=has_buried_reads,json=hasBuriedReads,proto3" json:"has_buried_reads,omitempty"`     // a BlobRow has those of `attempt`
+	Outrun           uint32               `protobuf:"varint,413,opt,name=outrun,proto3" json:"outrun,omitempty"`                                             // its attempts that ended because their effects changed after every yes
+	Progress         uint32               `protobuf:"varint,414,opt,name=progress,proto3" json:"progress,omitempty"`                                         // the pending calls and questions of its run when it last paused, and
+	FurthestProgress uint32               `protobuf:"varint,415,opt,name=furthest_progress,json=furthestProgress,proto3" json:"furthest_progress,omitempty"` // the most at any pause
+	WastedAnswers    uint32               `protobuf:"varint,416,opt,name=wasted_answers,json=wastedAnswers,proto3" json:"wasted_answers,omitempty"`          // the answers since then after which it made refused calls again, and got no further
+	Compensated      uint32               `protobuf:"varint,810,opt,name=compensated,proto3" json:"compensated,omitempty"`                                   // its attempts whose reversible calls had to be undone at their end
+	RefusedBy        string               `protobuf:"bytes,870,opt,name=refused_by,json=refusedBy,proto3" json:"refused_by,omitempty"`                       // the bound that turned its last attempt away, if it may be slowed for that
+	Obstacle         *Obstacle            `protobuf:"bytes,1000,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	Stalled          bool                 `protobuf:"varint,811,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // as in the last KeepAlive under its present grant
+	TimedOut         uint64               `protobuf:"varint,430,opt,name=timed_out,json=timedOut,proto3" json:"timed_out,omitempty"` // the grant of its last lost attempt, if that ran out of time and may yet be excused
+	Excused          bool                 `protobuf:"varint,431,opt,name=excused,proto3" json:"excused,omitempty"`                   // its present grant's attempt has been
+	Starts           uint32               `protobuf:"varint,11,opt,name=starts,proto3" json:"starts,omitempty"`
+	Lost             uint32               `protobuf:"varint,12,opt,name=lost,proto3" json:"lost,omitempty"`
+	Company          uint32               `protobuf:"varint,12200,opt,name=company,proto3" json:"company,omitempty"` // of a suspect: see submissions/suspects.go
+	Retries          uint32               `protobuf:"varint,13,opt,name=retries,proto3" json:"retries,omitempty"`    // in a row
+	Reason           string               `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
+	Question         *api.Question        `protobuf:"bytes,15,opt,name=question,proto3" json:"question,omitempty"`
+	StepBytes        uint64               `protobuf:"varint,17,opt,name=step_bytes,json=stepBytes,proto3" json:"step_bytes,omitempty"`
+	Watchers         []*Waiter            `protobuf:"bytes,18,rep,name=watchers,proto3" json:"watchers,omitempty"`
+	ExpiresUs        int64                `protobuf:"varint,19,opt,name=expires_us,json=expiresUs,proto3" json:"expires_us,omitempty"`                      // when its grant ends unless it has an open attempt, and
+	Attempted        bool                 `protobuf:"varint,20,opt,name=attempted,proto3" json:"attempted,omitempty"`                                       // whether it has had one
+	Raised           uint32               `protobuf:"varint,1040,opt,name=raised,proto3" json:"raised,omitempty"`                                           // the tries that it has used
+	HandedBackBy     []uint64             `protobuf:"fixed64,1041,rep,packed,name=handed_back_by,json=handedBackBy,proto3" json:"handed_back_by,omitempty"` // the schemas that cannot parse its input. A PARKED row that has some is unfit
+	Schema           uint64               `protobuf:"fixed64,1045,opt,name=schema,proto3" json:"schema,omitempty"`                                          // of the worker that has its present grant
+	Branches         uint32               `protobuf:"varint,1042,opt,name=branches,proto3" json:"branches,omitempty"`                                       // how many attempts its present grant may have side by side, if several, and
+	LostBranch       string               `protobuf:"bytes,1043,opt,name=lost_branch,json=lostBranch,proto3" json:"lost_branch,omitempty"`                  // why one of them counts as a lost attempt, if one does
+	Winner           uint32               `protobuf:"varint,1046,opt,name=winner,proto3" json:"winner,omitempty"`                                           // the attempt that has won its race by asking a person, if one has
+	Stage            *Stage               `protobuf:"bytes,1370,opt,name=stage,proto3" json:"stage,omitempty"`
+	Joins            []*Listener          `protobuf:"bytes,1371,rep,name=joins,proto3" json:"joins,omitempty"`                                                  // the stages that wait for its end
+	OnFailure        string               `protobuf:"bytes,1372,opt,name=on_failure,json=onFailure,proto3" json:"on_failure,omitempty"`                         // as in the Offer of the worker that was last given it
+	Derived          bool                 `protobuf:"varint,7400,opt,name=derived,proto3" json:"derived,omitempty"`                                             // as in its request
+	ExactDigest      uint64               `protobuf:"fixed64,8400,opt,name=exact_digest,json=exactDigest,proto3" json:"exact_digest,omitempty"`                 // as in Attempt
+	Cancelled        string               `protobuf:"bytes,8401,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                                          // why an operator has stopped it, while another branch had an intent
+	AbortedUnheard   []uint32             `protobuf:"fixed32,8402,rep,packed,name=aborted_unheard,json=abortedUnheard,proto3" json:"aborted_unheard,omitempty"` // the latest attempts that were aborted with no grant, before the log knew whose they were
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1115,6 +1118,62 @@ func (*SubmissionRow) Descriptor() ([]byte, []int) {
 func (x *SubmissionRow) GetWorkflow() string {
 	if x != nil {
 		return x.Workflow
+	}
+	return ""
+}
+
+func (x *SubmissionRow) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SubmissionRow) GetState() api.Submission_State {
+	if x != nil {
+		return x.State
+	}
+	return api.Submission_State(0)
+}
+
+func (x *SubmissionRow) GetGrant() uint64 {
+	if x != nil {
+		return x.Grant
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetDropsStepsOf() uint64 {
+	if x != nil {
+		return x.DropsStepsOf
+	}
+	return 0
+}
+
+func (x *SubmissionRow) GetStepKeys() []byte {
+	if x != nil {
+		return x.StepKeys
+	}
+	return nil
+}
+
+func (x *SubmissionRow) GetStepsInRow() []byte {
+	if x != nil {
+		return x.StepsInRow
+	}
+	return nil
+}
+
+func (x *SubmissionRow) GetInput() string {
+	if x != nil {
+		return x.Input
 	}
 	return ""
 }
@@ -1182,13 +1241,6 @@ func (x *SubmissionRow) GetTurn() uint64 {
 	return 0
 }
 
-func (x *SubmissionRow) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
 func (x *SubmissionRow) GetDigest() uint64 {
 	if x != nil {
 		return x.Digest
@@ -1203,30 +1255,9 @@ func (x *SubmissionRow) GetBorn() uint64 {
 	return 0
 }
 
-func (x *SubmissionRow) GetState() api.Submission_State {
-	if x != nil {
-		return x.State
-	}
-	return api.Submission_State(0)
-}
-
 func (x *SubmissionRow) GetDueMs() int64 {
 	if x != nil {
 		return x.DueMs
-	}
-	return 0
-}
-
-func (x *SubmissionRow) GetGrant() uint64 {
-	if x != nil {
-		return x.Grant
-	}
-	return 0
-}
-
-func (x *SubmissionRow) GetLease() uint64 {
-	if x != nil {
-		return x.Lease
 	}
 	return 0
 }
@@ -1378,13 +1409,6 @@ func (x *SubmissionRow) GetQuestion() *api.Question {
 	return nil
 }
 
-func (x *SubmissionRow) GetStepKeys() []byte {
-	if x != nil {
-		return x.StepKeys
-	}
-	return nil
-}
-
 func (x *SubmissionRow) GetStepBytes() uint64 {
 	if x != nil {
 		return x.StepBytes
@@ -1451,13 +1475,6 @@ func (x *SubmissionRow) GetLostBranch() string {
 func (x *SubmissionRow) GetWinner() uint32 {
 	if x != nil {
 		return x.Winner
-	}
-	return 0
-}
-
-func (x *SubmissionRow) GetDropsStepsOf() uint64 {
-	if x != nil {
-		return x.DropsStepsOf
 	}
 	return 0
 }
@@ -7139,9 +7156,18 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x0erefused_before\x18\x9b\x03 \x03(\fR\rrefusedBefore\x122\n" +
 	"\bstanding\x18\xdf\x16 \x01(\v2\x15.sluice.wire.StandingR\bstanding\x12\x19\n" +
 	"\ayielded\x18\xae\x03 \x01(\tR\ayielded\x120\n" +
-	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\x9f\x0e\n" +
+	"\x14stands_back_until_us\x18\xaf\x03 \x01(\x03R\x11standsBackUntilUs\"\xd9\x0e\n" +
 	"\rSubmissionRow\x12\x1a\n" +
-	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x1e\n" +
+	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x1b.sluice.v1.Submission.StateR\x05state\x12\x14\n" +
+	"\x05grant\x18\a \x01(\x04R\x05grant\x12\x14\n" +
+	"\x05lease\x18\b \x01(\x04R\x05lease\x12%\n" +
+	"\x0edrops_steps_of\x18\x94\b \x01(\x04R\fdropsStepsOf\x12\x1b\n" +
+	"\tstep_keys\x18\x10 \x01(\fR\bstepKeys\x12!\n" +
+	"\fsteps_in_row\x18\xc4^ \x01(\fR\n" +
+	"stepsInRow\x12\x15\n" +
+	"\x05input\x18\xc5^ \x01(\tR\x05input\x12\x1e\n" +
 	"\n" +
 	"shelved_at\x18\xc6\n" +
 	" \x01(\x04R\tshelvedAt\x12\x15\n" +
@@ -7160,14 +7186,10 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\aturn_ms\x18\xfa\n" +
 	" \x01(\x03R\x06turnMs\x12\x13\n" +
 	"\x04turn\x18\xfb\n" +
-	" \x01(\x04R\x04turn\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
+	" \x01(\x04R\x04turn\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x12\n" +
-	"\x04born\x18\x04 \x01(\x04R\x04born\x121\n" +
-	"\x05state\x18\x05 \x01(\x0e2\x1b.sluice.v1.Submission.StateR\x05state\x12\x15\n" +
-	"\x06due_ms\x18\x06 \x01(\x03R\x05dueMs\x12\x14\n" +
-	"\x05grant\x18\a \x01(\x04R\x05grant\x12\x14\n" +
-	"\x05lease\x18\b \x01(\x04R\x05lease\x12\x18\n" +
+	"\x04born\x18\x04 \x01(\x04R\x04born\x12\x15\n" +
+	"\x06due_ms\x18\x06 \x01(\x03R\x05dueMs\x12\x18\n" +
 	"\aattempt\x18\t \x01(\rR\aattempt\x12\x1b\n" +
 	"\tlast_undo\x18\n" +
 	" \x01(\x04R\blastUndo\x12\x1e\n" +
@@ -7191,8 +7213,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\acompany\x18\xa8_ \x01(\rR\acompany\x12\x18\n" +
 	"\aretries\x18\r \x01(\rR\aretries\x12\x16\n" +
 	"\x06reason\x18\x0e \x01(\tR\x06reason\x12/\n" +
-	"\bquestion\x18\x0f \x01(\v2\x13.sluice.v1.QuestionR\bquestion\x12\x1b\n" +
-	"\tstep_keys\x18\x10 \x01(\fR\bstepKeys\x12\x1d\n" +
+	"\bquestion\x18\x0f \x01(\v2\x13.sluice.v1.QuestionR\bquestion\x12\x1d\n" +
 	"\n" +
 	"step_bytes\x18\x11 \x01(\x04R\tstepBytes\x12/\n" +
 	"\bwatchers\x18\x12 \x03(\v2\x13.sluice.wire.WaiterR\bwatchers\x12\x1d\n" +
@@ -7205,8 +7226,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\bbranches\x18\x92\b \x01(\rR\bbranches\x12 \n" +
 	"\vlost_branch\x18\x93\b \x01(\tR\n" +
 	"lostBranch\x12\x17\n" +
-	"\x06winner\x18\x96\b \x01(\rR\x06winner\x12%\n" +
-	"\x0edrops_steps_of\x18\x94\b \x01(\x04R\fdropsStepsOf\x12)\n" +
+	"\x06winner\x18\x96\b \x01(\rR\x06winner\x12)\n" +
 	"\x05stage\x18\xda\n" +
 	" \x01(\v2\x12.sluice.wire.StageR\x05stage\x12,\n" +
 	"\x05joins\x18\xdb\n" +
@@ -7864,8 +7884,8 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*Digest)(nil),               // 81: sluice.wire.Digest
 	(*Attempt)(nil),              // 82: sluice.wire.Attempt
 	(*Standing)(nil),             // 83: sluice.wire.Standing
-	(api.Priority)(0),            // 84: sluice.v1.Priority
-	(api.Submission_State)(0),    // 85: sluice.v1.Submission.State
+	(api.Submission_State)(0),    // 84: sluice.v1.Submission.State
+	(api.Priority)(0),            // 85: sluice.v1.Priority
 	(*api.Question)(nil),         // 86: sluice.v1.Question
 	(api.After)(0),               // 87: sluice.v1.After
 	(*Signal)(nil),               // 88: sluice.wire.Signal
@@ -7905,8 +7925,8 @@ var file_internal_transport_wire_state_proto_depIdxs = []int32{
 	82,  // 11: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
 	45,  // 12: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
 	83,  // 13: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	84,  // 14: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
-	85,  // 15: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	84,  // 14: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	85,  // 15: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
 	32,  // 16: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
 	86,  // 17: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
 	15,  // 18: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter

@@ -929,6 +929,28 @@ func (m *SubmissionRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.Input) > 0 {
+		i -= len(m.Input)
+		copy(dAtA[i:], m.Input)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Input)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf4
+		i--
+		dAtA[i] = 0xaa
+	}
+	if len(m.StepsInRow) > 0 {
+		i -= len(m.StepsInRow)
+		copy(dAtA[i:], m.StepsInRow)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StepsInRow)))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf4
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.AbortedUnheard) > 0 {
 		for iNdEx := len(m.AbortedUnheard) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 4
@@ -7183,6 +7205,14 @@ func (m *SubmissionRow) SizeVT() (n int) {
 	if len(m.AbortedUnheard) > 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(len(m.AbortedUnheard)*4)) + len(m.AbortedUnheard)*4
 	}
+	l = len(m.StepsInRow)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Input)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Company != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.Company))
 	}
@@ -12880,6 +12910,72 @@ func (m *SubmissionRow) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field AbortedUnheard", wireType)
 			}
+		case 12100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StepsInRow", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StepsInRow = append(m.StepsInRow[:0], dAtA[iNdEx:postIndex]...)
+			if m.StepsInRow == nil {
+				m.StepsInRow = []byte{}
+			}
+			iNdEx = postIndex
+		case 12101:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Input", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Input = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 12200:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Company", wireType)

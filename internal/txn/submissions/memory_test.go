@@ -92,7 +92,7 @@ func TestAGrantsLaterStepsAreDroppedWithItsFirst(t *testing.T) {
 	s.Retry(row, "", 0)
 	s.transition(row, granted, func() { row.Grant = s.log.Next() })
 	record("next")
-	if got := strings.TrimSpace(string(row.StepKeys)); got != "next" {
+	if got := s.assignment(row).Steps; len(got) != 1 || strings.TrimSpace(string(got[0].Key)) != "next" {
 		t.Errorf("it has the steps %q", got)
 	}
 }

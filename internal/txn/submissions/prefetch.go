@@ -11,9 +11,11 @@ func (s *Table) FetchExpected() { s.rows.inMemory.FetchExpected() }
 // prefetchedSteps is as many as surely stay in the processor's cache.
 const prefetchedSteps = 64
 
-// fetchBlobs has a submission's input and first steps come from memory together.
-func (s *Table) fetchBlobs(row *Row) {
-	s.blobs.Expect(blobKey(row, nil))
+// fetchSteps has the blobs of a submission's first steps come from memory together.
+func (s *Table) fetchSteps(row *Row) {
+	if len(row.StepKeys) == 0 {
+		return
+	}
 	for key := range slices.Chunk(row.StepKeys[:min(len(row.StepKeys), prefetchedSteps*KeyBytes)], KeyBytes) {
 		s.blobs.Expect(blobKey(row, key))
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"sluice/api"
 	"sluice/internal/transport/wire"
@@ -29,7 +30,7 @@ const (
 
 // blobKey names a step of a submission, or its input if step is nil.
 func blobKey(row *Row, step []byte) string {
-	return string(append(binary.BigEndian.AppendUint64(nil, row.Born), step...))
+	return string(append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+KeyBytes), row.Born), step...))
 }
 
 // Record keeps the steps of a running submission for which it has room.
@@ -39,6 +40,10 @@ func (s *Table) Record(row *Row, steps []*api.RecordedStep) {
 		s.rows.Edit(row.Workflow).DropsStepsOf = row.Grant
 		return
 	}
+	if s.appendToRow(row, steps) {
+		return
+	}
+	s.moveStepsToBlobs(row)
 	if len(steps) < indexFrom {
 		for _, step := range steps {
 			s.keep(row, step, hasStep(row, step.Key), 1)
@@ -67,11 +72,11 @@ func (s *Table) keep(row *Row, step *api.RecordedStep, replaces bool, slack int)
 	key := blobKey(row, step.Key)
 	if replaces {
 		row.StepBytes -= uint64(len(s.blobs.Get(key).Text))
-		s.blobs.Edit(key).Text = step.ResultJson
+		s.blobs.Edit(key).Text = strings.Clone(step.ResultJson)
 	} else {
 		row.StepKeys = append(row.StepKeys, step.Key...)
 		s.log.CountKept(row.Name, KeyBytes)
-		s.blobs.Insert(key).Text = step.ResultJson
+		s.blobs.Insert(key).Text = strings.Clone(step.ResultJson)
 	}
 	row.StepBytes += uint64(size)
 	return true
@@ -165,6 +170,7 @@ func (s *Table) BuriedReads(row *Row) []*wire.BuriedRead {
 }
 
 func (s *Table) assignment(row *Row) *api.Assignment {
+	s.moveStepsToBlobs(row)
 	a := &api.Assignment{
 		Workflow: row.Workflow, Name: row.Name, InputJson: s.Input(row), Grant: row.Grant, Attempt: row.Attempt,
 		Start: row.Starts, InputDigest: row.Digest, Winner: winnerOf(row), Woke: s.woke(row),
@@ -176,10 +182,14 @@ func (s *Table) assignment(row *Row) *api.Assignment {
 }
 
 func (s *Table) deleteBlobs(row *Row) {
-	s.fetchBlobs(row)
-	s.blobs.Delete(blobKey(row, nil))
-	s.KeepBuriedReads(row, nil)
+	if row.Input == "" {
+		s.blobs.Delete(blobKey(row, nil))
+	}
+	if row.HasBuriedReads {
+		s.KeepBuriedReads(row, nil)
+	}
 	s.deleteQuestion(row)
+	s.fetchSteps(row)
 	for key := range slices.Chunk(row.StepKeys, KeyBytes) {
 		s.blobs.Delete(blobKey(row, key))
 	}

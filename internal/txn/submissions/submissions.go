@@ -78,6 +78,8 @@ type Table struct {
 	unfit    int
 	detached int
 	shares   wire.Shares
+
+	stepsInRows int // bytes
 }
 
 // Load opens the tables, whose prefixes are 'B', 'D', 'F', 'G' and '^', and those of the shelf.
@@ -144,9 +146,6 @@ func (s *Table) Holds(workflow string, grant uint64) *Row {
 	return nil
 }
 
-// Input returns a submission's input.
-func (s *Table) Input(row *Row) string { return s.blobs.Get(blobKey(row, nil)).GetText() }
-
 // Check says why a submission cannot be added. It returns nil for one that is there already.
 func (s *Table) Check(submit *wire.Submit) *api.Error {
 	err := s.CheckChild(submit)
@@ -199,11 +198,10 @@ func (s *Table) Add(submit *wire.Submit, calls ...Call) *Row {
 	row.DueSetMs, row.AtMs = s.log.WallMs, r.AtMs
 	row.Derived = r.Derived
 	s.setTurn(row, r)
-	row.BlobBytes = uint64(len(r.InputJson))
 	if s.sleeps(r) {
 		row.State = asleep
 	}
-	s.blobs.Insert(blobKey(row, nil)).Text = strings.Clone(r.InputJson)
+	s.keepInput(row, r.InputJson)
 	s.makeStage(row, r)
 	s.index(row)
 	s.connect(row, r, calls)
@@ -237,6 +235,7 @@ func (s *Table) index(row *Row) {
 	s.countWoken(row, +1)
 	s.shares.Count(wire.OwnerOf(row.Name), +1)
 	s.log.CountKept(row.Name, len(row.StepKeys)+row.Obstacle.SizeVT())
+	s.stepsInRows += len(row.StepsInRow)
 	switch stateOf(row) {
 	case waiting:
 		s.queue(row.Name).line(row).add(row)
@@ -262,6 +261,7 @@ func (s *Table) unindex(row *Row) {
 	s.countWoken(row, -1)
 	s.shares.Count(wire.OwnerOf(row.Name), -1)
 	s.log.CountKept(row.Name, -len(row.StepKeys)-row.Obstacle.SizeVT())
+	s.stepsInRows -= len(row.StepsInRow)
 	switch stateOf(row) {
 	case waiting:
 		s.queue(row.Name).line(row).remove(row)
@@ -303,7 +303,7 @@ func same(a, b *wire.Waiter) bool { return a.Gateway == b.Gateway && a.Command =
 func (s *Table) Describe(row *Row) *api.Submission {
 	return describeStage(row, &api.Submission{
 		Workflow: row.Workflow, State: shown(row.State), Name: row.Name, Position: row.Born, DueMs: s.dueWallMs(row, s.log.LastTimeOfDayMs()), Worker: s.owner.Worker(row.Lease),
-		Starts: row.Starts, Lost: row.Lost, Steps: uint32(len(row.StepKeys) / KeyBytes), Reason: s.reason(row), Question: s.question(row),
+		Starts: row.Starts, Lost: row.Lost, Steps: uint32(countSteps(row)), Reason: s.reason(row), Question: s.question(row),
 		Key: row.Key, Priority: row.Priority, Raised: row.Raised, Unfit: stateOf(row) == unfit, Asleep: row.State == asleep,
 	})
 }

@@ -76,6 +76,7 @@ func (s *Table) transition(row *Row, e event, change func()) {
 	next := transitions[e]
 	cluster.Assert(slices.Contains(next.from, stateOf(row)), "a submission changes its state only as its table allows")
 	s.rows.Edit(row.Workflow)
+	s.moveStepsToBlobs(row)
 	s.unindex(row)
 	s.deleteQuestion(row)
 	if row.Branches > 1 {
