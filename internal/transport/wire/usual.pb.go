@@ -4,46 +4,66 @@ package wire
 
 import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	api "sluice/api"
 	prefetch "sluice/internal/gotune/prefetch"
 )
 
 type arenas struct {
-	sint64s            Arena[int64]
-	fixed64s           Arena[uint64]
-	ofAccess           Arena[Access]
-	ofAttempt          Arena[Attempt]
-	ofBase             Arena[Base]
-	ofBatch            Arena[Batch]
-	ofChunk            Arena[Chunk]
-	ofChunks           Arena[Chunks]
-	ofCommand          Arena[Command]
-	ofCommand_Chunks   Arena[Command_Chunks]
-	ofCommand_LogCall  Arena[Command_LogCall]
-	ofCommand_Report   Arena[Command_Report]
-	ofCommand_Seal     Arena[Command_Seal]
-	ofCommand_Verdicts Arena[Command_Verdicts]
-	ofDecider          Arena[Decider]
-	ofEffect           Arena[Effect]
-	ofHeld             Arena[Held]
-	ofItem             Arena[Item]
-	ofLinks            Arena[Links]
-	ofLogCall          Arena[LogCall]
-	ofLookup           Arena[Lookup]
-	ofOp               Arena[Op]
-	ofOpaqueRead       Arena[OpaqueRead]
-	ofPendingCall      Arena[PendingCall]
-	ofReport           Arena[Report]
-	ofResult           Arena[Result]
-	ofRow              Arena[Row]
-	ofSeal             Arena[Seal]
-	ofVerdict          Arena[Verdict]
-	ofVerdicts         Arena[Verdicts]
-	ofWrite            Arena[Write]
+	sint64s                   Arena[int64]
+	fixed64s                  Arena[uint64]
+	ofAPIGetSubmissionRequest Arena[api.GetSubmissionRequest]
+	ofAPIOffer                Arena[api.Offer]
+	ofAPIRecordSteps          Arena[api.RecordSteps]
+	ofAPIRecordedStep         Arena[api.RecordedStep]
+	ofAPISubmitRequest        Arena[api.SubmitRequest]
+	ofAPITake                 Arena[api.Take]
+	ofAccess                  Arena[Access]
+	ofAttempt                 Arena[Attempt]
+	ofBase                    Arena[Base]
+	ofBatch                   Arena[Batch]
+	ofChunk                   Arena[Chunk]
+	ofChunks                  Arena[Chunks]
+	ofCommand                 Arena[Command]
+	ofCommand_Chunks          Arena[Command_Chunks]
+	ofCommand_GatheredSteps   Arena[Command_GatheredSteps]
+	ofCommand_LogCall         Arena[Command_LogCall]
+	ofCommand_Report          Arena[Command_Report]
+	ofCommand_Seal            Arena[Command_Seal]
+	ofCommand_Submit          Arena[Command_Submit]
+	ofCommand_Take            Arena[Command_Take]
+	ofCommand_Verdicts        Arena[Command_Verdicts]
+	ofCommand_Watch           Arena[Command_Watch]
+	ofDecider                 Arena[Decider]
+	ofEffect                  Arena[Effect]
+	ofGatheredSteps           Arena[GatheredSteps]
+	ofHeld                    Arena[Held]
+	ofItem                    Arena[Item]
+	ofLinks                   Arena[Links]
+	ofLogCall                 Arena[LogCall]
+	ofLookup                  Arena[Lookup]
+	ofOp                      Arena[Op]
+	ofOpaqueRead              Arena[OpaqueRead]
+	ofPendingCall             Arena[PendingCall]
+	ofReport                  Arena[Report]
+	ofResult                  Arena[Result]
+	ofRow                     Arena[Row]
+	ofSeal                    Arena[Seal]
+	ofSubmit                  Arena[Submit]
+	ofTake                    Arena[Take]
+	ofVerdict                 Arena[Verdict]
+	ofVerdicts                Arena[Verdicts]
+	ofWrite                   Arena[Write]
 }
 
 func (a *arenas) reset() {
 	a.sint64s.Reset()
 	a.fixed64s.Reset()
+	a.ofAPIGetSubmissionRequest.Reset()
+	a.ofAPIOffer.Reset()
+	a.ofAPIRecordSteps.Reset()
+	a.ofAPIRecordedStep.Reset()
+	a.ofAPISubmitRequest.Reset()
+	a.ofAPITake.Reset()
 	a.ofAccess.Reset()
 	a.ofAttempt.Reset()
 	a.ofBase.Reset()
@@ -52,12 +72,17 @@ func (a *arenas) reset() {
 	a.ofChunks.Reset()
 	a.ofCommand.Reset()
 	a.ofCommand_Chunks.Reset()
+	a.ofCommand_GatheredSteps.Reset()
 	a.ofCommand_LogCall.Reset()
 	a.ofCommand_Report.Reset()
 	a.ofCommand_Seal.Reset()
+	a.ofCommand_Submit.Reset()
+	a.ofCommand_Take.Reset()
 	a.ofCommand_Verdicts.Reset()
+	a.ofCommand_Watch.Reset()
 	a.ofDecider.Reset()
 	a.ofEffect.Reset()
+	a.ofGatheredSteps.Reset()
 	a.ofHeld.Reset()
 	a.ofItem.Reset()
 	a.ofLinks.Reset()
@@ -70,6 +95,8 @@ func (a *arenas) reset() {
 	a.ofResult.Reset()
 	a.ofRow.Reset()
 	a.ofSeal.Reset()
+	a.ofSubmit.Reset()
+	a.ofTake.Reset()
 	a.ofVerdict.Reset()
 	a.ofVerdicts.Reset()
 	a.ofWrite.Reset()
@@ -374,6 +401,168 @@ func (k *keeper) keepSeal(m, lent *Seal) *Seal {
 	return m
 }
 
+func (d *Decoder) lendAPIGetSubmissionRequest(b []byte) *api.GetSubmissionRequest {
+	m := d.ofAPIGetSubmissionRequest.Next()
+	*m = api.GetSubmissionRequest{}
+	for len(b) > 0 {
+		left := len(b)
+		if len(b) > 1 && string(b[:1]) == "\n" {
+			v, rest := d.cutBytes(b[1:])
+			m.Workflow, b = asString(v), rest
+		}
+		if len(b) > 1 && string(b[:1]) == "\x10" {
+			v, rest := d.cutVarint(b[1:])
+			m.WaitMs, b = uint32(v), rest
+		}
+		if len(b) == left {
+			b = d.leaveField(m, b)
+		}
+	}
+	return m
+}
+
+func (d *Decoder) lendAPIOffer(b []byte) *api.Offer {
+	m := d.ofAPIOffer.Next()
+	*m = api.Offer{}
+	for len(b) > 0 {
+		left := len(b)
+		if len(b) > 1 && string(b[:1]) == "\t" {
+			v, rest := d.cutFixed64(b[1:])
+			m.Schema, b = v, rest
+		}
+		if len(b) > 1 && string(b[:1]) == "\x10" {
+			v, rest := d.cutVarint(b[1:])
+			m.Tries, b = uint32(v), rest
+		}
+		if len(b) > 1 && string(b[:1]) == "\x18" {
+			v, rest := d.cutVarint(b[1:])
+			m.Branches, b = uint32(v), rest
+		}
+		if len(b) == left {
+			b = d.leaveField(m, b)
+		}
+	}
+	return m
+}
+
+func (d *Decoder) lendAPIRecordSteps(b []byte) *api.RecordSteps {
+	m := d.ofAPIRecordSteps.Next()
+	roomForSteps := m.Steps[:0]
+	*m = api.RecordSteps{}
+	m.Steps = roomForSteps
+	for len(b) > 0 {
+		left := len(b)
+		if len(b) > 1 && string(b[:1]) == "\n" {
+			v, rest := d.cutBytes(b[1:])
+			m.Workflow, b = asString(v), rest
+		}
+		if len(b) > 1 && string(b[:1]) == "\x10" {
+			v, rest := d.cutVarint(b[1:])
+			m.Grant, b = v, rest
+		}
+		for len(b) > 1 && string(b[:1]) == "\x1a" {
+			v, rest := d.cutBytes(b[1:])
+			m.Steps, b = append(m.Steps, d.lendAPIRecordedStep(v)), rest
+		}
+		if len(b) == left {
+			b = d.leaveField(m, b)
+		}
+	}
+	return m
+}
+
+func (d *Decoder) lendAPIRecordedStep(b []byte) *api.RecordedStep {
+	m := d.ofAPIRecordedStep.Next()
+	*m = api.RecordedStep{}
+	for len(b) > 0 {
+		left := len(b)
+		if len(b) > 1 && string(b[:1]) == "\n" {
+			v, rest := d.cutBytes(b[1:])
+			m.Key, b = v, rest
+		}
+		if len(b) > 1 && string(b[:1]) == "\x12" {
+			v, rest := d.cutBytes(b[1:])
+			m.ResultJson, b = asString(v), rest
+		}
+		if len(b) == left {
+			b = d.leaveField(m, b)
+		}
+	}
+	return m
+}
+
+func (d *Decoder) lendAPISubmitRequest(b []byte) *api.SubmitRequest {
+	m := d.ofAPISubmitRequest.Next()
+	*m = api.SubmitRequest{}
+	for len(b) > 0 {
+		left := len(b)
+		if len(b) > 1 && string(b[:1]) == "\n" {
+			v, rest := d.cutBytes(b[1:])
+			m.Workflow, b = asString(v), rest
+		}
+		if len(b) > 1 && string(b[:1]) == "\x12" {
+			v, rest := d.cutBytes(b[1:])
+			m.Name, b = asString(v), rest
+		}
+		if len(b) > 1 && string(b[:1]) == "\x1a" {
+			v, rest := d.cutBytes(b[1:])
+			m.InputJson, b = asString(v), rest
+		}
+		if len(b) > 1 && string(b[:1]) == "0" {
+			v, rest := d.cutVarint(b[1:])
+			m.FirstTriedMs, b = int64(v), rest
+		}
+		if len(b) > 2 && string(b[:2]) == "\xc2W" {
+			v, rest := d.cutBytes(b[2:])
+			m.Key, b = asString(v), rest
+		}
+		if len(b) > 2 && string(b[:2]) == "\xc8W" {
+			v, rest := d.cutVarint(b[2:])
+			m.Priority, b = api.Priority(v), rest
+		}
+		if len(b) == left {
+			b = d.leaveField(m, b)
+		}
+	}
+	return m
+}
+
+func (d *Decoder) lendAPITake(b []byte) *api.Take {
+	m := d.ofAPITake.Next()
+	roomForNames := m.Names[:0]
+	roomForOffers := m.Offers[:0]
+	*m = api.Take{}
+	m.Names = roomForNames
+	m.Offers = roomForOffers
+	for len(b) > 0 {
+		left := len(b)
+		if len(b) > 1 && string(b[:1]) == "\b" {
+			v, rest := d.cutVarint(b[1:])
+			m.Lease, b = v, rest
+		}
+		for len(b) > 1 && string(b[:1]) == "\x12" {
+			v, rest := d.cutBytes(b[1:])
+			m.Names, b = append(m.Names, asString(v)), rest
+		}
+		if len(b) > 1 && string(b[:1]) == "\x18" {
+			v, rest := d.cutVarint(b[1:])
+			m.Slots, b = uint32(v), rest
+		}
+		if len(b) > 1 && string(b[:1]) == " " {
+			v, rest := d.cutVarint(b[1:])
+			m.After, b = v, rest
+		}
+		for len(b) > 2 && string(b[:2]) == "\x82A" {
+			v, rest := d.cutBytes(b[2:])
+			m.Offers, b = append(m.Offers, d.lendAPIOffer(v)), rest
+		}
+		if len(b) == left {
+			b = d.leaveField(m, b)
+		}
+	}
+	return m
+}
+
 func (d *Decoder) lendAccess(b []byte) *Access {
 	m := d.ofAccess.Next()
 	roomForOps := m.Ops[:0]
@@ -452,6 +641,10 @@ func (d *Decoder) lendAttempt(b []byte) *Attempt {
 		if len(b) > 3 && string(b[:3]) == "\x81\x8d\x04" {
 			v, rest := d.cutFixed64(b[3:])
 			m.ExactDigest, b = v, rest
+		}
+		if len(b) > 3 && string(b[:3]) == "\xa1\xde\x04" {
+			v, rest := d.cutFixed64(b[3:])
+			m.Token, b = v, rest
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -613,6 +806,22 @@ func (d *Decoder) lendCommand(b []byte) *Command {
 			v, rest := d.cutBytes(b[2:])
 			m.Body, b = d.ofCommand_Chunks.Put(Command_Chunks{d.lendChunks(v)}), rest
 		}
+		if len(b) > 2 && string(b[:2]) == "\x82\x19" {
+			v, rest := d.cutBytes(b[2:])
+			m.Body, b = d.ofCommand_Submit.Put(Command_Submit{d.lendSubmit(v)}), rest
+		}
+		if len(b) > 2 && string(b[:2]) == "\x8a\x19" {
+			v, rest := d.cutBytes(b[2:])
+			m.Body, b = d.ofCommand_Watch.Put(Command_Watch{d.lendAPIGetSubmissionRequest(v)}), rest
+		}
+		if len(b) > 2 && string(b[:2]) == "\x9a\x19" {
+			v, rest := d.cutBytes(b[2:])
+			m.Body, b = d.ofCommand_Take.Put(Command_Take{d.lendTake(v)}), rest
+		}
+		if len(b) > 2 && string(b[:2]) == "\xaaL" {
+			v, rest := d.cutBytes(b[2:])
+			m.Body, b = d.ofCommand_GatheredSteps.Put(Command_GatheredSteps{d.lendGatheredSteps(v)}), rest
+		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
 		}
@@ -698,6 +907,24 @@ func (d *Decoder) lendEffect(b []byte) *Effect {
 		if len(b) > 2 && string(b[:2]) == "\xe0+" {
 			v, rest := d.cutVarint(b[2:])
 			m.Detailed, b = v != 0, rest
+		}
+		if len(b) == left {
+			b = d.leaveField(m, b)
+		}
+	}
+	return m
+}
+
+func (d *Decoder) lendGatheredSteps(b []byte) *GatheredSteps {
+	m := d.ofGatheredSteps.Next()
+	roomForRecords := m.Records[:0]
+	*m = GatheredSteps{}
+	m.Records = roomForRecords
+	for len(b) > 0 {
+		left := len(b)
+		for len(b) > 1 && string(b[:1]) == "\n" {
+			v, rest := d.cutBytes(b[1:])
+			m.Records, b = append(m.Records, d.lendAPIRecordSteps(v)), rest
 		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
@@ -1200,6 +1427,54 @@ func (d *Decoder) lendSeal(b []byte) *Seal {
 	return m
 }
 
+func (d *Decoder) lendSubmit(b []byte) *Submit {
+	m := d.ofSubmit.Next()
+	*m = Submit{}
+	for len(b) > 0 {
+		left := len(b)
+		if len(b) > 1 && string(b[:1]) == "\n" {
+			v, rest := d.cutBytes(b[1:])
+			m.Request, b = d.lendAPISubmitRequest(v), rest
+		}
+		if len(b) > 1 && string(b[:1]) == "\x11" {
+			v, rest := d.cutFixed64(b[1:])
+			m.Digest, b = v, rest
+		}
+		if len(b) > 3 && string(b[:3]) == "\x81\x8d\x04" {
+			v, rest := d.cutFixed64(b[3:])
+			m.ExactDigest, b = v, rest
+		}
+		if len(b) == left {
+			b = d.leaveField(m, b)
+		}
+	}
+	return m
+}
+
+func (d *Decoder) lendTake(b []byte) *Take {
+	m := d.ofTake.Next()
+	*m = Take{}
+	for len(b) > 0 {
+		left := len(b)
+		if len(b) > 1 && string(b[:1]) == "\n" {
+			v, rest := d.cutBytes(b[1:])
+			m.Request, b = d.lendAPITake(v), rest
+		}
+		if len(b) > 1 && string(b[:1]) == "\x18" {
+			v, rest := d.cutVarint(b[1:])
+			m.TimeoutUs, b = int64(v), rest
+		}
+		if len(b) > 3 && string(b[:3]) == "\xc0\xce\x03" {
+			v, rest := d.cutVarint(b[3:])
+			m.Id, b = v, rest
+		}
+		if len(b) == left {
+			b = d.leaveField(m, b)
+		}
+	}
+	return m
+}
+
 func (d *Decoder) lendVerdict(b []byte) *Verdict {
 	m := d.ofVerdict.Next()
 	roomForRows := m.Rows[:0]
@@ -1474,6 +1749,73 @@ func (m *Effect) Append(b []byte) []byte {
 }
 
 // If this does not compile, the message has changed: run `make generate`. Append would lose the new field.
+func _(m *Intents) {
+	_ = &Intents{
+		protoimpl.MessageState{},
+		m.Service,
+		m.Incarnation,
+		m.Decided,
+		m.DecidedId,
+		m.Intents,
+		m.Issued,
+		m.Awaited,
+		m.OrphansBefore,
+		m.LostPromises,
+		m.Server,
+		m.Probe,
+		m.Floors,
+		m.FirstHeld,
+		nil, 0,
+	}
+}
+
+// Append appends what MarshalVT returns.
+func (m *Intents) Append(b []byte) []byte {
+	if m == nil ||
+		len(m.unknownFields) > 0 ||
+		len(m.Awaited) > 0 ||
+		m.OrphansBefore != 0 ||
+		len(m.LostPromises) > 0 ||
+		m.Probe ||
+		m.FirstHeld != 0 {
+		return Append(b, m)
+	}
+	if len(m.Service) > 0 {
+		b = append(b, 0x0a)
+		b = appendBytes(b, asBytes(m.Service))
+	}
+	if m.Incarnation != 0 {
+		b = append(b, 0x10)
+		b = appendVarint(b, m.Incarnation)
+	}
+	if m.Decided != 0 {
+		b = append(b, 0x18)
+		b = appendVarint(b, m.Decided)
+	}
+	if m.DecidedId != 0 {
+		b = append(b, 0x21)
+		b = appendFixed64(b, m.DecidedId)
+	}
+	for _, v := range m.Intents {
+		b = append(b, 0x2a)
+		b = delimit(Append(append(b, 0), v), len(b))
+	}
+	if m.Issued != 0 {
+		b = append(b, 0x30)
+		b = appendVarint(b, m.Issued)
+	}
+	if len(m.Server) > 0 {
+		b = append(b, 0x92, 0x4e)
+		b = appendBytes(b, asBytes(m.Server))
+	}
+	for _, v := range m.Floors {
+		b = append(b, 0xe2, 0xbb, 0x03)
+		b = delimit(Append(append(b, 0), v), len(b))
+	}
+	return b
+}
+
+// If this does not compile, the message has changed: run `make generate`. Append would lose the new field.
 func _(m *Item) {
 	_ = &Item{
 		protoimpl.MessageState{},
@@ -1568,7 +1910,6 @@ func _(m *Job) {
 func (m *Job) Append(b []byte) []byte {
 	if m == nil ||
 		len(m.unknownFields) > 0 ||
-		m.Intents != nil ||
 		m.Forward != nil {
 		return Append(b, m)
 	}
@@ -1583,6 +1924,10 @@ func (m *Job) Append(b []byte) []byte {
 	if m.Home != 0 {
 		b = append(b, 0x18)
 		b = appendVarint(b, uint64(m.Home))
+	}
+	if m.Intents != nil {
+		b = append(b, 0x92, 0x08)
+		b = delimit(m.Intents.Append(append(b, 0)), len(b))
 	}
 	if m.WallMs != 0 {
 		b = append(b, 0x80, 0x64)
@@ -1969,7 +2314,6 @@ func (m *Reply) Append(b []byte) []byte {
 		len(m.Written) > 0 ||
 		m.Stale != nil ||
 		len(m.ApprovalRequest) > 0 ||
-		len(m.WorkflowName) > 0 ||
 		m.Late ||
 		m.FailedRead != nil ||
 		len(m.BuriedReads) > 0 ||
@@ -2003,12 +2347,10 @@ func (m *Reply) Append(b []byte) []byte {
 		len(m.LastStatements) > 0 ||
 		m.Replay != nil ||
 		m.StoppedIntent != nil ||
-		m.Submission != nil ||
 		len(m.Submissions) > 0 ||
 		m.Schedules != nil ||
 		m.DueSchedules != nil ||
 		m.Skip != nil ||
-		len(m.Assignments) > 0 ||
 		m.SignalDigest != 0 ||
 		m.Resolutions != nil ||
 		m.JobsLeft != 0 ||
@@ -2068,6 +2410,18 @@ func (m *Reply) Append(b []byte) []byte {
 	if m.Lookup != nil {
 		b = append(b, 0xd2, 0x01)
 		b = delimit(m.Lookup.Append(append(b, 0)), len(b))
+	}
+	if m.Submission != nil {
+		b = append(b, 0x82, 0x19)
+		b = delimit(Append(append(b, 0), m.Submission), len(b))
+	}
+	for _, v := range m.Assignments {
+		b = append(b, 0x92, 0x19)
+		b = delimit(Append(append(b, 0), v), len(b))
+	}
+	if len(m.WorkflowName) > 0 {
+		b = append(b, 0xe2, 0x2b)
+		b = appendBytes(b, asBytes(m.WorkflowName))
 	}
 	return b
 }

@@ -66,6 +66,7 @@ type Table struct {
 	retold     map[string]int // by owner, in the present entry: see maxRetold
 	endedRaces []Race         // likewise
 	contenders contenders     // likewise
+	encoded    []byte         // scratch
 	failing    []string       // in the present command: see NextFailing
 
 	// The rest are indexes, of the rows in memory.

@@ -9,18 +9,19 @@ import (
 )
 
 func (g generator) arenas(messages map[string]*protogen.Message) {
-	types := slices.Collect(maps.Keys(lent))
+	idents := map[string]protogen.GoIdent{}
 	for name, fields := range lent {
+		idents[name] = messages[name].GoIdent
 		for _, f := range named(messages[name], fields) {
 			if inOneof(f) {
-				types = append(types, f.GoIdent.GoName)
+				idents[f.GoIdent.GoName] = f.GoIdent
 			}
 		}
 	}
-	slices.Sort(types)
+	types := slices.Sorted(maps.Keys(idents))
 	g.P("type arenas struct {\nsint64s Arena[int64]\nfixed64s Arena[uint64]")
 	for _, name := range types {
-		g.printf("of%s Arena[%[1]s]", name)
+		g.printf("of%s Arena[%s]", name, g.QualifiedGoIdent(idents[name]))
 	}
 	g.P("}\n\nfunc (a *arenas) reset() {\na.sint64s.Reset()\na.fixed64s.Reset()")
 	for _, name := range types {
@@ -31,14 +32,14 @@ func (g generator) arenas(messages map[string]*protogen.Message) {
 
 // decoder looks for the fields in their usual order, which the processor predicts, and goes round again if any are left.
 func (g generator) decoder(m *protogen.Message) {
-	name := m.GoIdent.GoName
+	name, goType := nameOf(m), g.QualifiedGoIdent(m.GoIdent)
 	fields := named(m, lent[name])
-	g.printf("func (d *Decoder) lend%s(b []byte) *%[1]s {\nm := d.of%[1]s.Next()", name)
+	g.printf("func (d *Decoder) lend%s(b []byte) *%s {\nm := d.of%[1]s.Next()", name, goType)
 	lists := slices.DeleteFunc(slices.Clone(fields), func(f *protogen.Field) bool { return !f.Desc.IsList() })
 	for _, f := range lists {
 		g.printf("roomFor%s := m.%[1]s[:0]", f.GoName)
 	}
-	g.printf("*m = %s{}", name)
+	g.printf("*m = %s{}", goType)
 	for _, f := range lists {
 		g.printf("m.%s = roomFor%[1]s", f.GoName)
 	}
@@ -60,7 +61,7 @@ func (g generator) assign(f *protogen.Field) {
 	target, value := f.GoName, ""
 	switch {
 	case f.Message != nil:
-		value = fmt.Sprintf("d.lend%s(v)", f.Message.GoIdent.GoName)
+		value = fmt.Sprintf("d.lend%s(v)", nameOf(f.Message))
 	case f.Enum != nil:
 		value = g.QualifiedGoIdent(f.Enum.GoIdent) + "(v)"
 	default:

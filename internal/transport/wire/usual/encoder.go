@@ -39,7 +39,7 @@ func (g generator) encoder(m *protogen.Message) {
 			g.printf("b = delimit(pack(append(b, 0), %s), len(b))", value)
 		case f.Message == nil:
 			g.printf("b = append%s(b, %s)", wireNames[wireType(f)], fmt.Sprintf(scalars[f.Desc.Kind()].to, value))
-		case f.Message.GoIdent.GoImportPath == wirePath && appended[f.Message.GoIdent.GoName] != "":
+		case appended[nameOf(f.Message)] != "":
 			g.printf("b = delimit(%s.Append(append(b, 0)), len(b))", value)
 		default:
 			g.printf("b = delimit(Append(append(b, 0), %s), len(b))", value)

@@ -5,8 +5,8 @@ package main
 // Before you add a string, bytes, a list or an optional number here, see that nothing keeps it past its command.
 var lent = map[string]string{
 	"Batch":   "gateway commands",
-	"Command": "id attempt lookup log_call report seal chunks verdicts stops_clock",
-	"Attempt": "workflow attempt incarnation lease deadline_us digest grant detailed exact_digest",
+	"Command": "id attempt lookup log_call report seal chunks verdicts stops_clock submit watch take gathered_steps",
+	"Attempt": "workflow attempt incarnation lease deadline_us digest grant detailed exact_digest token",
 	"Lookup":  "position homes",
 	"LogCall": "pending_call informed",
 	"PendingCall": "name service payload resources account delta tool commutes floor ceiling shares_with_opposites " +
@@ -29,15 +29,26 @@ var lent = map[string]string{
 	"Effect":     "id leadership detailed configuration_version workflow service payload writes links",
 	"Links":      "ordering_keys index referenced batched gateway resources refusable irreversible home tally",
 	"Write":      "resource version value",
+
+	"Submit":                  "request digest exact_digest",
+	"APISubmitRequest":        "workflow name input_json first_tried_ms key priority",
+	"APIGetSubmissionRequest": "workflow wait_ms",
+	"Take":                    "request timeout_us id",
+	"APITake":                 "lease names slots after offers",
+	"APIOffer":                "schema tries branches",
+	"GatheredSteps":           "records",
+	"APIRecordSteps":          "workflow grant steps",
+	"APIRecordedStep":         "key result_json",
 }
 
 // appended has the fields that Append encodes itself. A message with any other is left to vtprotobuf as a whole.
 var appended = map[string]string{
-	"Reply":       "id outcome position clock_us bases pending_calls jobs seen_leadership seen_position lookup",
+	"Reply":       "id outcome position clock_us bases pending_calls jobs seen_leadership seen_position lookup submission assignments workflow_name",
 	"Lookup":      "position homes group",
 	"Base":        "resource state value version position deferred",
 	"PendingCall": "name effect origin",
-	"Job":         "grant effects home wall_ms",
+	"Job":         "grant effects home wall_ms intents",
+	"Intents":     "service incarnation decided decided_id intents issued server floors",
 	"Item":        "kind effect ancestor after awaited result workflow outcome",
 	"Effect":      "id leadership configuration_version workflow service payload writes references first_wall_ms grants links record pending_call",
 	"Links":       "ordering_keys index referenced referenced_paths batched gateway resources exact_resources irreversible home tally",

@@ -30,9 +30,7 @@ func main() {
 		messages := map[string]*protogen.Message{}
 		for _, file := range plugin.Files {
 			for _, m := range file.Messages {
-				if file.GoImportPath == wirePath {
-					messages[m.GoIdent.GoName] = m
-				}
+				messages[nameOf(m)] = m
 			}
 		}
 		g := generator{plugin.NewGeneratedFile("internal/transport/wire/usual.pb.go", wirePath)}
@@ -47,6 +45,14 @@ func main() {
 		}
 		return nil
 	})
+}
+
+// nameOf is a message's name in fields.go, which starts with API unless it is of package wire.
+func nameOf(m *protogen.Message) string {
+	if m.GoIdent.GoImportPath == wirePath {
+		return m.GoIdent.GoName
+	}
+	return "API" + m.GoIdent.GoName
 }
 
 // named returns some fields of a message, in the order in which vtprotobuf encodes them.
