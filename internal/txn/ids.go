@@ -93,7 +93,10 @@ func (m *Machine) submitWorkflow(submit *wire.Submit, lookup *wire.Lookup) *wire
 	if err := cmp.Or(m.submissions.Check(submit), m.beingSubmitted(r.Workflow)); err != nil {
 		return &wire.Reply{Error: err}
 	}
-	return &wire.Reply{Submission: m.submissions.Describe(m.submissions.Add(submit))}
+	row := m.submissions.Add(submit)
+	reply := m.blank()
+	reply.Submission = m.submissions.Describe(row)
+	return reply
 }
 
 // unsubmittable says why a seal's submissions cannot be made.

@@ -242,7 +242,10 @@ func (m *Machine) steer(r *api.SteerRequest) *wire.Reply {
 
 // Tell implements submissions.Owner.
 func (m owner) Tell(w *wire.Waiter, r *wire.Reply) {
-	m.answer(w.Gateway, &wire.Command{Id: w.Command}, r)
+	if m.reply != nil {
+		r.Id = w.Command
+		m.reply(w.Gateway, m.marked(r))
+	}
 }
 
 // Settled implements submissions.Owner. Otherwise a resumed workflow would charge again before its first charge was refunded.

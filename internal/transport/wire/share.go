@@ -20,6 +20,9 @@ type Shares map[string]int
 
 // Count adds to what an owner has, or takes from it.
 func (s Shares) Count(owner string, n int) {
+	if owner == "" {
+		return
+	}
 	if s[owner] += n; s[owner] == 0 {
 		delete(s, owner)
 	}

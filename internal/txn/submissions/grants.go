@@ -58,8 +58,12 @@ func (s *Table) findQueue(name string) (int, bool) {
 }
 
 func (s *Table) queue(name string) *queue {
+	if s.lastQueue != nil && s.lastQueue.name == name {
+		return s.lastQueue
+	}
 	if i, found := s.findQueue(name); found {
-		return s.queues[i]
+		s.lastQueue = s.queues[i]
+		return s.lastQueue
 	}
 	return nil
 }
@@ -149,6 +153,7 @@ func (s *Table) makeRoom(owner string, names []string) bool {
 	if len(unused) < excess {
 		return false
 	}
+	s.lastQueue = nil
 	s.queues = slices.DeleteFunc(s.queues, func(q *queue) bool {
 		if unused[q] {
 			s.names.Delete(q.name)
@@ -202,8 +207,9 @@ func (s *Table) stopWaiting(taker *wire.TakerRow) *wire.Waiter {
 	s.takers.Edit(taker.Lease).Waiter = nil
 	for _, name := range taker.Names {
 		q := s.queue(name)
-		i := slices.Index(q.takers, taker)
-		q.takers = slices.Delete(q.takers, i, i+1)
+		i := slices.Index(q.takers, taker) // mostly 0, so those before it move
+		copy(q.takers[1:], q.takers[:i])
+		q.takers[0], q.takers = nil, q.takers[1:]
 	}
 	return waiter
 }
@@ -228,9 +234,8 @@ func (s *Table) Dispatch() {
 	if s.Len() == 0 {
 		return
 	}
-	var r batch
-	s.grantInTurn(&r)
-	s.tell(&r)
+	s.grantInTurn(&s.batch)
+	s.tell(&s.batch)
 }
 
 // firstDue returns the row whose turn it is among those of one rank in a line, or nil if none is due.
@@ -298,13 +303,14 @@ func (s *Table) LacksSlot(workflow string) (full bool) {
 }
 
 func (s *Table) grant(r *batch, row *Row, taker *wire.TakerRow) {
+	offer := offerOf(taker, row.Name)
 	s.transition(row, granted, func() {
 		row.Grant, row.Lease, row.LastUndo = s.log.Next(), taker.Lease, 0
 		row.Starts++
-		row.OnFailure = offerOf(taker, row.Name).GetOnFailure()
-		row.Schema = offerOf(taker, row.Name).GetSchema()
+		row.OnFailure = offer.GetOnFailure()
+		row.Schema = offer.GetSchema()
 		if row.Attempt == 0 && winnerOf(row) == nil { // an attempt that is adopted runs alone too
-			row.Branches = offerOf(taker, row.Name).GetBranches()
+			row.Branches = offer.GetBranches()
 		}
 		row.RefusedBy = ""
 		row.ExpiresUs, row.Attempted = s.log.ClockUs+taker.TimeoutUs+releaseWithinUs, false

@@ -2,46 +2,106 @@ package submissions
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 )
 
 // holding is the submissions that one lease has been granted.
+//
+// Its count is needed for every grant, and its rows seldom. So a grant that ends stays listed until as many have ended as
+// have not. To find its entry would take longer than all else that ends it.
 type holding struct {
-	rows     map[*Row]bool
+	grants   []held
+	count    int
+	unsorted bool // the grants may be out of order, or listed twice
 	suspects suspects
+	// quietUntilUs is a time before which no grant expires.
+	quietUntilUs int64
+}
+
+// held is a grant, which has ended unless its row still has it.
+type held struct {
+	row   *Row
+	grant uint64
 }
 
 func (s *Table) holding(lease uint64) *holding {
-	if s.held[lease] == nil {
-		s.held[lease] = &holding{rows: map[*Row]bool{}}
+	h := s.held[lease]
+	if h == nil {
+		h = &holding{}
+		s.held[lease] = h
 	}
-	return s.held[lease]
+	return h
 }
 
 // len counts its grants.
-func (h *holding) len() int { return len(h.rows) }
+func (h *holding) len() int { return h.count }
 
 func (h *holding) add(row *Row) {
-	h.rows[row] = true
+	if n := len(h.grants); n > 0 && h.grants[n-1].grant >= row.Grant {
+		h.unsorted = true
+	}
+	h.grants = append(h.grants, held{row, row.Grant})
+	h.count++
 	h.suspects.count(row, +1)
 }
 
+// remove must be followed by add, or else by the end of the row's grant.
 func (h *holding) remove(row *Row) {
-	delete(h.rows, row)
+	h.count--
 	h.suspects.count(row, -1)
+	if len(h.grants) > 2*h.count+16 {
+		h.tidy()
+	}
 }
 
-func (h *holding) byGrant() []*Row {
-	return slices.SortedFunc(maps.Keys(h.rows), func(a, b *Row) int { return cmp.Compare(a.Grant, b.Grant) })
+// tidy leaves the grants that have not ended, in order.
+func (h *holding) tidy() []held {
+	kept := 0
+	for _, g := range h.grants { // with no branch, so that the trips to the rows overlap
+		h.grants[kept] = g
+		if g.row.Grant == g.grant {
+			kept++
+		}
+	}
+	h.grants = slices.Delete(h.grants, kept, len(h.grants))
+	if h.unsorted {
+		slices.SortFunc(h.grants, func(a, b held) int { return cmp.Compare(a.grant, b.grant) })
+		h.grants, h.unsorted = slices.Compact(h.grants), false
+	}
+	return h.grants
+}
+
+func (h *holding) byGrant() (rows []*Row) {
+	for _, g := range h.tidy() {
+		rows = append(rows, g.row)
+	}
+	return rows
+}
+
+// allRunning yields the running submissions, in no order.
+func (s *Table) allRunning(yield func(*Row) bool) {
+	for _, h := range s.held {
+		for _, g := range h.tidy() {
+			if !yield(g.row) {
+				return
+			}
+		}
+	}
 }
 
 // Overdue returns, oldest first, the submissions whose grants have expired.
+// Whoever sets a grant's end leaves it at least releaseWithinUs, so most leases need not be looked at.
 func (s *Table) Overdue() (rows []*Row) {
+	nowUs := s.log.ClockUs
 	for _, h := range s.held {
-		for row := range h.rows {
-			if row.ExpiresUs <= s.log.ClockUs {
-				rows = append(rows, row)
+		if nowUs < h.quietUntilUs {
+			continue
+		}
+		h.quietUntilUs = nowUs + releaseWithinUs
+		for _, g := range h.tidy() {
+			h.quietUntilUs = min(h.quietUntilUs, g.row.ExpiresUs)
+			if g.row.ExpiresUs <= nowUs {
+				rows = append(rows, g.row)
 			}
 		}
 	}

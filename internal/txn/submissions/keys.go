@@ -16,6 +16,7 @@ const keysShare = 10
 type keys struct {
 	concurrency int // 0 for no limit
 	counts      map[string]keyCount
+	keyless     keyCount        // in place of counts[""]
 	passedOver  map[string]bool // the full keys that have been left out of some line's heads
 }
 
@@ -26,7 +27,14 @@ func newKeys(concurrency int) keys {
 }
 
 func (k *keys) isFull(key string) bool {
-	return k.concurrency > 0 && int(k.counts[key].running) >= k.concurrency
+	return k.concurrency > 0 && int(k.countOf(key).running) >= k.concurrency
+}
+
+func (k *keys) countOf(key string) keyCount {
+	if key == "" {
+		return k.keyless
+	}
+	return k.counts[key]
 }
 
 func (q *queue) lines() [4]*line { return [...]*line{q.handedBack, q.suspect, q.trusted, q.unstarted} }
@@ -34,14 +42,17 @@ func (q *queue) lines() [4]*line { return [...]*line{q.handedBack, q.suspect, q.
 // count adds a row to its queue's counts, or takes it away.
 func (q *queue) count(row *Row, change int32) {
 	q.users += int(change)
-	n := q.counts[row.Key]
+	n := q.countOf(row.Key)
 	n.rows += change
 	if row.State == running {
 		n.running += change
 	}
-	if n.rows == 0 {
+	switch {
+	case row.Key == "":
+		q.keyless = n
+	case n.rows == 0:
 		delete(q.counts, row.Key)
-	} else {
+	default:
 		q.counts[row.Key] = n
 	}
 	if q.passedOver[row.Key] {

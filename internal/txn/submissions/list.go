@@ -57,6 +57,11 @@ func (s *Table) List(r *api.ListSubmissionsRequest) (list []*api.Submission) {
 }
 
 func (s *Table) firstInMemory(in state, after uint64, most int) (rows []*Row) {
+	if in == running {
+		return wire.First(func(yield func(*Row) bool) {
+			s.allRunning(func(row *Row) bool { return row.Born <= after || yield(row) })
+		}, most, byBirth)
+	}
 	s.listed.AscendRange(listing{state: in, born: after}, listing{state: in + 1}, func(l listing) bool {
 		if l.born > after {
 			rows = append(rows, l.row)

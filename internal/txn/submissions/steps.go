@@ -170,8 +170,12 @@ func (s *Table) BuriedReads(row *Row) []*wire.BuriedRead {
 }
 
 func (s *Table) assignment(row *Row) *api.Assignment {
+	return s.fillAssignment(new(api.Assignment), row)
+}
+
+func (s *Table) fillAssignment(a *api.Assignment, row *Row) *api.Assignment {
 	s.moveStepsToBlobs(row)
-	a := &api.Assignment{
+	*a = api.Assignment{
 		Workflow: row.Workflow, Name: row.Name, InputJson: s.Input(row), Grant: row.Grant, Attempt: row.Attempt,
 		Start: row.Starts, InputDigest: row.Digest, Winner: winnerOf(row), Woke: s.woke(row),
 	}

@@ -35,7 +35,7 @@ type Row = wire.SubmissionRow
 
 // Owner is the state machine, as the table sees it.
 type Owner interface {
-	// Tell replies to a command that has been waiting.
+	// Tell replies to a command that has been waiting. The reply is valid only during the call.
 	Tell(*wire.Waiter, *wire.Reply)
 	// Settled reports whether a submission's earlier attempts have left nothing in flight.
 	Settled(*Row) bool
@@ -66,19 +66,24 @@ type Table struct {
 	retold     map[string]int // by owner, in the present entry: see maxRetold
 	endedRaces []Race         // likewise
 	contenders contenders     // likewise
-	encoded    []byte         // scratch
 	failing    []string       // in the present command: see NextFailing
 
+	// Memory that is used again.
+	batch   batch
+	reply   wire.Reply
+	encoded []byte
+
 	// The rest are indexes, of the rows in memory.
-	queues   []*queue // by name
-	listed   *btree.BTreeG[listing]
-	held     map[uint64]*holding
-	approved map[*Row]bool
-	refused  map[string]map[*Row]bool // those that wait, by RefusedBy
-	parked   int
-	unfit    int
-	detached int
-	shares   wire.Shares
+	queues    []*queue               // by name
+	lastQueue *queue                 // that was found
+	listed    *btree.BTreeG[listing] // all but those that run
+	held      map[uint64]*holding
+	approved  map[*Row]bool
+	refused   map[string]map[*Row]bool // those that wait, by RefusedBy
+	parked    int
+	unfit     int
+	detached  int
+	shares    wire.Shares
 
 	stepsInRows int // bytes
 }
@@ -222,8 +227,11 @@ func (s *Table) End(workflow string, outcome *api.Outcome) {
 	s.unindex(row)
 	s.deleteBlobs(row)
 	for _, w := range row.Watchers {
-		s.owner.Tell(w, &wire.Reply{Outcome: outcome})
+		reply := s.blank()
+		reply.Outcome = outcome
+		s.owner.Tell(w, reply)
 	}
+	row.Grant, row.StepsInRow = 0, nil // its lease may list it for a while
 	s.rows.Delete(workflow)
 }
 
@@ -232,7 +240,9 @@ func (s *Table) index(row *Row) {
 		s.detached++
 	}
 	s.queue(row.Name).count(row, +1)
-	s.listed.ReplaceOrInsert(listingOf(row))
+	if row.State != running {
+		s.listed.ReplaceOrInsert(listingOf(row))
+	}
 	s.countWoken(row, +1)
 	s.shares.Count(wire.OwnerOf(row.Name), +1)
 	s.log.CountKept(row.Name, len(row.StepKeys)+row.Obstacle.SizeVT())
@@ -258,7 +268,9 @@ func (s *Table) unindex(row *Row) {
 		s.detached--
 	}
 	s.queue(row.Name).count(row, -1)
-	s.listed.Delete(listingOf(row))
+	if row.State != running {
+		s.listed.Delete(listingOf(row))
+	}
 	s.countWoken(row, -1)
 	s.shares.Count(wire.OwnerOf(row.Name), -1)
 	s.log.CountKept(row.Name, -len(row.StepKeys)-row.Obstacle.SizeVT())
