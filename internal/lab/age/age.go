@@ -69,7 +69,7 @@ func (p Past) writeBackup(ctx context.Context, to io.Writer) error {
 // encode returns the rows of some workflows, in key order. When each ran has nothing to do with its id.
 func (p Past) encode(from, to int) (chunk core.Chunk) {
 	set := table.NewSet(table.Memory{})
-	outcomes := table.Cold[string, wire.OutcomeRow](set, outcome.Prefix, 0)
+	outcomes := table.Cold[string, wire.OutcomeRow](set, outcome.Prefix)
 	draw := rand.New(rand.NewPCG(uint64(from), 2))
 	for n := from; n < to; n++ {
 		place := 1 + draw.IntN(p.Outcomes)

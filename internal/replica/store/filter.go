@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"sync/atomic"
 
+	"sluice/internal/gotune/prefetch"
 	"sluice/internal/replica/core"
 )
 
@@ -35,8 +36,9 @@ func newFilter(prefix []byte, keys int) *filter {
 
 func (f *filter) covers(key []byte) bool { return f != nil && bytes.HasPrefix(key, f.prefix) }
 
+// locate gives the same bits to keys that differ only in zeros at their end, since those are asked for together.
 func (f *filter) locate(key []byte) (word *atomic.Uint64, mask uint64) {
-	hash := maphash.Bytes(f.seed, key)
+	hash := maphash.Bytes(f.seed, bytes.TrimRight(key, "\x00"))
 	index, _ := bits.Mul64(hash, uint64(len(f.words)))
 	for i := range bitsPerKey {
 		mask |= 1 << (hash >> (6 * i) & 63)
@@ -81,6 +83,17 @@ func (db *database) lacks(key []byte) bool {
 		}
 	}
 	return db.filters.current.Load().lacks(key)
+}
+
+// Lacks implements table.Filter.
+func (s *Store) Lacks(key []byte) bool { return s.db.filters.current.Load().lacks(key) }
+
+// PrefetchLacks implements table.Filter.
+func (s *Store) PrefetchLacks(trips *prefetch.Queue, key []byte) {
+	if f := s.db.filters.current.Load(); f.covers(key) {
+		word, _ := f.locate(key)
+		prefetch.Of(trips, word)
+	}
 }
 
 func (db *database) addToFilters(rows core.Rows) error {

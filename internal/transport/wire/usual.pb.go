@@ -2141,6 +2141,103 @@ func (m *Lookup) Append(b []byte) []byte {
 }
 
 // If this does not compile, the message has changed: run `make generate`. Append would lose the new field.
+func _(m *OutcomeRow) {
+	_ = &OutcomeRow{
+		protoimpl.MessageState{},
+		m.Outcome,
+		m.Digest,
+		m.ExpiresUs,
+		m.RetryState,
+		m.LastEffect,
+		m.WallMs,
+		m.Era,
+		m.Tools,
+		m.Name,
+		m.MarkDatabases,
+		m.MarkIncarnation,
+		m.MarkNumber,
+		m.MarkStatement,
+		m.Trace,
+		m.Page,
+		m.ExactDigest,
+		m.TombstoneExpiresUs,
+		m.TombstoneIsCounted,
+		m.TombstoneNumber,
+		nil, 0,
+	}
+}
+
+// Append appends what MarshalVT returns.
+func (m *OutcomeRow) Append(b []byte) []byte {
+	if m == nil ||
+		len(m.unknownFields) > 0 ||
+		m.RetryState != nil ||
+		m.Era != 0 ||
+		m.MarkStatement != nil ||
+		m.Trace != nil ||
+		len(m.Page) > 0 {
+		return Append(b, m)
+	}
+	if m.Outcome != nil {
+		b = append(b, 0x0a)
+		b = delimit(Append(append(b, 0), m.Outcome), len(b))
+	}
+	if m.Digest != 0 {
+		b = append(b, 0x11)
+		b = appendFixed64(b, m.Digest)
+	}
+	if m.ExpiresUs != 0 {
+		b = append(b, 0x18)
+		b = appendVarint(b, uint64(m.ExpiresUs))
+	}
+	if m.WallMs != 0 {
+		b = append(b, 0x28)
+		b = appendVarint(b, uint64(m.WallMs))
+	}
+	if len(m.Tools) > 0 {
+		b = append(b, 0x32)
+		b = appendBytes(b, m.Tools)
+	}
+	if len(m.Name) > 0 {
+		b = append(b, 0x3a)
+		b = appendBytes(b, asBytes(m.Name))
+	}
+	if m.LastEffect != 0 {
+		b = append(b, 0xd0, 0x05)
+		b = appendVarint(b, m.LastEffect)
+	}
+	if m.ExactDigest != 0 {
+		b = append(b, 0x81, 0x8d, 0x04)
+		b = appendFixed64(b, m.ExactDigest)
+	}
+	if m.TombstoneExpiresUs != 0 {
+		b = append(b, 0xa0, 0xac, 0x04)
+		b = appendVarint(b, uint64(m.TombstoneExpiresUs))
+	}
+	if m.TombstoneIsCounted {
+		b = append(b, 0xa8, 0xac, 0x04)
+		b = appendVarint(b, 1)
+	}
+	if m.TombstoneNumber != 0 {
+		b = append(b, 0xb0, 0xac, 0x04)
+		b = appendVarint(b, m.TombstoneNumber)
+	}
+	if m.MarkDatabases != 0 {
+		b = append(b, 0xa0, 0x90, 0x05)
+		b = appendVarint(b, m.MarkDatabases)
+	}
+	if m.MarkIncarnation != 0 {
+		b = append(b, 0xa8, 0x90, 0x05)
+		b = appendVarint(b, m.MarkIncarnation)
+	}
+	if m.MarkNumber != 0 {
+		b = append(b, 0xb0, 0x90, 0x05)
+		b = appendVarint(b, m.MarkNumber)
+	}
+	return b
+}
+
+// If this does not compile, the message has changed: run `make generate`. Append would lose the new field.
 func _(m *PendingCall) {
 	_ = &PendingCall{
 		protoimpl.MessageState{},

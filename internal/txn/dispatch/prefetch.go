@@ -21,9 +21,8 @@ func (d *Dispatcher) ExpectKey(prefix, rest string) {
 	d.expectedKeys = append(d.expectedKeys, hash)
 }
 
-// FetchExpected follows ExpectOutcome and ExpectKey.
+// FetchExpected follows ExpectKey.
 func (d *Dispatcher) FetchExpected() {
-	d.outcomes.FetchExpected()
 	for _, hash := range d.expectedKeys {
 		if number := d.keys.byName.Likely(hash); number != 0 {
 			prefetch.Of(d.trips, d.keys.young.At(number))

@@ -197,8 +197,6 @@ func (m *Machine) takeAll(items []*wire.Item) {
 		}
 	}
 	m.Trips.Start()
-	m.outcomes.FetchExpected()
-	m.Trips.Start()
 	for _, item := range items {
 		m.take(item)
 	}

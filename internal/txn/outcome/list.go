@@ -52,9 +52,10 @@ func pageKey(period uint64, part uint32) string {
 
 func periodOfKey(key string) uint64 { return ^binary.BigEndian.Uint64([]byte(key[1:9])) }
 
-// listWriter is not replicated state, and is empty after a restart.
+// listWriter is empty after a restart, but for the pages in the store.
 type listWriter struct {
 	set     *table.Set
+	pages   *table.Table[string, wire.OutcomeRow, *wire.OutcomeRow]
 	unsaved map[string]changedPage // and some that have been saved lately
 
 	// The page that was last appended to, which may be changed during that generation of the set.
@@ -101,13 +102,13 @@ func (s *Store) openPage(period uint64) *wire.OutcomeRow {
 	}
 	for part := uint32(0); ; part++ {
 		key := pageKey(period, part)
-		switch old := s.Get(key); {
+		switch old := s.unlessExpired(w.pages.Get(key)); {
 		case old == nil:
 			likely := min(len(w.open.GetPage())*9/8, pageBytes+pageBytes/64)
-			w.open = s.rows.Insert(key)
+			w.open = w.pages.Insert(key)
 			w.open.Page = make([]byte, 0, likely)
 		case len(old.Page) < pageBytes:
-			w.open = s.rows.Edit(key)
+			w.open = w.pages.Edit(key)
 		default:
 			continue
 		}

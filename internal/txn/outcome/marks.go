@@ -36,9 +36,9 @@ func CopyMark(to, from *wire.OutcomeRow) {
 }
 
 func (s *Store) keepMark(key string, mark *wire.OutcomeRow) {
-	row := s.rows.Insert(key)
-	row.ExpiresUs = mark.ExpiresUs
-	CopyMark(row, mark)
+	s.row = wire.OutcomeRow{ExpiresUs: mark.ExpiresUs}
+	CopyMark(&s.row, mark)
+	s.rows.Put(key, &s.row)
 }
 
 // SearchMarks returns one page of the marks that a search selects. savedUs is the orderer's clock in the checkpoint that scan reads.

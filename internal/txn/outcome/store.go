@@ -6,20 +6,17 @@ import (
 	"sluice/internal/txn/table"
 )
 
-const (
-	// Prefix starts the keys of a Store's rows.
-	Prefix = 'o'
-	// An id is looked for when it begins, when its attempt opens and at the decision. Only the first need read the
-	// disk.
-	gaps = 500_000
-)
+// Prefix starts the keys of a Store's rows.
+const Prefix = 'o'
 
 // Store keeps outcomes on disk until they expire.
 //
 // A commit is kept past its time while one of its effects is owed. Otherwise someone who saw that
 // the effect had not appeared could run the id again, and both effects would then be delivered.
 type Store struct {
-	rows  *table.Table[string, wire.OutcomeRow, *wire.OutcomeRow]
+	rows  *table.Archive[wire.OutcomeRow, *wire.OutcomeRow]
+	row   wire.OutcomeRow // that is being put
+	key   table.Joiner
 	nowUs func() int64
 	owed  Owed
 	list  listWriter
@@ -34,7 +31,8 @@ type Owed func(after, last uint64) bool
 // LoadStore opens the store. nowUs is the orderer's clock. tombstones is a counter in a row that the caller saves after every entry.
 func LoadStore(set *table.Set, nowUs func() int64, owed Owed, settings func() *wire.Settings, tombstones *uint64) *Store {
 	return &Store{
-		rows: table.Cold[string, wire.OutcomeRow](set, Prefix, gaps), nowUs: nowUs, owed: owed, list: listWriter{set: set},
+		rows: table.LoadArchive(set, Prefix, (*wire.OutcomeRow).Append), nowUs: nowUs, owed: owed,
+		list:     listWriter{set: set, pages: table.Cold[string, wire.OutcomeRow](set, Prefix)},
 		settings: settings, tombstones: tombstones,
 	}
 }
@@ -51,22 +49,25 @@ func (s *Store) Keep(workflow string, row *wire.OutcomeRow) {
 }
 
 // Get implements Source.
-func (s *Store) Get(key string) *wire.OutcomeRow {
-	if row := s.rows.Get(key); row != nil && !crowdedOut(row, *s.tombstones) && !expired(row, s.nowUs(), s.owed, s.settings().GetOutcomeExtensions()) {
+func (s *Store) Get(key string) *wire.OutcomeRow { return s.unlessExpired(s.rows.Get(key)) }
+
+func (s *Store) unlessExpired(row *wire.OutcomeRow) *wire.OutcomeRow {
+	if row != nil && !crowdedOut(row, *s.tombstones) && !expired(row, s.nowUs(), s.owed, s.settings().GetOutcomeExtensions()) {
 		return row
 	}
 	return nil
 }
 
 func (s *Store) put(key string, row *wire.OutcomeRow) {
-	*s.rows.Insert(key) = wire.OutcomeRow{
+	s.row = wire.OutcomeRow{
 		Outcome: row.Outcome, Digest: row.Digest, ExactDigest: row.ExactDigest, ExpiresUs: row.ExpiresUs, RetryState: row.RetryState, LastEffect: row.LastEffect,
 	}
+	s.rows.Put(key, &s.row)
 }
 
 // KeepTrace implements traces.Archive.
 func (s *Store) KeepTrace(row *wire.TraceRow, expiresUs int64) {
-	*s.rows.Insert(traceKey(row.Workflow)) = wire.OutcomeRow{Trace: row, ExpiresUs: expiresUs}
+	s.rows.Put(traceKey(row.Workflow), &wire.OutcomeRow{Trace: row, ExpiresUs: expiresUs})
 }
 
 // Trace implements traces.Archive.
@@ -135,14 +136,7 @@ func (r *Recent) Get(key string) *wire.OutcomeRow {
 }
 
 func (r *Recent) put(key string, row *wire.OutcomeRow) {
-	size := row.SizeVT()
-	if cap(r.encoded) < size {
-		r.encoded = make([]byte, size)
-	}
-	r.encoded = r.encoded[:size]
-	if _, err := row.MarshalToSizedBufferVT(r.encoded); err != nil {
-		panic(err)
-	}
+	r.encoded = row.Append(r.encoded[:0])
 	r.pages.Put(table.HashName(key), key, r.encoded, row.Outcome.Epoch, r.nowUs())
 }
 
@@ -164,8 +158,5 @@ func Decode(encoded []byte) *wire.OutcomeRow {
 // Prefetch starts to load what a Get will need first, given the key's hash.
 func (r *Recent) Prefetch(hash table.Hash) { r.pages.Prefetch(hash) }
 
-// Expect starts to load what is needed to find or keep the outcome of a workflow id. Call it for many, and then FetchExpected.
-func (s *Store) Expect(workflow string) { s.rows.Expect(workflow) }
-
-// FetchExpected follows Expect.
-func (s *Store) FetchExpected() { s.rows.FetchExpected() }
+// Expect queues the trips to memory that are needed to find or keep the outcome of a workflow id.
+func (s *Store) Expect(workflow string) { s.rows.Prefetch(workflow) }

@@ -25,19 +25,20 @@ func AddTombstone(row *wire.OutcomeRow, nowUs, idMemoryUs int64) {
 	}
 }
 
-// tombstoneKey is no workflow id, and is shorter than the id's attemptKey.
-func tombstoneKey(workflow string) string { return workflow + "\x00" }
+// tombstoneKey is no workflow id, and is shorter than the id's attemptKey. It is valid until the next call.
+func (s *Store) tombstoneKey(workflow string) string { return s.key.Join(workflow, "\x00") }
 
 func (s *Store) keepTombstone(workflow string, commit *wire.OutcomeRow) {
 	if commit.TombstoneExpiresUs == 0 {
 		return
 	}
-	row := s.rows.Insert(tombstoneKey(workflow))
+	row := &s.row
 	*row = wire.OutcomeRow{ExpiresUs: commit.TombstoneExpiresUs}
 	CopyMark(row, commit)
 	if commit.TombstoneIsCounted {
 		row.TombstoneNumber = s.numberTombstone()
 	}
+	s.rows.Put(s.tombstoneKey(workflow), row)
 }
 
 // hasTombstone lets an id_memory shorten the default's tombstones too. Otherwise:
@@ -46,7 +47,7 @@ func (s *Store) keepTombstone(workflow string, commit *wire.OutcomeRow) {
 //
 // The sweep leaves such a row until its own end, since it would count again if the setting were taken back.
 func (s *Store) hasTombstone(workflow string) bool {
-	row, idMemoryUs := s.Get(tombstoneKey(workflow)), s.settings().GetIdMemoryUs()
+	row, idMemoryUs := s.Get(s.tombstoneKey(workflow)), s.settings().GetIdMemoryUs()
 	if row.GetTombstoneNumber() == 0 || idMemoryUs == 0 {
 		return row != nil
 	}

@@ -40,7 +40,7 @@ func TestAtLevel5OnlyTheDefaultsTombstonesAreBoundedInNumber(t *testing.T) {
 	}
 	want := func(workflow string, kept bool) {
 		t.Helper()
-		stored, _ := s.rows.Get(tombstoneKey(workflow)).MarshalVT()
+		stored, _ := s.rows.Get(s.tombstoneKey(workflow)).MarshalVT()
 		stored = append([]byte{rowFormat}, stored...)
 		_, isSwept := s.Sweep(s.owed)
 		if refused := s.Ended(&wire.Attempt{Workflow: workflow, Attempt: 1}) != nil; refused != kept || isSwept(stored) == kept {

@@ -6,5 +6,5 @@ func (t *Table[K, T, R]) Adopt(key K, row R) {
 	t.slots.find(key).row = row
 }
 
-// RememberGaps has a spilling table remember keys that have no row, as a Cold one does.
+// RememberGaps has a spilling table remember, for a checkpoint or two, up to so many keys that were asked for and have no row.
 func (t *Table[K, T, R]) RememberGaps(gaps int) { t.gaps = gaps }

@@ -3,6 +3,7 @@ package table
 import (
 	"hash/maphash"
 	"iter"
+	"math/bits"
 )
 
 // Hash is what an Index and Pages find a key by. It differs from process to process, so that nobody can
@@ -47,6 +48,13 @@ func (x *Index) Candidates(h Hash) iter.Seq[uint32] {
 				return
 			}
 		}
+	}
+}
+
+// reserve takes an empty index, which then has room for so many rows.
+func (x *Index) reserve(rows int) {
+	if rows > 0 {
+		x.entries = make([]indexEntry, 2<<bits.Len(uint(rows)))
 	}
 }
 

@@ -46,6 +46,7 @@ type Set struct {
 	Trips prefetch.Queue
 
 	store      aheadStore
+	filter     Filter // nil unless the store is one
 	put        func(key, value []byte)
 	generation uint64 // how many checkpoints have started
 	changed    []saver
@@ -57,6 +58,7 @@ type Set struct {
 	key, value []byte
 	slabs      []*slabPages
 	sorted     []*Sorted
+	archives   []*archive
 	recyclers  []func()
 }
 
@@ -68,7 +70,8 @@ type saver interface {
 
 // NewSet returns an empty set of tables over store.
 func NewSet(store Store) *Set {
-	return &Set{store: aheadStore{Store: store, rows: map[string][]byte{}}, generation: 1, keep: math.MaxInt, value: []byte{}}
+	filter, _ := store.(Filter)
+	return &Set{store: aheadStore{Store: store, rows: map[string][]byte{}}, filter: filter, generation: 1, keep: math.MaxInt, value: []byte{}}
 }
 
 // KeepAtMost has every spilling table spill beyond this many rows, so that a test can
@@ -87,6 +90,9 @@ func (s *Set) StartCheckpoint(put func(key, value []byte)) {
 	}
 	for _, sorted := range s.sorted {
 		sorted.startCheckpoint()
+	}
+	for _, a := range s.archives {
+		a.startCheckpoint()
 	}
 	s.generation++
 	for _, putLength := range s.lengths {
@@ -117,6 +123,11 @@ func (s *Set) StepCheckpoint(rows int) (done bool) {
 			return false
 		}
 	}
+	for _, a := range s.archives {
+		if rows = a.save(rows); len(a.unsaved) > 0 {
+			return false
+		}
+	}
 	return len(s.saved) == 0 && len(s.saving) == 0
 }
 
@@ -136,6 +147,9 @@ func (s *Set) CheckpointSaved() {
 	s.saved, s.spare, s.saving, s.put = s.spare, nil, nil, nil
 	for _, sorted := range s.sorted {
 		sorted.saving = nil
+	}
+	for _, a := range s.archives {
+		a.saving, a.unsaved = new(archived), nil
 	}
 }
 
@@ -237,10 +251,9 @@ func (t *Table[K, T, R]) Keep(rows int) { t.keep = rows }
 func (t *Table[K, T, R]) SpillAbove(bytes int) { t.large = bytes }
 
 // Cold returns a spilling table that is too large ever to be in memory, and whose
-// rows are never deleted, though they may be swept from the store. For a checkpoint
-// or two it remembers up to gaps keys that were asked for and have no row.
-func Cold[K Key, T any, R Row[T]](set *Set, prefix byte, gaps int) *Table[K, T, R] {
-	return &Table[K, T, R]{set: set, prefix: prefix, spills: true, gaps: gaps, cold: math.MaxInt / 2, slots: newIndex[K, T, R]()}
+// rows are never deleted, though they may be swept from the store.
+func Cold[K Key, T any, R Row[T]](set *Set, prefix byte) *Table[K, T, R] {
+	return &Table[K, T, R]{set: set, prefix: prefix, spills: true, cold: math.MaxInt / 2, slots: newIndex[K, T, R]()}
 }
 
 // Get returns a row for reading, or nil.

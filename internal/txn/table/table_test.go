@@ -177,7 +177,8 @@ func (s *countedStore) Get(key []byte) []byte {
 func TestAColdTableRemembersAFewGapsForAWhile(t *testing.T) {
 	store := &countedStore{Memory: Memory{}}
 	set := NewSet(store)
-	table := Cold[uint64, wire.Pointer](set, 'p', 2)
+	table := Cold[uint64, wire.Pointer](set, 'p')
+	table.RememberGaps(2)
 	for _, key := range []uint64{1, 2, 3, 1, 2, 3} {
 		table.Get(key)
 	}

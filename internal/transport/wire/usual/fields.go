@@ -53,4 +53,6 @@ var appended = map[string]string{
 	"Effect":      "id leadership configuration_version workflow service payload writes references first_wall_ms grants links record pending_call",
 	"Links":       "ordering_keys index referenced referenced_paths batched gateway resources exact_resources irreversible home tally",
 	"Write":       "resource version value",
+	"OutcomeRow": "outcome digest expires_us last_effect wall_ms tools name exact_digest tombstone_expires_us tombstone_is_counted tombstone_number " +
+		"mark_databases mark_incarnation mark_number",
 }
