@@ -83,10 +83,10 @@ func (m *Machine) expectCommand(command *wire.Command) {
 		m.attempts.ExpectAnswer(body.Report.Effect)
 	case *wire.Command_Seal:
 		m.expectSeal(body.Seal)
-	case *wire.Command_GatheredSteps:
-		for _, record := range body.GatheredSteps.GetRecords() {
-			m.submissions.Expect(record.GetWorkflow())
-		}
+	case *wire.Command_Submit:
+		m.submissions.Expect(body.Submit.GetRequest().GetWorkflow())
+	case *wire.Command_Watch:
+		m.submissions.Expect(body.Watch.GetWorkflow())
 	}
 }
 
@@ -180,6 +180,7 @@ func (m *Machine) fetchExpected() {
 	m.scratch.rows = m.resources.FetchExpected(m.scratch.rows[:0])
 	m.attempts.FetchExpected(m.outbox.ExpectReport)
 	m.dispatch.FetchExpected()
+	m.submissions.FetchExpected()
 	m.Trips.Start()
 }
 
@@ -189,6 +190,7 @@ func (m *Machine) ExpectQueries(queries []*wire.Query) {
 		switch body := q.GetBody().(type) {
 		case *wire.Query_Peek:
 			m.expectWorkflow(body.Peek.GetWorkflow())
+			m.submissions.Expect(body.Peek.GetWorkflow())
 		case *wire.Query_Probe:
 			for _, had := range body.Probe.GetBases() {
 				m.resources.Expect(had.GetResource())

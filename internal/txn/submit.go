@@ -29,9 +29,9 @@ func (m *Machine) serveSubmission(gateway uint64, command *wire.Command) (reply 
 	case *wire.Command_Steer:
 		return m.steer(body.Steer), true
 	case *wire.Command_RecordSteps:
-		m.recordSteps(body.RecordSteps)
+		m.submissions.RecordAll([]*api.RecordSteps{body.RecordSteps})
 	case *wire.Command_GatheredSteps:
-		m.recordSteps(body.GatheredSteps.GetRecords()...)
+		m.submissions.RecordAll(body.GatheredSteps.GetRecords())
 	case *wire.Command_Release:
 		m.releaseGrant(body.Release, nil)
 	case *wire.Command_PauseWithReads:
@@ -54,14 +54,6 @@ func (m *Machine) serveSubmission(gateway uint64, command *wire.Command) (reply 
 		return nil, false
 	}
 	return m.blank(), true
-}
-
-func (m *Machine) recordSteps(records ...*api.RecordSteps) {
-	for _, r := range records {
-		if row := m.submissions.Holds(r.GetWorkflow(), r.GetGrant()); row != nil {
-			m.submissions.Record(row, r.GetSteps())
-		}
-	}
 }
 
 // submittedWithOtherInput keeps a workflow that is run directly from ending a submission with a result that is not its own.

@@ -58,8 +58,10 @@ func (r *rows) Edit(workflow string) *Row {
 	return row
 }
 
+// Insert returns a row that has only its id.
 func (r *rows) Insert(workflow string) *Row {
-	row := r.inMemory.Insert(workflow)
+	row, name := r.inMemory.InsertNamed(workflow)
+	row.Workflow = name
 	r.edited = append(r.edited, row)
 	return row
 }

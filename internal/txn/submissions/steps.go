@@ -33,6 +33,18 @@ func blobKey(row *Row, step []byte) string {
 	return string(append(binary.BigEndian.AppendUint64(make([]byte, 0, 8+KeyBytes), row.Born), step...))
 }
 
+// RecordAll keeps the steps that were made under their submissions' present grants.
+func (s *Table) RecordAll(records []*api.RecordSteps) {
+	for some := range slices.Chunk(records, prefetchedSteps) {
+		s.fetchForSteps(some)
+		for _, r := range some {
+			if row := s.Holds(r.GetWorkflow(), r.GetGrant()); row != nil {
+				s.Record(row, r.GetSteps())
+			}
+		}
+	}
+}
+
 // Record keeps the steps of a running submission for which it has room.
 func (s *Table) Record(row *Row, steps []*api.RecordedStep) {
 	// A grant's later steps go with one that is dropped. A result without the events that its step streamed would hide those from the next run.

@@ -3,7 +3,6 @@ package submissions
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/google/btree"
 
@@ -197,10 +196,8 @@ func (s *Table) Add(submit *wire.Submit, calls ...Call) *Row {
 	}
 	s.learnName(r.Name) // which may have been forgotten while the submitting workflow waited for its verdict
 	row := s.rows.Insert(r.Workflow)
-	*row = Row{
-		Workflow: strings.Clone(r.Workflow), Name: s.queue(r.Name).name, Digest: submit.Digest, ExactDigest: submit.ExactDigest, Born: s.log.Next(),
-		State: waiting, DueMs: s.nowMs() + max(max(r.AtMs, 0)-s.log.TimeOfDayMs(), r.DelayMs),
-	}
+	row.Name, row.Digest, row.ExactDigest, row.Born = s.queue(r.Name).name, submit.Digest, submit.ExactDigest, s.log.Next()
+	row.State, row.DueMs = waiting, s.nowMs()+max(max(r.AtMs, 0)-s.log.TimeOfDayMs(), r.DelayMs)
 	row.DueSetMs, row.AtMs = s.log.WallMs, r.AtMs
 	row.Derived = r.Derived
 	s.setTurn(row, r)

@@ -61,11 +61,11 @@ func (t *Table[K, T, R]) prefetch(key K) Hash {
 }
 
 // PrefetchRow queues the second.
-func (t *Table[K, T, R]) PrefetchRow(key K) { t.prefetchRow(t.slots.hash(key)) }
+func (t *Table[K, T, R]) PrefetchRow(key K) { t.prefetchRow(t.slots.hash(key), unsafe.Sizeof(*R(nil))) }
 
-func (t *Table[K, T, R]) prefetchRow(hash Hash) {
+func (t *Table[K, T, R]) prefetchRow(hash Hash, bytes uintptr) {
 	if s := t.slots.likely(hash); s != nil {
-		prefetch.Front(&t.set.Trips, s, unsafe.Sizeof(*s)+nameRoomBytes+unsafe.Sizeof(*s.row)) // see newSlot
+		prefetch.Front(&t.set.Trips, s, unsafe.Sizeof(*s)+nameRoomBytes+bytes) // see newSlot
 	}
 }
 
@@ -73,17 +73,19 @@ func (t *Table[K, T, R]) prefetchRow(hash Hash) {
 func (t *Table[K, T, R]) Expect(key K) { t.expected = append(t.expected, t.prefetch(key)) }
 
 // FetchExpected follows Expect.
-func (t *Table[K, T, R]) FetchExpected() {
+func (t *Table[K, T, R]) FetchExpected() { t.fetchFronts(unsafe.Sizeof(*R(nil))) }
+
+func (t *Table[K, T, R]) fetchFronts(bytes uintptr) {
 	for _, hash := range t.expected {
-		t.prefetchRow(hash)
+		t.prefetchRow(hash, bytes)
 	}
 	t.expected = t.expected[:0]
 }
 
-// FetchNow is FetchExpected for a caller with no other trips, and starts both.
-func (t *Table[K, T, R]) FetchNow() {
+// FetchNow is FetchExpected for a caller with no other trips, and starts both. It loads only the first bytes of each row.
+func (t *Table[K, T, R]) FetchNow(bytes uintptr) {
 	t.set.Trips.Start()
-	t.FetchExpected()
+	t.fetchFronts(bytes)
 	t.set.Trips.Start()
 }
 

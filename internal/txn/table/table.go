@@ -310,6 +310,12 @@ func (t *Table[K, T, R]) Insert(key K) R {
 	return s.row
 }
 
+// InsertNamed is Insert that also returns the table's own copy of the key, which lies beside the row. It is not for a table that recycles.
+func (t *Table[K, T, R]) InsertNamed(key K) (R, K) {
+	row := t.Insert(key)
+	return row, t.slots.find(key).key
+}
+
 const nameRoomBytes = 40
 
 // newSlot allocates a slot, an empty row and a copy of a short name side by side, so that a lookup reaches all in one trip to memory.
