@@ -68,6 +68,10 @@ func (s *server) searchHistory(conn *link.Conn, q *wire.HistorySearch) (reply *w
 	reply = search(func(prefix, from []byte, visit func(key, value []byte) bool) {
 		err = s.disk.store.Browse(prefix, from, visit)
 	}, q)
+	if reply.GetMarksUnsaved() && s.machine.acquire() {
+		s.machine.applier.CheckpointSoon()
+		s.machine.release()
+	}
 	return reply, err
 }
 

@@ -42,3 +42,21 @@ func TestAMachineThatIsNeverIdleStillAdvancesAnOverdueCheckpoint(t *testing.T) {
 		t.Error("an overdue checkpoint took no step")
 	}
 }
+
+func TestOnlyABusyLogPutsItsCheckpointOffAndOnlyForAWhile(t *testing.T) {
+	for busySeconds, want := range map[int]int{0: 4, 3: 8, 7: 12, 100: 16} {
+		applier := core.NewApplier(&endless{}, core.Position{}, core.Limits{CheckpointBytes: 64 << 10, CheckpointTime: 4 * time.Second})
+		seconds := 0
+		for ; !applier.Busy(); seconds++ {
+			entry := &wire.Entry{ElapsedUs: 1e6}
+			if seconds < busySeconds {
+				entry.Batches = []*wire.Batch{{Commands: []*wire.Command{{Attempt: &wire.Attempt{Workflow: string(make([]byte, 500))}}}}}
+			}
+			data, _ := entry.MarshalVT()
+			applier.Apply(&core.Task{Entries: []*pb.Entry{{Index: new(uint64(seconds + 1)), Data: data}}}, nil)
+		}
+		if seconds != want {
+			t.Errorf("busy for %d s, it is due after %d s, and not %d", busySeconds, seconds, want)
+		}
+	}
+}

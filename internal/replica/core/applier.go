@@ -39,6 +39,7 @@ type Store = interface {
 // Checkpoint is what changed since the previous one. It is saved all or nothing.
 type Checkpoint struct {
 	At          Position
+	Span        time.Duration // since the previous one, by the log's clock
 	Rows        Rows
 	SweepPrefix []byte
 	Expired     func(value []byte) bool // may be nil
@@ -59,8 +60,10 @@ type Applier struct {
 	decoder wire.Decoder
 
 	// Since the last checkpoint started:
-	bytes   uint64
-	elapsed time.Duration
+	bytes    uint64
+	elapsed  time.Duration
+	putOff   int    // how often the next has been, and
+	putOffAt uint64 // at how many bytes
 
 	wanted   uint64 // unless 0, a checkpoint is due once this entry has been applied
 	encoding *Checkpoint
@@ -76,6 +79,7 @@ func NewApplier(machine Machine, at Position, limits Limits) *Applier {
 // go by the log, so without it all replicas would be slowed by theirs at the same moment.
 func (a *Applier) Stagger(share float64) {
 	a.bytes = uint64(share * float64(a.limits.CheckpointBytes))
+	a.putOffAt = a.bytes
 	a.elapsed = time.Duration(share * float64(a.limits.CheckpointTime))
 }
 
@@ -94,6 +98,7 @@ func (a *Applier) Apply(task *Task, reply func(gateway uint64, r *wire.Reply)) P
 			a.applyEntry(e.Data, reply)
 		}
 	}
+	a.putOffIfBusy()
 	a.hastenCheckpoint()
 	return a.at
 }
@@ -123,19 +128,38 @@ func (a *Applier) Query(q *wire.Query) *wire.Reply { return a.machine.Query(q) }
 
 // Busy reports whether Step has something to do.
 func (a *Applier) Busy() bool {
-	due := a.bytes >= a.limits.CheckpointBytes || a.elapsed >= a.limits.CheckpointTime
-	return a.encoding != nil || (due || a.isWanted()) && !a.saving
+	return a.encoding != nil || a.isDue() && !a.saving
+}
+
+func (a *Applier) isDue() bool {
+	return a.bytes >= a.limits.CheckpointBytes || a.timeIsUp() || a.isWanted()
+}
+
+func (a *Applier) timeIsUp() bool {
+	return a.elapsed >= time.Duration(1+a.putOff)*a.limits.CheckpointTime
+}
+
+// putOffIfBusy lets most rows come and go between two checkpoints, so that they never reach the disk. A workflow lives for
+// seconds. The price is that a restart replays more: see journal/lean-submissions.md.
+func (a *Applier) putOffIfBusy() {
+	const most, busyShare = 3, 64
+	if a.timeIsUp() && a.putOff < most && a.bytes-a.putOffAt >= a.limits.CheckpointBytes/busyShare {
+		a.putOff, a.putOffAt = a.putOff+1, a.bytes
+	}
 }
 
 // CheckpointAfter brings a checkpoint forward to when an entry has been applied.
 func (a *Applier) CheckpointAfter(index uint64) { a.wanted = max(a.wanted, index) }
+
+// CheckpointSoon brings one forward to now.
+func (a *Applier) CheckpointSoon() { a.CheckpointAfter(a.at.Index) }
 
 func (a *Applier) isWanted() bool { return a.wanted != 0 && a.wanted <= a.at.Index }
 
 // Overdue reports whether the next checkpoint is due while this one is still being
 // encoded. Changed rows stay in memory meanwhile, so Step must then get its share of the time.
 func (a *Applier) Overdue() bool {
-	return a.encoding != nil && (a.bytes >= a.limits.CheckpointBytes || a.elapsed >= a.limits.CheckpointTime || a.isWanted())
+	return a.encoding != nil && a.isDue()
 }
 
 // Step does a little of a checkpoint, and returns it when it is ready to be saved.
@@ -144,7 +168,8 @@ func (a *Applier) Step() *Checkpoint {
 		return nil
 	}
 	if a.encoding == nil {
-		a.encoding, a.bytes, a.elapsed = &Checkpoint{At: a.at}, 0, 0
+		a.encoding, a.bytes, a.elapsed = &Checkpoint{At: a.at, Span: a.elapsed}, 0, 0
+		a.putOff, a.putOffAt = 0, 0
 		if a.isWanted() {
 			a.wanted = 0
 		}

@@ -20,7 +20,7 @@ type Shelver interface {
 
 func (a *Applier) hastenCheckpoint() {
 	if m, ok := a.machine.(Shelver); ok && m.WantsCheckpoint() && a.wanted == 0 {
-		a.CheckpointAfter(a.at.Index)
+		a.CheckpointSoon()
 	}
 }
 

@@ -138,7 +138,7 @@ type Limits struct {
 	MaxTail         uint64        // kept for a follower that is catching up, by the leader or by itself
 	Message         uint64        // in an entry or a loan, unless it is a single batch or entry
 	CheckpointBytes uint64        // between checkpoints, and
-	CheckpointTime  time.Duration // by the log's own clock
+	CheckpointTime  time.Duration // by the log's own clock. A busy log has fewer: see Applier.putOffIfBusy
 }
 
 // DefaultLimits suit a replica with a few gigabytes of memory.

@@ -17,7 +17,7 @@ const (
 	maxWords    = 32 << 20 // 256 MB; a larger store makes more absent keys pass
 	// leastRowBytes is a guess, by which the size of the files gives room for a first filter.
 	leastRowBytes = 32
-	// fillRows is how many rows are read into the next filter after each checkpoint.
+	// fillRows is how many rows are read into the next filter in one slice.
 	fillRows = 500_000
 )
 

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,7 +21,9 @@ import (
 const (
 	nameFormat = "%016x" // the highest is current
 	incoming   = "incoming"
-	sweepRows  = 100_000
+	// Each checkpoint is followed by a slice of the sweep and of the filters' filling, or by one for each sliceEvery that it spans.
+	sliceEvery, maxSlices = 4 * time.Second, 8
+	sweepRows             = 100_000 // in a slice
 	// A large row counts as several, or a slice of them would hold up the next checkpoint.
 	sweepRowBytes = 1 << 10
 
@@ -196,21 +199,22 @@ func (s *Store) Save(c *core.Checkpoint) error {
 	if err := errors.Join(s.write(c), s.db.flush()); err != nil {
 		return err
 	}
+	due := min(max(1, int((c.Span+sliceEvery/2)/sliceEvery)), maxSlices)
 	for i, prefix := range c.Probed {
 		if prefix == nil {
 			continue
 		}
-		if err := s.db.probed[i].renew(s.db, prefix, fillRows); err != nil {
+		if err := s.db.probed[i].renew(s.db, prefix, due*fillRows); err != nil {
 			return err
 		}
 	}
 	if c.Expired == nil {
 		return nil
 	}
-	if err := s.db.filters.renew(s.db, c.SweepPrefix, fillRows); err != nil {
+	if err := s.db.filters.renew(s.db, c.SweepPrefix, due*fillRows); err != nil {
 		return err
 	}
-	return s.sweep(c.SweepPrefix, c.Expired)
+	return s.sweep(c.SweepPrefix, c.Expired, due*sweepRows)
 }
 
 // write commits rows, and a position if there is one, as one batch.
@@ -240,7 +244,7 @@ func (db *database) write(rows core.Rows, at *core.Position) error {
 }
 
 // sweep's deletes become durable with the next checkpoint.
-func (s *Store) sweep(prefix []byte, expired func(value []byte) bool) error {
+func (s *Store) sweep(prefix []byte, expired func(value []byte) bool, rows int) error {
 	from, err := get(s.db, sweepKey)
 	if err != nil {
 		return err
@@ -251,7 +255,7 @@ func (s *Store) sweep(prefix []byte, expired func(value []byte) bool) error {
 	var deletes core.Rows
 	next, seen := prefix, 0
 	err = scan(s.db, prefix, from, func(key, value []byte) bool {
-		if seen += 1 + len(value)/sweepRowBytes; seen > sweepRows {
+		if seen += 1 + len(value)/sweepRowBytes; seen > rows {
 			next = bytes.Clone(key)
 			return false
 		}

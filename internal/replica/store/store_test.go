@@ -76,6 +76,18 @@ func TestSweepGoesRoundInSlicesAndCarriesOnAfterARestart(t *testing.T) {
 	}
 }
 
+func TestACheckpointThatSpansLongerSweepsMore(t *testing.T) {
+	s, _ := open(t, vfs.NewMem())
+	c := checkpoint(1, map[string][]byte{"oz": []byte("old")})
+	for i := range sweepRows + 1 {
+		c.Rows.Put(fmt.Appendf(nil, "om%d", i), []byte("new"))
+	}
+	c.Span, c.SweepPrefix, c.Expired = 2*sliceEvery, []byte("o"), func(value []byte) bool { return string(value) == "old" }
+	if must(t, s.Save(c)); s.Get([]byte("oz")) != nil {
+		t.Error("the second slice was not swept")
+	}
+}
+
 func TestSnapshotIsInstalledWholeOrNotAtAll(t *testing.T) {
 	from, _ := open(t, vfs.NewMem())
 	big := make([]byte, 300<<10)

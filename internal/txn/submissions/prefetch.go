@@ -8,7 +8,11 @@ import (
 )
 
 // Expect starts to load a submission that is about to be used. It changes nothing. Call it for many, and then FetchExpected.
-func (s *Table) Expect(workflow string) { s.rows.inMemory.Expect(workflow) }
+func (s *Table) Expect(workflow string) {
+	if s.rows.Len() > 0 {
+		s.rows.inMemory.Expect(workflow)
+	}
+}
 
 // FetchExpected follows Expect.
 func (s *Table) FetchExpected() { s.rows.inMemory.FetchExpected() }

@@ -24,7 +24,7 @@ def test():
                     ],
                 )[1]
             )
-        time.sleep(9)  # until they are in a checkpoint
+        time.sleep(13)  # until they are in a checkpoint
 
         def moves():
             return sum(n.log().count("handing over") for n in c.replicas)

@@ -36,7 +36,7 @@ def test():
     with Cluster("[records.orders]\n[records.other]\n", gateways=2) as c:
         s, quiet, done = Stream(c.address), c.gateways[1].address, []
         write_many(s, [("orders.put", {"key": f"{i:06}", "value": 1}) for i in range(RECORDS)])
-        time.sleep(5)  # until they are in a checkpoint
+        time.sleep(9)  # until they are in a checkpoint
         finish, bystander, h, end = witness(c, quiet), Bystander(quiet), Http(quiet, 100), time.time() + 100
 
         def change():
