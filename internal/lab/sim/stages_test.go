@@ -4,7 +4,7 @@ import "testing"
 
 func TestSeedsWithStages(t *testing.T) {
 	t.Parallel()
-	play(t, seedsFrom(FirstSeedWithStages, 60), nil).mustReach(t,
+	play(t, seedsFrom(FirstSeedWithStages, 120), nil).mustReach(t,
 		"stage: a signal came early", "stage: a signal was ACCEPTED", "stage: a signal was LATE",
 		"stage: woke after SIGNAL, timed out: true", "stage: woke after SIGNAL, timed out: false",
 		"stage: an effect was DONE", "stage: an effect was FAILED", "stage: an effect was DROPPED", "stage: an effect was PENDING",
