@@ -34,7 +34,7 @@ func init() {
 		one("restored-tick-runs", "internal/txn/operator.go", "\tm.schedules.Restored()\n", ""),
 		one("exception-costs-no-try", table+"states.go", "row.Raised >= tries {", "false {"),
 		one("unfit-worker-is-asked-again", table+"grants.go", "if len(row.HandedBackBy) > 0 && !mayFit(", "if false && !mayFit("),
-		one("unfit-sleeps-through-a-deploy", table+"grants.go", "\ts.wakeUnfit(next)\n", ""),
+		one("unfit-sleeps-through-a-deploy", table+"offers.go", "\ts.wakeUnfit(next)\n", ""),
 		one("losing-branch-stands", "internal/txn/machine.go", "\tm.abortLosers()\n", ""),
 		one("one-branch-ends-the-grant", table+"states.go", "case row.Branches > 1:", "case false:"),
 		one("attempts-grow-without-bound", "internal/txn/wait.go", "if m.outgrowsMemory(t, w.Command) {", "if false {"),
