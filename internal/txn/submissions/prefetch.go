@@ -1,10 +1,10 @@
 package submissions
 
 import (
-"slices"
-"unsafe"
+	"slices"
+	"unsafe"
 
-"sluice/api"
+	"sluice/api"
 )
 
 // Expect starts to load a submission that is about to be used. It changes nothing. Call it for many, and then FetchExpected.
