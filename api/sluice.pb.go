@@ -2703,7 +2703,8 @@ type ToolDeclaration struct {
 	Isolation       string `protobuf:"bytes,1300,opt,name=isolation,proto3" json:"isolation,omitempty"` // of a read: "snapshot", which is a part of the contract, or "claim", which is the same as none
 	// The JSON Schema of an irreversible function's result. A placeholder may quote only what this requires, and does not let be null.
 	// It is no part of the contract.
-	ResultSchemaJson string `protobuf:"bytes,10100,opt,name=result_schema_json,json=resultSchemaJson,proto3" json:"result_schema_json,omitempty"`
+	ResultSchemaJson string                       `protobuf:"bytes,10100,opt,name=result_schema_json,json=resultSchemaJson,proto3" json:"result_schema_json,omitempty"`
+	ApprovalAbove    []*ToolDeclaration_Threshold `protobuf:"bytes,12801,rep,name=approval_above,json=approvalAbove,proto3" json:"approval_above,omitempty"` // with approval_ms
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2869,6 +2870,13 @@ func (x *ToolDeclaration) GetResultSchemaJson() string {
 		return x.ResultSchemaJson
 	}
 	return ""
+}
+
+func (x *ToolDeclaration) GetApprovalAbove() []*ToolDeclaration_Threshold {
+	if x != nil {
+		return x.ApprovalAbove
+	}
+	return nil
 }
 
 // Invocation asks a worker to run one of its functions, once.
@@ -11130,6 +11138,59 @@ func (x *HistoryDelivery) GetLastError() string {
 	return ""
 }
 
+// Threshold is the total of one argument that a workflow's calls may reach with no approval.
+type ToolDeclaration_Threshold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Argument      string                 `protobuf:"bytes,1,opt,name=argument,proto3" json:"argument,omitempty"`
+	Amount        string                 `protobuf:"bytes,2,opt,name=amount,proto3" json:"amount,omitempty"` // a decimal number
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ToolDeclaration_Threshold) Reset() {
+	*x = ToolDeclaration_Threshold{}
+	mi := &file_api_sluice_proto_msgTypes[116]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ToolDeclaration_Threshold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ToolDeclaration_Threshold) ProtoMessage() {}
+
+func (x *ToolDeclaration_Threshold) ProtoReflect() protoreflect.Message {
+	mi := &file_api_sluice_proto_msgTypes[116]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ToolDeclaration_Threshold.ProtoReflect.Descriptor instead.
+func (*ToolDeclaration_Threshold) Descriptor() ([]byte, []int) {
+	return file_api_sluice_proto_rawDescGZIP(), []int{12, 0}
+}
+
+func (x *ToolDeclaration_Threshold) GetArgument() string {
+	if x != nil {
+		return x.Argument
+	}
+	return ""
+}
+
+func (x *ToolDeclaration_Threshold) GetAmount() string {
+	if x != nil {
+		return x.Amount
+	}
+	return ""
+}
+
 // Table is one in PostgreSQL that holds a collection.
 type Invocation_Table struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -11141,7 +11202,7 @@ type Invocation_Table struct {
 
 func (x *Invocation_Table) Reset() {
 	*x = Invocation_Table{}
-	mi := &file_api_sluice_proto_msgTypes[116]
+	mi := &file_api_sluice_proto_msgTypes[117]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11153,7 +11214,7 @@ func (x *Invocation_Table) String() string {
 func (*Invocation_Table) ProtoMessage() {}
 
 func (x *Invocation_Table) ProtoReflect() protoreflect.Message {
-	mi := &file_api_sluice_proto_msgTypes[116]
+	mi := &file_api_sluice_proto_msgTypes[117]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11310,7 +11371,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	"approvalMs\x12$\n" +
 	"\vqueue_reads\x18\x04 \x01(\bH\x00R\n" +
 	"queueReads\x88\x01\x01B\x0e\n" +
-	"\f_queue_reads\"\x91\x05\n" +
+	"\f_queue_reads\"\xa0\x06\n" +
 	"\x0fToolDeclaration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12 \n" +
@@ -11336,7 +11397,11 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x11undo_leaves_trace\x18\xe8\a \x01(\bH\x00R\x0fundoLeavesTrace\x88\x01\x01\x12\x1d\n" +
 	"\tisolation\x18\x94\n" +
 	" \x01(\tR\tisolation\x12-\n" +
-	"\x12result_schema_json\x18\xf4N \x01(\tR\x10resultSchemaJsonB\x14\n" +
+	"\x12result_schema_json\x18\xf4N \x01(\tR\x10resultSchemaJson\x12L\n" +
+	"\x0eapproval_above\x18\x81d \x03(\v2$.sluice.v1.ToolDeclaration.ThresholdR\rapprovalAbove\x1a?\n" +
+	"\tThreshold\x12\x1a\n" +
+	"\bargument\x18\x01 \x01(\tR\bargument\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\tR\x06amountB\x14\n" +
 	"\x12_undo_leaves_trace\"\x90\x03\n" +
 	"\n" +
 	"Invocation\x12\x0e\n" +
@@ -12309,145 +12374,146 @@ func file_api_sluice_proto_rawDescGZIP() []byte {
 }
 
 var file_api_sluice_proto_enumTypes = make([]protoimpl.EnumInfo, 20)
-var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 117)
+var file_api_sluice_proto_msgTypes = make([]protoimpl.MessageInfo, 118)
 var file_api_sluice_proto_goTypes = []any{
-	(Fence)(0),                      // 0: sluice.v1.Fence
-	(After)(0),                      // 1: sluice.v1.After
-	(Priority)(0),                   // 2: sluice.v1.Priority
-	(Return_Kind)(0),                // 3: sluice.v1.Return.Kind
-	(Answer_Kind)(0),                // 4: sluice.v1.Answer.Kind
-	(Answer_ToolKind)(0),            // 5: sluice.v1.Answer.ToolKind
-	(Outcome_State)(0),              // 6: sluice.v1.Outcome.State
-	(SignalResponse_Result)(0),      // 7: sluice.v1.SignalResponse.Result
-	(Ending_State)(0),               // 8: sluice.v1.Ending.State
-	(Submission_State)(0),           // 9: sluice.v1.Submission.State
-	(SteerRequest_Action)(0),        // 10: sluice.v1.SteerRequest.Action
-	(Release_Kind)(0),               // 11: sluice.v1.Release.Kind
-	(Error_Code)(0),                 // 12: sluice.v1.Error.Code
-	(Replica_State)(0),              // 13: sluice.v1.Replica.State
-	(Event_Kind)(0),                 // 14: sluice.v1.Event.Kind
-	(Owed_State)(0),                 // 15: sluice.v1.Owed.State
-	(ResolveRequest_Action)(0),      // 16: sluice.v1.ResolveRequest.Action
-	(ApprovalDecision_Kind)(0),      // 17: sluice.v1.ApprovalDecision.Kind
-	(ListHistoryRequest_State)(0),   // 18: sluice.v1.ListHistoryRequest.State
-	(HistoryDelivery_Result)(0),     // 19: sluice.v1.HistoryDelivery.Result
-	(*Welcome)(nil),                 // 20: sluice.v1.Welcome
-	(*Shortcut)(nil),                // 21: sluice.v1.Shortcut
-	(*ArgumentRule)(nil),            // 22: sluice.v1.ArgumentRule
-	(*WorkRequest)(nil),             // 23: sluice.v1.WorkRequest
-	(*WorkResponse)(nil),            // 24: sluice.v1.WorkResponse
-	(*Request)(nil),                 // 25: sluice.v1.Request
-	(*Response)(nil),                // 26: sluice.v1.Response
-	(*Heartbeat)(nil),               // 27: sluice.v1.Heartbeat
-	(*Lease)(nil),                   // 28: sluice.v1.Lease
-	(*Register)(nil),                // 29: sluice.v1.Register
-	(*Declaration)(nil),             // 30: sluice.v1.Declaration
-	(*CollectionDeclaration)(nil),   // 31: sluice.v1.CollectionDeclaration
-	(*ToolDeclaration)(nil),         // 32: sluice.v1.ToolDeclaration
-	(*Invocation)(nil),              // 33: sluice.v1.Invocation
-	(*Return)(nil),                  // 34: sluice.v1.Return
-	(*Returned)(nil),                // 35: sluice.v1.Returned
-	(*BeginRequest)(nil),            // 36: sluice.v1.BeginRequest
-	(*BeginResponse)(nil),           // 37: sluice.v1.BeginResponse
-	(*CallRequest)(nil),             // 38: sluice.v1.CallRequest
-	(*Note)(nil),                    // 39: sluice.v1.Note
-	(*MadeCall)(nil),                // 40: sluice.v1.MadeCall
-	(*CallResponse)(nil),            // 41: sluice.v1.CallResponse
-	(*Answer)(nil),                  // 42: sluice.v1.Answer
-	(*Headroom)(nil),                // 43: sluice.v1.Headroom
-	(*ServiceWait)(nil),             // 44: sluice.v1.ServiceWait
-	(*CommitRequest)(nil),           // 45: sluice.v1.CommitRequest
-	(*CommitResponse)(nil),          // 46: sluice.v1.CommitResponse
-	(*Repair)(nil),                  // 47: sluice.v1.Repair
-	(*Change)(nil),                  // 48: sluice.v1.Change
-	(*AbortRequest)(nil),            // 49: sluice.v1.AbortRequest
-	(*SkippedRepeat)(nil),           // 50: sluice.v1.SkippedRepeat
-	(*GetOutcomeRequest)(nil),       // 51: sluice.v1.GetOutcomeRequest
-	(*Outcome)(nil),                 // 52: sluice.v1.Outcome
-	(*SubmitRequest)(nil),           // 53: sluice.v1.SubmitRequest
-	(*SignalRequest)(nil),           // 54: sluice.v1.SignalRequest
-	(*SignalResponse)(nil),          // 55: sluice.v1.SignalResponse
-	(*Woke)(nil),                    // 56: sluice.v1.Woke
-	(*Ending)(nil),                  // 57: sluice.v1.Ending
-	(*GetSubmissionRequest)(nil),    // 58: sluice.v1.GetSubmissionRequest
-	(*Submission)(nil),              // 59: sluice.v1.Submission
-	(*Question)(nil),                // 60: sluice.v1.Question
-	(*SteerRequest)(nil),            // 61: sluice.v1.SteerRequest
-	(*Take)(nil),                    // 62: sluice.v1.Take
-	(*Offer)(nil),                   // 63: sluice.v1.Offer
-	(*Assignments)(nil),             // 64: sluice.v1.Assignments
-	(*Assignment)(nil),              // 65: sluice.v1.Assignment
-	(*RecordedStep)(nil),            // 66: sluice.v1.RecordedStep
-	(*RecordSteps)(nil),             // 67: sluice.v1.RecordSteps
-	(*Release)(nil),                 // 68: sluice.v1.Release
-	(*Acknowledgement)(nil),         // 69: sluice.v1.Acknowledgement
-	(*ListSubmissionsRequest)(nil),  // 70: sluice.v1.ListSubmissionsRequest
-	(*ListSchedulesRequest)(nil),    // 71: sluice.v1.ListSchedulesRequest
-	(*ListSchedulesResponse)(nil),   // 72: sluice.v1.ListSchedulesResponse
-	(*Schedule)(nil),                // 73: sluice.v1.Schedule
-	(*ListSubmissionsResponse)(nil), // 74: sluice.v1.ListSubmissionsResponse
-	(*Error)(nil),                   // 75: sluice.v1.Error
-	(*ListToolsRequest)(nil),        // 76: sluice.v1.ListToolsRequest
-	(*ListToolsResponse)(nil),       // 77: sluice.v1.ListToolsResponse
-	(*Tool)(nil),                    // 78: sluice.v1.Tool
-	(*GetStatusRequest)(nil),        // 79: sluice.v1.GetStatusRequest
-	(*Status)(nil),                  // 80: sluice.v1.Status
-	(*PreparedTransaction)(nil),     // 81: sluice.v1.PreparedTransaction
-	(*Home)(nil),                    // 82: sluice.v1.Home
-	(*AddHomeRequest)(nil),          // 83: sluice.v1.AddHomeRequest
-	(*AddHomeResponse)(nil),         // 84: sluice.v1.AddHomeResponse
-	(*Replica)(nil),                 // 85: sluice.v1.Replica
-	(*ReplicaHealth)(nil),           // 86: sluice.v1.ReplicaHealth
-	(*UpgradeRequest)(nil),          // 87: sluice.v1.UpgradeRequest
-	(*UpgradeResponse)(nil),         // 88: sluice.v1.UpgradeResponse
-	(*Gateway)(nil),                 // 89: sluice.v1.Gateway
-	(*ServiceStatus)(nil),           // 90: sluice.v1.ServiceStatus
-	(*GetActivityRequest)(nil),      // 91: sluice.v1.GetActivityRequest
-	(*Activity)(nil),                // 92: sluice.v1.Activity
-	(*HotResource)(nil),             // 93: sluice.v1.HotResource
-	(*GetTimelineRequest)(nil),      // 94: sluice.v1.GetTimelineRequest
-	(*Timeline)(nil),                // 95: sluice.v1.Timeline
-	(*Event)(nil),                   // 96: sluice.v1.Event
-	(*ListLeasesRequest)(nil),       // 97: sluice.v1.ListLeasesRequest
-	(*ListLeasesResponse)(nil),      // 98: sluice.v1.ListLeasesResponse
-	(*ListWorkflowsRequest)(nil),    // 99: sluice.v1.ListWorkflowsRequest
-	(*ListWorkflowsResponse)(nil),   // 100: sluice.v1.ListWorkflowsResponse
-	(*Workflow)(nil),                // 101: sluice.v1.Workflow
-	(*Wait)(nil),                    // 102: sluice.v1.Wait
-	(*ListOwedRequest)(nil),         // 103: sluice.v1.ListOwedRequest
-	(*ListOwedResponse)(nil),        // 104: sluice.v1.ListOwedResponse
-	(*Owed)(nil),                    // 105: sluice.v1.Owed
-	(*ListParkedRequest)(nil),       // 106: sluice.v1.ListParkedRequest
-	(*ListParkedResponse)(nil),      // 107: sluice.v1.ListParkedResponse
-	(*Parked)(nil),                  // 108: sluice.v1.Parked
-	(*ResolveRequest)(nil),          // 109: sluice.v1.ResolveRequest
-	(*ResolveResponse)(nil),         // 110: sluice.v1.ResolveResponse
-	(*GetConfigurationRequest)(nil), // 111: sluice.v1.GetConfigurationRequest
-	(*Configuration)(nil),           // 112: sluice.v1.Configuration
-	(*ForgetRequest)(nil),           // 113: sluice.v1.ForgetRequest
-	(*Revision)(nil),                // 114: sluice.v1.Revision
-	(*ConfigureRequest)(nil),        // 115: sluice.v1.ConfigureRequest
-	(*ListResolutionsRequest)(nil),  // 116: sluice.v1.ListResolutionsRequest
-	(*ListResolutionsResponse)(nil), // 117: sluice.v1.ListResolutionsResponse
-	(*Resolution)(nil),              // 118: sluice.v1.Resolution
-	(*ListApprovalsRequest)(nil),    // 119: sluice.v1.ListApprovalsRequest
-	(*ListApprovalsResponse)(nil),   // 120: sluice.v1.ListApprovalsResponse
-	(*Approval)(nil),                // 121: sluice.v1.Approval
-	(*Preview)(nil),                 // 122: sluice.v1.Preview
-	(*Effect)(nil),                  // 123: sluice.v1.Effect
-	(*ApprovalDecision)(nil),        // 124: sluice.v1.ApprovalDecision
-	(*JudgeResponse)(nil),           // 125: sluice.v1.JudgeResponse
-	(*ListHistoryRequest)(nil),      // 126: sluice.v1.ListHistoryRequest
-	(*ListHistoryResponse)(nil),     // 127: sluice.v1.ListHistoryResponse
-	(*Finished)(nil),                // 128: sluice.v1.Finished
-	(*GetHistoryRequest)(nil),       // 129: sluice.v1.GetHistoryRequest
-	(*History)(nil),                 // 130: sluice.v1.History
-	(*HistoryRun)(nil),              // 131: sluice.v1.HistoryRun
-	(*HistoryCall)(nil),             // 132: sluice.v1.HistoryCall
-	(*HistoryStep)(nil),             // 133: sluice.v1.HistoryStep
-	(*HistoryDelivery)(nil),         // 134: sluice.v1.HistoryDelivery
-	nil,                             // 135: sluice.v1.Welcome.ShortcutsEntry
-	(*Invocation_Table)(nil),        // 136: sluice.v1.Invocation.Table
+	(Fence)(0),                        // 0: sluice.v1.Fence
+	(After)(0),                        // 1: sluice.v1.After
+	(Priority)(0),                     // 2: sluice.v1.Priority
+	(Return_Kind)(0),                  // 3: sluice.v1.Return.Kind
+	(Answer_Kind)(0),                  // 4: sluice.v1.Answer.Kind
+	(Answer_ToolKind)(0),              // 5: sluice.v1.Answer.ToolKind
+	(Outcome_State)(0),                // 6: sluice.v1.Outcome.State
+	(SignalResponse_Result)(0),        // 7: sluice.v1.SignalResponse.Result
+	(Ending_State)(0),                 // 8: sluice.v1.Ending.State
+	(Submission_State)(0),             // 9: sluice.v1.Submission.State
+	(SteerRequest_Action)(0),          // 10: sluice.v1.SteerRequest.Action
+	(Release_Kind)(0),                 // 11: sluice.v1.Release.Kind
+	(Error_Code)(0),                   // 12: sluice.v1.Error.Code
+	(Replica_State)(0),                // 13: sluice.v1.Replica.State
+	(Event_Kind)(0),                   // 14: sluice.v1.Event.Kind
+	(Owed_State)(0),                   // 15: sluice.v1.Owed.State
+	(ResolveRequest_Action)(0),        // 16: sluice.v1.ResolveRequest.Action
+	(ApprovalDecision_Kind)(0),        // 17: sluice.v1.ApprovalDecision.Kind
+	(ListHistoryRequest_State)(0),     // 18: sluice.v1.ListHistoryRequest.State
+	(HistoryDelivery_Result)(0),       // 19: sluice.v1.HistoryDelivery.Result
+	(*Welcome)(nil),                   // 20: sluice.v1.Welcome
+	(*Shortcut)(nil),                  // 21: sluice.v1.Shortcut
+	(*ArgumentRule)(nil),              // 22: sluice.v1.ArgumentRule
+	(*WorkRequest)(nil),               // 23: sluice.v1.WorkRequest
+	(*WorkResponse)(nil),              // 24: sluice.v1.WorkResponse
+	(*Request)(nil),                   // 25: sluice.v1.Request
+	(*Response)(nil),                  // 26: sluice.v1.Response
+	(*Heartbeat)(nil),                 // 27: sluice.v1.Heartbeat
+	(*Lease)(nil),                     // 28: sluice.v1.Lease
+	(*Register)(nil),                  // 29: sluice.v1.Register
+	(*Declaration)(nil),               // 30: sluice.v1.Declaration
+	(*CollectionDeclaration)(nil),     // 31: sluice.v1.CollectionDeclaration
+	(*ToolDeclaration)(nil),           // 32: sluice.v1.ToolDeclaration
+	(*Invocation)(nil),                // 33: sluice.v1.Invocation
+	(*Return)(nil),                    // 34: sluice.v1.Return
+	(*Returned)(nil),                  // 35: sluice.v1.Returned
+	(*BeginRequest)(nil),              // 36: sluice.v1.BeginRequest
+	(*BeginResponse)(nil),             // 37: sluice.v1.BeginResponse
+	(*CallRequest)(nil),               // 38: sluice.v1.CallRequest
+	(*Note)(nil),                      // 39: sluice.v1.Note
+	(*MadeCall)(nil),                  // 40: sluice.v1.MadeCall
+	(*CallResponse)(nil),              // 41: sluice.v1.CallResponse
+	(*Answer)(nil),                    // 42: sluice.v1.Answer
+	(*Headroom)(nil),                  // 43: sluice.v1.Headroom
+	(*ServiceWait)(nil),               // 44: sluice.v1.ServiceWait
+	(*CommitRequest)(nil),             // 45: sluice.v1.CommitRequest
+	(*CommitResponse)(nil),            // 46: sluice.v1.CommitResponse
+	(*Repair)(nil),                    // 47: sluice.v1.Repair
+	(*Change)(nil),                    // 48: sluice.v1.Change
+	(*AbortRequest)(nil),              // 49: sluice.v1.AbortRequest
+	(*SkippedRepeat)(nil),             // 50: sluice.v1.SkippedRepeat
+	(*GetOutcomeRequest)(nil),         // 51: sluice.v1.GetOutcomeRequest
+	(*Outcome)(nil),                   // 52: sluice.v1.Outcome
+	(*SubmitRequest)(nil),             // 53: sluice.v1.SubmitRequest
+	(*SignalRequest)(nil),             // 54: sluice.v1.SignalRequest
+	(*SignalResponse)(nil),            // 55: sluice.v1.SignalResponse
+	(*Woke)(nil),                      // 56: sluice.v1.Woke
+	(*Ending)(nil),                    // 57: sluice.v1.Ending
+	(*GetSubmissionRequest)(nil),      // 58: sluice.v1.GetSubmissionRequest
+	(*Submission)(nil),                // 59: sluice.v1.Submission
+	(*Question)(nil),                  // 60: sluice.v1.Question
+	(*SteerRequest)(nil),              // 61: sluice.v1.SteerRequest
+	(*Take)(nil),                      // 62: sluice.v1.Take
+	(*Offer)(nil),                     // 63: sluice.v1.Offer
+	(*Assignments)(nil),               // 64: sluice.v1.Assignments
+	(*Assignment)(nil),                // 65: sluice.v1.Assignment
+	(*RecordedStep)(nil),              // 66: sluice.v1.RecordedStep
+	(*RecordSteps)(nil),               // 67: sluice.v1.RecordSteps
+	(*Release)(nil),                   // 68: sluice.v1.Release
+	(*Acknowledgement)(nil),           // 69: sluice.v1.Acknowledgement
+	(*ListSubmissionsRequest)(nil),    // 70: sluice.v1.ListSubmissionsRequest
+	(*ListSchedulesRequest)(nil),      // 71: sluice.v1.ListSchedulesRequest
+	(*ListSchedulesResponse)(nil),     // 72: sluice.v1.ListSchedulesResponse
+	(*Schedule)(nil),                  // 73: sluice.v1.Schedule
+	(*ListSubmissionsResponse)(nil),   // 74: sluice.v1.ListSubmissionsResponse
+	(*Error)(nil),                     // 75: sluice.v1.Error
+	(*ListToolsRequest)(nil),          // 76: sluice.v1.ListToolsRequest
+	(*ListToolsResponse)(nil),         // 77: sluice.v1.ListToolsResponse
+	(*Tool)(nil),                      // 78: sluice.v1.Tool
+	(*GetStatusRequest)(nil),          // 79: sluice.v1.GetStatusRequest
+	(*Status)(nil),                    // 80: sluice.v1.Status
+	(*PreparedTransaction)(nil),       // 81: sluice.v1.PreparedTransaction
+	(*Home)(nil),                      // 82: sluice.v1.Home
+	(*AddHomeRequest)(nil),            // 83: sluice.v1.AddHomeRequest
+	(*AddHomeResponse)(nil),           // 84: sluice.v1.AddHomeResponse
+	(*Replica)(nil),                   // 85: sluice.v1.Replica
+	(*ReplicaHealth)(nil),             // 86: sluice.v1.ReplicaHealth
+	(*UpgradeRequest)(nil),            // 87: sluice.v1.UpgradeRequest
+	(*UpgradeResponse)(nil),           // 88: sluice.v1.UpgradeResponse
+	(*Gateway)(nil),                   // 89: sluice.v1.Gateway
+	(*ServiceStatus)(nil),             // 90: sluice.v1.ServiceStatus
+	(*GetActivityRequest)(nil),        // 91: sluice.v1.GetActivityRequest
+	(*Activity)(nil),                  // 92: sluice.v1.Activity
+	(*HotResource)(nil),               // 93: sluice.v1.HotResource
+	(*GetTimelineRequest)(nil),        // 94: sluice.v1.GetTimelineRequest
+	(*Timeline)(nil),                  // 95: sluice.v1.Timeline
+	(*Event)(nil),                     // 96: sluice.v1.Event
+	(*ListLeasesRequest)(nil),         // 97: sluice.v1.ListLeasesRequest
+	(*ListLeasesResponse)(nil),        // 98: sluice.v1.ListLeasesResponse
+	(*ListWorkflowsRequest)(nil),      // 99: sluice.v1.ListWorkflowsRequest
+	(*ListWorkflowsResponse)(nil),     // 100: sluice.v1.ListWorkflowsResponse
+	(*Workflow)(nil),                  // 101: sluice.v1.Workflow
+	(*Wait)(nil),                      // 102: sluice.v1.Wait
+	(*ListOwedRequest)(nil),           // 103: sluice.v1.ListOwedRequest
+	(*ListOwedResponse)(nil),          // 104: sluice.v1.ListOwedResponse
+	(*Owed)(nil),                      // 105: sluice.v1.Owed
+	(*ListParkedRequest)(nil),         // 106: sluice.v1.ListParkedRequest
+	(*ListParkedResponse)(nil),        // 107: sluice.v1.ListParkedResponse
+	(*Parked)(nil),                    // 108: sluice.v1.Parked
+	(*ResolveRequest)(nil),            // 109: sluice.v1.ResolveRequest
+	(*ResolveResponse)(nil),           // 110: sluice.v1.ResolveResponse
+	(*GetConfigurationRequest)(nil),   // 111: sluice.v1.GetConfigurationRequest
+	(*Configuration)(nil),             // 112: sluice.v1.Configuration
+	(*ForgetRequest)(nil),             // 113: sluice.v1.ForgetRequest
+	(*Revision)(nil),                  // 114: sluice.v1.Revision
+	(*ConfigureRequest)(nil),          // 115: sluice.v1.ConfigureRequest
+	(*ListResolutionsRequest)(nil),    // 116: sluice.v1.ListResolutionsRequest
+	(*ListResolutionsResponse)(nil),   // 117: sluice.v1.ListResolutionsResponse
+	(*Resolution)(nil),                // 118: sluice.v1.Resolution
+	(*ListApprovalsRequest)(nil),      // 119: sluice.v1.ListApprovalsRequest
+	(*ListApprovalsResponse)(nil),     // 120: sluice.v1.ListApprovalsResponse
+	(*Approval)(nil),                  // 121: sluice.v1.Approval
+	(*Preview)(nil),                   // 122: sluice.v1.Preview
+	(*Effect)(nil),                    // 123: sluice.v1.Effect
+	(*ApprovalDecision)(nil),          // 124: sluice.v1.ApprovalDecision
+	(*JudgeResponse)(nil),             // 125: sluice.v1.JudgeResponse
+	(*ListHistoryRequest)(nil),        // 126: sluice.v1.ListHistoryRequest
+	(*ListHistoryResponse)(nil),       // 127: sluice.v1.ListHistoryResponse
+	(*Finished)(nil),                  // 128: sluice.v1.Finished
+	(*GetHistoryRequest)(nil),         // 129: sluice.v1.GetHistoryRequest
+	(*History)(nil),                   // 130: sluice.v1.History
+	(*HistoryRun)(nil),                // 131: sluice.v1.HistoryRun
+	(*HistoryCall)(nil),               // 132: sluice.v1.HistoryCall
+	(*HistoryStep)(nil),               // 133: sluice.v1.HistoryStep
+	(*HistoryDelivery)(nil),           // 134: sluice.v1.HistoryDelivery
+	nil,                               // 135: sluice.v1.Welcome.ShortcutsEntry
+	(*ToolDeclaration_Threshold)(nil), // 136: sluice.v1.ToolDeclaration.Threshold
+	(*Invocation_Table)(nil),          // 137: sluice.v1.Invocation.Table
 }
 var file_api_sluice_proto_depIdxs = []int32{
 	78,  // 0: sluice.v1.Welcome.tools:type_name -> sluice.v1.Tool
@@ -12489,169 +12555,170 @@ var file_api_sluice_proto_depIdxs = []int32{
 	30,  // 36: sluice.v1.Register.declarations:type_name -> sluice.v1.Declaration
 	32,  // 37: sluice.v1.Declaration.tool:type_name -> sluice.v1.ToolDeclaration
 	31,  // 38: sluice.v1.Declaration.collection:type_name -> sluice.v1.CollectionDeclaration
-	136, // 39: sluice.v1.Invocation.collection_tables:type_name -> sluice.v1.Invocation.Table
-	3,   // 40: sluice.v1.Return.kind:type_name -> sluice.v1.Return.Kind
-	52,  // 41: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
-	40,  // 42: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
-	40,  // 43: sluice.v1.Note.made:type_name -> sluice.v1.MadeCall
-	42,  // 44: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
-	52,  // 45: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
-	4,   // 46: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
-	75,  // 47: sluice.v1.Answer.error:type_name -> sluice.v1.Error
-	44,  // 48: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
-	5,   // 49: sluice.v1.Answer.tool_kind:type_name -> sluice.v1.Answer.ToolKind
-	43,  // 50: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
-	21,  // 51: sluice.v1.Answer.shortcut:type_name -> sluice.v1.Shortcut
-	40,  // 52: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
-	53,  // 53: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
-	133, // 54: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
-	78,  // 55: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
-	50,  // 56: sluice.v1.CommitRequest.skipped:type_name -> sluice.v1.SkippedRepeat
-	0,   // 57: sluice.v1.CommitRequest.fence:type_name -> sluice.v1.Fence
-	52,  // 58: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
-	47,  // 59: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
-	42,  // 60: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
-	48,  // 61: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
-	78,  // 62: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
-	6,   // 63: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
-	75,  // 64: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
-	2,   // 65: sluice.v1.SubmitRequest.priority:type_name -> sluice.v1.Priority
-	1,   // 66: sluice.v1.SubmitRequest.after:type_name -> sluice.v1.After
-	7,   // 67: sluice.v1.SignalResponse.result:type_name -> sluice.v1.SignalResponse.Result
-	57,  // 68: sluice.v1.Woke.effects:type_name -> sluice.v1.Ending
-	57,  // 69: sluice.v1.Woke.children:type_name -> sluice.v1.Ending
-	57,  // 70: sluice.v1.Woke.failure:type_name -> sluice.v1.Ending
-	8,   // 71: sluice.v1.Ending.state:type_name -> sluice.v1.Ending.State
-	9,   // 72: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
-	52,  // 73: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
-	60,  // 74: sluice.v1.Submission.question:type_name -> sluice.v1.Question
-	2,   // 75: sluice.v1.Submission.priority:type_name -> sluice.v1.Priority
-	1,   // 76: sluice.v1.Submission.after:type_name -> sluice.v1.After
-	10,  // 77: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
-	63,  // 78: sluice.v1.Take.offers:type_name -> sluice.v1.Offer
-	65,  // 79: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
-	66,  // 80: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
-	56,  // 81: sluice.v1.Assignment.woke:type_name -> sluice.v1.Woke
-	66,  // 82: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
-	11,  // 83: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
-	60,  // 84: sluice.v1.Release.question:type_name -> sluice.v1.Question
-	9,   // 85: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
-	73,  // 86: sluice.v1.ListSchedulesResponse.schedules:type_name -> sluice.v1.Schedule
-	59,  // 87: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
-	12,  // 88: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
-	78,  // 89: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
-	90,  // 90: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
-	85,  // 91: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
-	89,  // 92: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
-	82,  // 93: sluice.v1.Status.homes:type_name -> sluice.v1.Home
-	81,  // 94: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
-	85,  // 95: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
-	90,  // 96: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
-	13,  // 97: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
-	86,  // 98: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
-	93,  // 99: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
-	96,  // 100: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
-	14,  // 101: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
-	28,  // 102: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
-	101, // 103: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
-	102, // 104: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
-	121, // 105: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
-	105, // 106: sluice.v1.ListOwedResponse.owed:type_name -> sluice.v1.Owed
-	90,  // 107: sluice.v1.ListOwedResponse.services:type_name -> sluice.v1.ServiceStatus
-	15,  // 108: sluice.v1.Owed.state:type_name -> sluice.v1.Owed.State
-	108, // 109: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
-	16,  // 110: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
-	114, // 111: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
-	30,  // 112: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
-	118, // 113: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
-	16,  // 114: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
-	121, // 115: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
-	124, // 116: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
-	122, // 117: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
-	123, // 118: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
-	17,  // 119: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
-	18,  // 120: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
-	128, // 121: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
-	52,  // 122: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
-	52,  // 123: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
-	131, // 124: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
-	134, // 125: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
-	108, // 126: sluice.v1.History.parked:type_name -> sluice.v1.Parked
-	118, // 127: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
-	104, // 128: sluice.v1.History.late:type_name -> sluice.v1.ListOwedResponse
-	132, // 129: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
-	133, // 130: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
-	132, // 131: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
-	52,  // 132: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
-	4,   // 133: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
-	75,  // 134: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
-	19,  // 135: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
-	21,  // 136: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
-	36,  // 137: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
-	38,  // 138: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
-	45,  // 139: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
-	49,  // 140: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
-	53,  // 141: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
-	58,  // 142: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
-	61,  // 143: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
-	54,  // 144: sluice.v1.Sluice.Signal:input_type -> sluice.v1.SignalRequest
-	51,  // 145: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
-	76,  // 146: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
-	79,  // 147: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
-	91,  // 148: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
-	94,  // 149: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
-	97,  // 150: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
-	99,  // 151: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
-	126, // 152: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
-	129, // 153: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
-	70,  // 154: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
-	71,  // 155: sluice.v1.Admin.ListSchedules:input_type -> sluice.v1.ListSchedulesRequest
-	106, // 156: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
-	103, // 157: sluice.v1.Admin.ListOwed:input_type -> sluice.v1.ListOwedRequest
-	109, // 158: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
-	116, // 159: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
-	119, // 160: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
-	124, // 161: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
-	111, // 162: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
-	115, // 163: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
-	113, // 164: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
-	83,  // 165: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
-	87,  // 166: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
-	37,  // 167: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
-	41,  // 168: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
-	46,  // 169: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
-	52,  // 170: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
-	59,  // 171: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
-	59,  // 172: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
-	59,  // 173: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
-	55,  // 174: sluice.v1.Sluice.Signal:output_type -> sluice.v1.SignalResponse
-	52,  // 175: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
-	77,  // 176: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
-	80,  // 177: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
-	92,  // 178: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
-	95,  // 179: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
-	98,  // 180: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
-	100, // 181: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
-	127, // 182: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
-	130, // 183: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
-	74,  // 184: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
-	72,  // 185: sluice.v1.Admin.ListSchedules:output_type -> sluice.v1.ListSchedulesResponse
-	107, // 186: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
-	104, // 187: sluice.v1.Admin.ListOwed:output_type -> sluice.v1.ListOwedResponse
-	110, // 188: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
-	117, // 189: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
-	120, // 190: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
-	125, // 191: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
-	112, // 192: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
-	112, // 193: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
-	112, // 194: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
-	84,  // 195: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
-	88,  // 196: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
-	167, // [167:197] is the sub-list for method output_type
-	137, // [137:167] is the sub-list for method input_type
-	137, // [137:137] is the sub-list for extension type_name
-	137, // [137:137] is the sub-list for extension extendee
-	0,   // [0:137] is the sub-list for field type_name
+	136, // 39: sluice.v1.ToolDeclaration.approval_above:type_name -> sluice.v1.ToolDeclaration.Threshold
+	137, // 40: sluice.v1.Invocation.collection_tables:type_name -> sluice.v1.Invocation.Table
+	3,   // 41: sluice.v1.Return.kind:type_name -> sluice.v1.Return.Kind
+	52,  // 42: sluice.v1.BeginResponse.outcome:type_name -> sluice.v1.Outcome
+	40,  // 43: sluice.v1.CallRequest.made:type_name -> sluice.v1.MadeCall
+	40,  // 44: sluice.v1.Note.made:type_name -> sluice.v1.MadeCall
+	42,  // 45: sluice.v1.CallResponse.answer:type_name -> sluice.v1.Answer
+	52,  // 46: sluice.v1.CallResponse.outcome:type_name -> sluice.v1.Outcome
+	4,   // 47: sluice.v1.Answer.kind:type_name -> sluice.v1.Answer.Kind
+	75,  // 48: sluice.v1.Answer.error:type_name -> sluice.v1.Error
+	44,  // 49: sluice.v1.Answer.waits:type_name -> sluice.v1.ServiceWait
+	5,   // 50: sluice.v1.Answer.tool_kind:type_name -> sluice.v1.Answer.ToolKind
+	43,  // 51: sluice.v1.Answer.headroom:type_name -> sluice.v1.Headroom
+	21,  // 52: sluice.v1.Answer.shortcut:type_name -> sluice.v1.Shortcut
+	40,  // 53: sluice.v1.CommitRequest.made:type_name -> sluice.v1.MadeCall
+	53,  // 54: sluice.v1.CommitRequest.submissions:type_name -> sluice.v1.SubmitRequest
+	133, // 55: sluice.v1.CommitRequest.steps:type_name -> sluice.v1.HistoryStep
+	78,  // 56: sluice.v1.CommitRequest.relied_on:type_name -> sluice.v1.Tool
+	50,  // 57: sluice.v1.CommitRequest.skipped:type_name -> sluice.v1.SkippedRepeat
+	0,   // 58: sluice.v1.CommitRequest.fence:type_name -> sluice.v1.Fence
+	52,  // 59: sluice.v1.CommitResponse.outcome:type_name -> sluice.v1.Outcome
+	47,  // 60: sluice.v1.CommitResponse.repair:type_name -> sluice.v1.Repair
+	42,  // 61: sluice.v1.Repair.answers:type_name -> sluice.v1.Answer
+	48,  // 62: sluice.v1.Repair.changes:type_name -> sluice.v1.Change
+	78,  // 63: sluice.v1.Repair.tools:type_name -> sluice.v1.Tool
+	6,   // 64: sluice.v1.Outcome.state:type_name -> sluice.v1.Outcome.State
+	75,  // 65: sluice.v1.Outcome.error:type_name -> sluice.v1.Error
+	2,   // 66: sluice.v1.SubmitRequest.priority:type_name -> sluice.v1.Priority
+	1,   // 67: sluice.v1.SubmitRequest.after:type_name -> sluice.v1.After
+	7,   // 68: sluice.v1.SignalResponse.result:type_name -> sluice.v1.SignalResponse.Result
+	57,  // 69: sluice.v1.Woke.effects:type_name -> sluice.v1.Ending
+	57,  // 70: sluice.v1.Woke.children:type_name -> sluice.v1.Ending
+	57,  // 71: sluice.v1.Woke.failure:type_name -> sluice.v1.Ending
+	8,   // 72: sluice.v1.Ending.state:type_name -> sluice.v1.Ending.State
+	9,   // 73: sluice.v1.Submission.state:type_name -> sluice.v1.Submission.State
+	52,  // 74: sluice.v1.Submission.outcome:type_name -> sluice.v1.Outcome
+	60,  // 75: sluice.v1.Submission.question:type_name -> sluice.v1.Question
+	2,   // 76: sluice.v1.Submission.priority:type_name -> sluice.v1.Priority
+	1,   // 77: sluice.v1.Submission.after:type_name -> sluice.v1.After
+	10,  // 78: sluice.v1.SteerRequest.action:type_name -> sluice.v1.SteerRequest.Action
+	63,  // 79: sluice.v1.Take.offers:type_name -> sluice.v1.Offer
+	65,  // 80: sluice.v1.Assignments.assignments:type_name -> sluice.v1.Assignment
+	66,  // 81: sluice.v1.Assignment.steps:type_name -> sluice.v1.RecordedStep
+	56,  // 82: sluice.v1.Assignment.woke:type_name -> sluice.v1.Woke
+	66,  // 83: sluice.v1.RecordSteps.steps:type_name -> sluice.v1.RecordedStep
+	11,  // 84: sluice.v1.Release.kind:type_name -> sluice.v1.Release.Kind
+	60,  // 85: sluice.v1.Release.question:type_name -> sluice.v1.Question
+	9,   // 86: sluice.v1.ListSubmissionsRequest.state:type_name -> sluice.v1.Submission.State
+	73,  // 87: sluice.v1.ListSchedulesResponse.schedules:type_name -> sluice.v1.Schedule
+	59,  // 88: sluice.v1.ListSubmissionsResponse.submissions:type_name -> sluice.v1.Submission
+	12,  // 89: sluice.v1.Error.code:type_name -> sluice.v1.Error.Code
+	78,  // 90: sluice.v1.ListToolsResponse.tools:type_name -> sluice.v1.Tool
+	90,  // 91: sluice.v1.Status.services:type_name -> sluice.v1.ServiceStatus
+	85,  // 92: sluice.v1.Status.replicas:type_name -> sluice.v1.Replica
+	89,  // 93: sluice.v1.Status.connected:type_name -> sluice.v1.Gateway
+	82,  // 94: sluice.v1.Status.homes:type_name -> sluice.v1.Home
+	81,  // 95: sluice.v1.Status.prepared:type_name -> sluice.v1.PreparedTransaction
+	85,  // 96: sluice.v1.Home.replicas:type_name -> sluice.v1.Replica
+	90,  // 97: sluice.v1.Home.services:type_name -> sluice.v1.ServiceStatus
+	13,  // 98: sluice.v1.Replica.state:type_name -> sluice.v1.Replica.State
+	86,  // 99: sluice.v1.Replica.health:type_name -> sluice.v1.ReplicaHealth
+	93,  // 100: sluice.v1.Activity.resources:type_name -> sluice.v1.HotResource
+	96,  // 101: sluice.v1.Timeline.events:type_name -> sluice.v1.Event
+	14,  // 102: sluice.v1.Event.kind:type_name -> sluice.v1.Event.Kind
+	28,  // 103: sluice.v1.ListLeasesResponse.leases:type_name -> sluice.v1.Lease
+	101, // 104: sluice.v1.ListWorkflowsResponse.workflows:type_name -> sluice.v1.Workflow
+	102, // 105: sluice.v1.Workflow.waits:type_name -> sluice.v1.Wait
+	121, // 106: sluice.v1.Workflow.approval:type_name -> sluice.v1.Approval
+	105, // 107: sluice.v1.ListOwedResponse.owed:type_name -> sluice.v1.Owed
+	90,  // 108: sluice.v1.ListOwedResponse.services:type_name -> sluice.v1.ServiceStatus
+	15,  // 109: sluice.v1.Owed.state:type_name -> sluice.v1.Owed.State
+	108, // 110: sluice.v1.ListParkedResponse.parked:type_name -> sluice.v1.Parked
+	16,  // 111: sluice.v1.ResolveRequest.action:type_name -> sluice.v1.ResolveRequest.Action
+	114, // 112: sluice.v1.Configuration.history:type_name -> sluice.v1.Revision
+	30,  // 113: sluice.v1.Configuration.declarations:type_name -> sluice.v1.Declaration
+	118, // 114: sluice.v1.ListResolutionsResponse.resolutions:type_name -> sluice.v1.Resolution
+	16,  // 115: sluice.v1.Resolution.action:type_name -> sluice.v1.ResolveRequest.Action
+	121, // 116: sluice.v1.ListApprovalsResponse.pending:type_name -> sluice.v1.Approval
+	124, // 117: sluice.v1.ListApprovalsResponse.decisions:type_name -> sluice.v1.ApprovalDecision
+	122, // 118: sluice.v1.Approval.preview:type_name -> sluice.v1.Preview
+	123, // 119: sluice.v1.Preview.effects:type_name -> sluice.v1.Effect
+	17,  // 120: sluice.v1.ApprovalDecision.kind:type_name -> sluice.v1.ApprovalDecision.Kind
+	18,  // 121: sluice.v1.ListHistoryRequest.state:type_name -> sluice.v1.ListHistoryRequest.State
+	128, // 122: sluice.v1.ListHistoryResponse.finished:type_name -> sluice.v1.Finished
+	52,  // 123: sluice.v1.Finished.outcome:type_name -> sluice.v1.Outcome
+	52,  // 124: sluice.v1.History.outcome:type_name -> sluice.v1.Outcome
+	131, // 125: sluice.v1.History.runs:type_name -> sluice.v1.HistoryRun
+	134, // 126: sluice.v1.History.deliveries:type_name -> sluice.v1.HistoryDelivery
+	108, // 127: sluice.v1.History.parked:type_name -> sluice.v1.Parked
+	118, // 128: sluice.v1.History.resolutions:type_name -> sluice.v1.Resolution
+	104, // 129: sluice.v1.History.late:type_name -> sluice.v1.ListOwedResponse
+	132, // 130: sluice.v1.HistoryRun.calls:type_name -> sluice.v1.HistoryCall
+	133, // 131: sluice.v1.HistoryRun.steps:type_name -> sluice.v1.HistoryStep
+	132, // 132: sluice.v1.HistoryRun.changes:type_name -> sluice.v1.HistoryCall
+	52,  // 133: sluice.v1.HistoryRun.outcome:type_name -> sluice.v1.Outcome
+	4,   // 134: sluice.v1.HistoryCall.kind:type_name -> sluice.v1.Answer.Kind
+	75,  // 135: sluice.v1.HistoryCall.error:type_name -> sluice.v1.Error
+	19,  // 136: sluice.v1.HistoryDelivery.result:type_name -> sluice.v1.HistoryDelivery.Result
+	21,  // 137: sluice.v1.Welcome.ShortcutsEntry.value:type_name -> sluice.v1.Shortcut
+	36,  // 138: sluice.v1.Sluice.Begin:input_type -> sluice.v1.BeginRequest
+	38,  // 139: sluice.v1.Sluice.Call:input_type -> sluice.v1.CallRequest
+	45,  // 140: sluice.v1.Sluice.Commit:input_type -> sluice.v1.CommitRequest
+	49,  // 141: sluice.v1.Sluice.Abort:input_type -> sluice.v1.AbortRequest
+	53,  // 142: sluice.v1.Sluice.Submit:input_type -> sluice.v1.SubmitRequest
+	58,  // 143: sluice.v1.Sluice.GetSubmission:input_type -> sluice.v1.GetSubmissionRequest
+	61,  // 144: sluice.v1.Sluice.Steer:input_type -> sluice.v1.SteerRequest
+	54,  // 145: sluice.v1.Sluice.Signal:input_type -> sluice.v1.SignalRequest
+	51,  // 146: sluice.v1.Sluice.GetOutcome:input_type -> sluice.v1.GetOutcomeRequest
+	76,  // 147: sluice.v1.Sluice.ListTools:input_type -> sluice.v1.ListToolsRequest
+	79,  // 148: sluice.v1.Admin.GetStatus:input_type -> sluice.v1.GetStatusRequest
+	91,  // 149: sluice.v1.Admin.GetActivity:input_type -> sluice.v1.GetActivityRequest
+	94,  // 150: sluice.v1.Admin.GetTimeline:input_type -> sluice.v1.GetTimelineRequest
+	97,  // 151: sluice.v1.Admin.ListLeases:input_type -> sluice.v1.ListLeasesRequest
+	99,  // 152: sluice.v1.Admin.ListWorkflows:input_type -> sluice.v1.ListWorkflowsRequest
+	126, // 153: sluice.v1.Admin.ListHistory:input_type -> sluice.v1.ListHistoryRequest
+	129, // 154: sluice.v1.Admin.GetHistory:input_type -> sluice.v1.GetHistoryRequest
+	70,  // 155: sluice.v1.Admin.ListSubmissions:input_type -> sluice.v1.ListSubmissionsRequest
+	71,  // 156: sluice.v1.Admin.ListSchedules:input_type -> sluice.v1.ListSchedulesRequest
+	106, // 157: sluice.v1.Admin.ListParked:input_type -> sluice.v1.ListParkedRequest
+	103, // 158: sluice.v1.Admin.ListOwed:input_type -> sluice.v1.ListOwedRequest
+	109, // 159: sluice.v1.Admin.Resolve:input_type -> sluice.v1.ResolveRequest
+	116, // 160: sluice.v1.Admin.ListResolutions:input_type -> sluice.v1.ListResolutionsRequest
+	119, // 161: sluice.v1.Admin.ListApprovals:input_type -> sluice.v1.ListApprovalsRequest
+	124, // 162: sluice.v1.Admin.Judge:input_type -> sluice.v1.ApprovalDecision
+	111, // 163: sluice.v1.Admin.GetConfiguration:input_type -> sluice.v1.GetConfigurationRequest
+	115, // 164: sluice.v1.Admin.Configure:input_type -> sluice.v1.ConfigureRequest
+	113, // 165: sluice.v1.Admin.Forget:input_type -> sluice.v1.ForgetRequest
+	83,  // 166: sluice.v1.Admin.AddHome:input_type -> sluice.v1.AddHomeRequest
+	87,  // 167: sluice.v1.Admin.Upgrade:input_type -> sluice.v1.UpgradeRequest
+	37,  // 168: sluice.v1.Sluice.Begin:output_type -> sluice.v1.BeginResponse
+	41,  // 169: sluice.v1.Sluice.Call:output_type -> sluice.v1.CallResponse
+	46,  // 170: sluice.v1.Sluice.Commit:output_type -> sluice.v1.CommitResponse
+	52,  // 171: sluice.v1.Sluice.Abort:output_type -> sluice.v1.Outcome
+	59,  // 172: sluice.v1.Sluice.Submit:output_type -> sluice.v1.Submission
+	59,  // 173: sluice.v1.Sluice.GetSubmission:output_type -> sluice.v1.Submission
+	59,  // 174: sluice.v1.Sluice.Steer:output_type -> sluice.v1.Submission
+	55,  // 175: sluice.v1.Sluice.Signal:output_type -> sluice.v1.SignalResponse
+	52,  // 176: sluice.v1.Sluice.GetOutcome:output_type -> sluice.v1.Outcome
+	77,  // 177: sluice.v1.Sluice.ListTools:output_type -> sluice.v1.ListToolsResponse
+	80,  // 178: sluice.v1.Admin.GetStatus:output_type -> sluice.v1.Status
+	92,  // 179: sluice.v1.Admin.GetActivity:output_type -> sluice.v1.Activity
+	95,  // 180: sluice.v1.Admin.GetTimeline:output_type -> sluice.v1.Timeline
+	98,  // 181: sluice.v1.Admin.ListLeases:output_type -> sluice.v1.ListLeasesResponse
+	100, // 182: sluice.v1.Admin.ListWorkflows:output_type -> sluice.v1.ListWorkflowsResponse
+	127, // 183: sluice.v1.Admin.ListHistory:output_type -> sluice.v1.ListHistoryResponse
+	130, // 184: sluice.v1.Admin.GetHistory:output_type -> sluice.v1.History
+	74,  // 185: sluice.v1.Admin.ListSubmissions:output_type -> sluice.v1.ListSubmissionsResponse
+	72,  // 186: sluice.v1.Admin.ListSchedules:output_type -> sluice.v1.ListSchedulesResponse
+	107, // 187: sluice.v1.Admin.ListParked:output_type -> sluice.v1.ListParkedResponse
+	104, // 188: sluice.v1.Admin.ListOwed:output_type -> sluice.v1.ListOwedResponse
+	110, // 189: sluice.v1.Admin.Resolve:output_type -> sluice.v1.ResolveResponse
+	117, // 190: sluice.v1.Admin.ListResolutions:output_type -> sluice.v1.ListResolutionsResponse
+	120, // 191: sluice.v1.Admin.ListApprovals:output_type -> sluice.v1.ListApprovalsResponse
+	125, // 192: sluice.v1.Admin.Judge:output_type -> sluice.v1.JudgeResponse
+	112, // 193: sluice.v1.Admin.GetConfiguration:output_type -> sluice.v1.Configuration
+	112, // 194: sluice.v1.Admin.Configure:output_type -> sluice.v1.Configuration
+	112, // 195: sluice.v1.Admin.Forget:output_type -> sluice.v1.Configuration
+	84,  // 196: sluice.v1.Admin.AddHome:output_type -> sluice.v1.AddHomeResponse
+	88,  // 197: sluice.v1.Admin.Upgrade:output_type -> sluice.v1.UpgradeResponse
+	168, // [168:198] is the sub-list for method output_type
+	138, // [138:168] is the sub-list for method input_type
+	138, // [138:138] is the sub-list for extension type_name
+	138, // [138:138] is the sub-list for extension extendee
+	0,   // [0:138] is the sub-list for field type_name
 }
 
 func init() { file_api_sluice_proto_init() }
@@ -12711,7 +12778,7 @@ func file_api_sluice_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_sluice_proto_rawDesc), len(file_api_sluice_proto_rawDesc)),
 			NumEnums:      20,
-			NumMessages:   117,
+			NumMessages:   118,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

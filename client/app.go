@@ -85,6 +85,8 @@ type Tool struct {
 	KeyLifetime time.Duration
 	// Approval is how long a workflow that calls the function may wait for a person to approve it. With 0 it needs no approval.
 	Approval time.Duration
+	// ApprovalAbove limits that to a workflow in whose calls an argument adds up to more than a decimal amount, as in {"amount": "500.00"}.
+	ApprovalAbove map[string]string
 }
 
 // Function is a tool with types: one of an [App], or one that is [Configured].
@@ -164,7 +166,8 @@ func declare[In, Out any](app *App, t Tool, tier string, fn func(context.Context
 		Keyed: t.Keyed, Unkeyed: t.Unkeyed, RemembersRefusals: t.RemembersRefusals,
 		NoResources: t.Resources != nil && len(t.Resources) == 0, NeverRefuses: t.NeverRefuses, MayRefuse: t.MayRefuse,
 		UndoLeavesTrace: t.UndoLeavesTrace, Repeat: t.Repeat, Isolation: t.Isolation, ResultSchemaJson: resultSchema,
-		ApprovalMs: t.Approval.Milliseconds(), TimeoutMs: t.Timeout.Milliseconds(), KeyLifetimeMs: t.KeyLifetime.Milliseconds(),
+		ApprovalAbove: thresholds(t.ApprovalAbove),
+		ApprovalMs:    t.Approval.Milliseconds(), TimeoutMs: t.Timeout.Milliseconds(), KeyLifetimeMs: t.KeyLifetime.Milliseconds(),
 	}}})
 	if (t.UndoLeavesTrace != nil) != (tier == "reversible") {
 		app.mistakes = append(app.mistakes, fmt.Errorf("%s: a reversible function, and no other, must have UndoLeavesTrace: "+

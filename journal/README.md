@@ -134,6 +134,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [submitted-work](submitted-work.md), [delays-and-memory](delays-and-memory.md) | tries, parking, inputs that do not fit, and branches; delays by the log's clock, and a bound on workflows that grow |
 | [outside-changes](outside-changes.md) | how rotated passwords and certificates, and a service that moves, are followed |
 | [session-functions](session-functions.md) | how a function with a SQLAlchemy session acts once, and which of its errors are refusals |
+| [approval-thresholds](approval-thresholds.md) | how approval gets a condition that no worker can dodge, and a role |
 | [short-holds](short-holds.md) | why a purchase on a short hold decides the commit |
 | [holds](holds.md) | why a hold that expires is not renewed, and its purchase waits before the commit |
 | [unset-and-old-workers](unset-and-old-workers.md) | a reserved member; a put that expects a value; workers that an upgrade must wait for |

@@ -22,6 +22,8 @@ type Sluice struct {
 	Client *client.Client
 	// Gateway is the host:port that serves gRPC and HTTP/JSON, for more clients.
 	Gateway string
+	// Approver answers the workflows that wait for a yes.
+	Approver *client.Approver
 
 	admin   api.AdminClient
 	cluster *throwaway.Cluster
@@ -48,6 +50,9 @@ func Start(t testing.TB, config string, real ...string) *Sluice {
 	s.Client, err = client.Dial(ctx, client.Config{Gateways: []string{s.Gateway}, Name: "clienttest"})
 	check(t, err)
 	t.Cleanup(s.Client.Close)
+	s.Approver, err = client.NewApprover(client.Config{Gateways: []string{s.Gateway}})
+	check(t, err)
+	t.Cleanup(func() { s.Approver.Close() })
 	conn, err := codec.Dial(s.Gateway, nil, "")
 	check(t, err)
 	t.Cleanup(func() { conn.Close() })

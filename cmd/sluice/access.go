@@ -33,7 +33,7 @@ func certsCommand() *cobra.Command {
 func tokenCommand() *cobra.Command {
 	var caller auth.Caller
 	cmd := &cobra.Command{
-		Use:     "token FILE NAME worker|signaller|monitor|viewer|operator",
+		Use:     "token FILE NAME worker|signaller|monitor|approver|viewer|operator",
 		Short:   "Print a new bearer token, and add its hash to the file for `serve --tokens`",
 		Example: "  sluice token tokens.toml billing worker --cluster prod --tools 'charge,email_*'",
 		Args:    cobra.ExactArgs(3),

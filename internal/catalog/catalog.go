@@ -253,7 +253,8 @@ type Tool struct {
 	// Repeat says that a second call with the same arguments is meant to take effect too.
 	Repeat bool
 	// Approval is how long a run that uses it may wait for a person's yes, or 0 if it needs none.
-	Approval time.Duration
+	Approval   time.Duration
+	thresholds []threshold // if there are any, only a run that passes one needs it
 
 	Dedupe  Dedupe
 	Request *Request // nil for a record tool, except an account's add

@@ -96,6 +96,13 @@ func describeTool(t *api.ToolDeclaration) Declared {
 	if t.GetApprovalMs() != 0 {
 		d.values["approval"] = milliseconds(t.ApprovalMs)
 	}
+	if len(t.GetApprovalAbove()) > 0 {
+		above := map[string]any{}
+		for _, threshold := range t.ApprovalAbove {
+			above[threshold.Argument] = threshold.Amount
+		}
+		d.values["approval_above"] = above
+	}
 	if isolation := t.GetIsolation(); isolation != "" && isolation != string(Claim) {
 		d.values["isolation"] = isolation
 	}

@@ -21,6 +21,9 @@ func (c *Catalog) findKeysOfLevel6(file *table) {
 		if tool := c.Tools[name]; tool.Decides && tool.Hold != nil {
 			c.noteKeyOf(6, t.field("decides"))
 		}
+		if t.has("approval_above") {
+			c.noteKeyOf(6, t.field("approval_above"))
+		}
 	})
 }
 

@@ -21,7 +21,7 @@ import (
 // later: an owed effect keeps its schema (see AsCommitted), and a hold that is made again gets the present lifetime.
 // A late undo goes by the present late_undo, so that an operator can state it while undos are owed.
 // A file's undo_leaves_trace is among the terms only while it is true: a call is marked when it is logged, and one that stood already would have no mark.
-var admissionKeys = []string{"description", "retired", "repeat", "approval", "schema", "lifetime", "late_undo", "never_refuses", "may_refuse", "always_integer", "touches_records", "never_returns_undone"}
+var admissionKeys = []string{"description", "retired", "repeat", "approval", "approval_above", "schema", "lifetime", "late_undo", "never_refuses", "may_refuse", "always_integer", "touches_records", "never_returns_undone"}
 
 // dedupeKeys are a service's part in the terms. Its other keys say where it is and how it
 // behaves, which must be able to change while effects are owed to it.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	"sluice/internal/catalog/template"
 	"sluice/internal/transport/wire"
@@ -88,11 +87,7 @@ func (c *Catalog) parseTool(name string, t *table) *Tool {
 	// With it, a workflow may make one change twice. It gains no speed. It is off because a model that repeats itself would
 	// charge twice. Turn it on for a tool that only sets something, or whose equal calls are all meant. See journal/sdk-contract.md.
 	tool.Repeat = t.flag("repeat")
-	if t.has("approval") {
-		if tool.Approval = t.duration("approval", day, time.Second, 30*day); tool.Tier == Read {
-			t.failf("approval", "is for tools that change something, and this one only reads")
-		}
-	}
+	tool.parseApproval(t)
 	return tool
 }
 
@@ -248,6 +243,9 @@ func (c *Catalog) relate(tool *Tool, t *table) {
 		}
 		if tool.Hold != nil { // or the hold's effect could be had without a yes
 			tool.Approval = cmp.Or(tool.Approval, tool.Hold.Approval)
+			if tool.Hold.Approval > 0 {
+				tool.thresholds = nil
+			}
 			tool.Request.hasHold = true
 			tool.checkHoldLifetime(t)
 			tool.Service.noteHold(tool.Hold.Lifetime)

@@ -31,6 +31,23 @@ func TestNobodyApprovesWithoutATokenOutsideDev(t *testing.T) {
 	(<-decision).has("outcome.error.code", "DENIED")
 }
 
+func TestAnApproversTokenOnlyAnswersRequests(t *testing.T) {
+	t.Parallel()
+	file := newTokenFile(t)
+	token, err := auth.AddToken(file.path, auth.Caller{Name: "finance", Role: auth.Approver})
+	must(t, err)
+	c := prepare(t).with(file, token)
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	for method, may := range map[string]bool{
+		"ListApprovals": true, "Judge": true,
+		"Begin": false, "Submit": false, "Abort": false, "Resolve": false, "Configure": false, "GetHistory": false, "GetConfiguration": false,
+	} {
+		if r := c.curl(method, "{}"); strings.Contains(r.Raw, "may not call") == may {
+			t.Errorf("%s gives %s", method, r.Raw)
+		}
+	}
+}
+
 func TestAMonitorsTokenReadsOnlyMetrics(t *testing.T) {
 	t.Parallel()
 	file := newTokenFile(t)

@@ -11,7 +11,7 @@ import (
 const maxReasonBytes = 1000
 
 // ApprovalNeedsTokens is why a gateway without tokens takes neither a yes, nor a new tool that needs one.
-const ApprovalNeedsTokens = "without tokens, any caller could approve its own workflow: start the gateways with --tokens, and approve with an operator's"
+const ApprovalNeedsTokens = "without tokens, any caller could approve its own workflow: start the gateways with --tokens, and approve with an approver's"
 
 // ListApprovals goes through the log, so that nobody is asked a question that has been answered.
 func (a admin) ListApprovals(ctx context.Context, r *api.ListApprovalsRequest) (*api.ListApprovalsResponse, error) {

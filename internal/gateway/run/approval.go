@@ -27,7 +27,7 @@ const maxSortedDepth = 16
 func (t *Attempt) approval() *wire.Ask {
 	var wait time.Duration
 	for _, c := range t.calls {
-		if c.stands() && c.Tool.Approval > 0 && (wait == 0 || c.Tool.Approval < wait) {
+		if c.stands() && (wait == 0 || c.Tool.Approval < wait) && t.needsApproval(c.Tool) {
 			wait = c.Tool.Approval
 		}
 	}
@@ -61,6 +61,19 @@ func (t *Attempt) approval() *wire.Ask {
 	return ask
 }
 
+func (t *Attempt) needsApproval(tool *catalog.Tool) bool {
+	if tool.Approval == 0 {
+		return false
+	}
+	var calls [][]byte
+	for _, c := range t.calls {
+		if c.stands() && c.Tool.Name == tool.Name {
+			calls = append(calls, c.Arguments)
+		}
+	}
+	return tool.NeedsApproval(calls)
+}
+
 // sortMembers orders the members of a value and of the objects in it. Unlike canonical it drops nothing, and keeps the
 // order of names that a service may take for one name, where the last would win. So a yes covers no other meaning.
 func sortMembers(depth int, value gjson.Result) string {
@@ -89,7 +102,7 @@ func sortMembers(depth int, value gjson.Result) string {
 }
 
 func (t *Attempt) preview(c *Call) *api.Effect {
-	e := &api.Effect{Tool: c.Tool.Name, ArgumentsJson: string(c.Arguments), Tier: c.Tool.Tier.String(), NeedsApproval: c.Tool.Approval > 0}
+	e := &api.Effect{Tool: c.Tool.Name, ArgumentsJson: string(c.Arguments), Tier: c.Tool.Tier.String(), NeedsApproval: t.needsApproval(c.Tool)}
 	if c.Tool.Hold != nil {
 		e.Hold = c.Tool.Hold.Name
 	}

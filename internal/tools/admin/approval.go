@@ -9,6 +9,9 @@ import (
 	"time"
 	"unicode"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"sluice/api"
 )
 
@@ -48,7 +51,10 @@ const followEvery = 50 * time.Millisecond
 // The yes has counted, so it is no error if the outcome cannot be had.
 func (o *Operator) followYes(ctx context.Context, p *page, workflow string) {
 	for ; ctx.Err() == nil; time.Sleep(followEvery) {
-		list, _ := o.admin.ListWorkflows(ctx, &api.ListWorkflowsRequest{Workflow: workflow})
+		list, err := o.admin.ListWorkflows(ctx, &api.ListWorkflowsRequest{Workflow: workflow})
+		if status.Code(err) == codes.PermissionDenied { // as for an approver
+			break
+		}
 		for _, w := range list.GetWorkflows() {
 			if w.Approval != nil {
 				p.line("It asks again, with other effects. Answer at once, while what they follow from is kept still.")
@@ -65,7 +71,7 @@ func (o *Operator) followYes(ctx context.Context, p *page, workflow string) {
 			return
 		}
 	}
-	p.line("It has not ended yet. It commits if what it read is still true, and asks again if its effects change.")
+	p.line("It may not have ended yet. It commits if what it read is still true, and asks again if its effects change.")
 }
 
 func (p *page) approvals(pending []*api.Approval) {

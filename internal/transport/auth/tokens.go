@@ -32,7 +32,8 @@ const (
 	Operator Role = "operator" // also aborts workflows, resolves parked effects and changes the configuration
 	// Signaller is for a webhook. It only signals some ids of the workers that share its name.
 	Signaller Role = "signaller"
-	Monitor   Role = "monitor" // reads only the metrics, which have no workflow's data
+	Monitor   Role = "monitor"  // reads only the metrics, which have no workflow's data
+	Approver  Role = "approver" // sees the requests for approval, and answers them
 )
 
 // methods lists what each role may call. A method that is added to the API is nobody's until it is here.
@@ -44,6 +45,7 @@ var methods = func() map[Role][]string {
 		Worker:    {"ListTools", "GetOutcome", "Work", "Begin", "Call", "Commit", "Abort", "Submit", "GetSubmission", "Steer", "Signal"},
 		Viewer:    view,
 		Monitor:   {"metrics"},
+		Approver:  {"ListApprovals", "Judge"},
 		Operator:  slices.Concat(view, []string{"Abort", "Resolve", "Judge", "Configure", "Forget", "AddHome", "Upgrade", "Steer", "Signal"}),
 		Signaller: {"Work", "Signal"}, // its stream takes only signals
 	}
@@ -204,7 +206,7 @@ func (c *Caller) check() error {
 	case c.StatedOwner != nil && (!c.hasIDs() || *c.StatedOwner != "" && !properName.MatchString(*c.StatedOwner)):
 		return errors.New(`owner is only for a worker or a signaller, and must be a token's former name, or "" for the ids from before tokens`)
 	case methods[c.Role] == nil:
-		return errors.New("role must be worker, signaller, monitor, viewer or operator")
+		return errors.New("role must be worker, signaller, monitor, approver, viewer or operator")
 	case !properHash.MatchString(c.SHA256):
 		return errors.New("sha256 must be 64 hexadecimal digits")
 	case (c.Role == Worker) != (len(c.Tools)+len(c.Offers) > 0):

@@ -32,5 +32,6 @@ export type { Frozen } from "./values/frozen.js";
 export { ExactNumber } from "./values/json.js";
 export type { Schema } from "./values/schema.js";
 export type { Returned } from "./values/values.js";
+export { type Approval, Approver, type ApproverConfig } from "./worker/approver.js";
 export { type Client, connect, type Tool } from "./worker/client.js";
 export type { ServeOptions, Server } from "./worker/server.js";

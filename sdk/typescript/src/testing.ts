@@ -6,6 +6,7 @@ import type { App } from "./app/app.js";
 import type { HostedFunction } from "./app/functions.js";
 import { Refused, Retry } from "./errors.js";
 import { encode } from "./values/json.js";
+import { Approver } from "./worker/approver.js";
 
 const graceMs = 1000;
 
@@ -98,6 +99,11 @@ export class Cluster {
   /** Its address, for more clients. The console is there too. */
   get gateway(): string {
     return this.#gateway;
+  }
+
+  /** Answers the workflows that wait for a yes. */
+  get approver(): Approver {
+    return new Approver({ gateway: this.#gateway });
   }
 
   /**

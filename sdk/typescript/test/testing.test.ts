@@ -79,3 +79,30 @@ withCluster("mistakes are named", async (cluster) => {
   await assert.rejects(Cluster.start({ apps: [app] }), /stop it first/);
   await assert.rejects(Cluster.start({ config: "missing.toml" }), /missing.toml/);
 });
+
+void test("only a large amount waits for its approver", async () => {
+  const desk = new App();
+  const options = { neverRefuses: true, dedupe: "none" as const, resources: [], approvalMs: 3_600_000, approvalAbove: { cents: 500 } };
+  const refund = desk.irreversible("refund", z.object({ cents: z.number() }), never, options);
+  const refundOne = desk.workflow("refundOne", z.number(), async (tx, cents) => void (await refund(tx, { cents })));
+  const cluster = await Cluster.start({ apps: [desk] });
+  const ask = async (cents: number) => {
+    const handle = await refundOne.start(cents);
+    for (;;) for (const request of await cluster.approver.pending()) return { handle, request };
+  };
+  try {
+    const refunds = await cluster.fake(refund);
+    await (await refundOne.start(500)).result();
+    const approved = await ask(501);
+    assert.deepEqual(approved.request.effects, [{ tool: "refund", arguments: { cents: 501 }, needsApproval: true }]);
+    await cluster.approver.approve(approved.request);
+    await approved.handle.result();
+    const denied = await ask(900);
+    await cluster.approver.deny(denied.request, "over budget");
+    await assert.rejects(denied.handle.result(), /over budget/);
+    await cluster.settle();
+    assert.deepEqual(new Set(refunds.calls.map((call) => call.cents)), new Set([500, 501]));
+  } finally {
+    await cluster.stop();
+  }
+});

@@ -38,6 +38,7 @@ from ._tx.handle import AsyncTx, Tx
 from ._tx.provisional import Retraction
 from ._tx.started import AsyncCall, Call
 from ._types import TLS, Attempt, Change, Observer, Options, Outcome, Placeholder, Result, ServiceWait, Tool
+from ._worker.approver import Approval, Approver
 from ._worker.client import AsyncClient, Client
 from ._worker.server import Server
 
@@ -47,6 +48,8 @@ __all__ = [
     "TLS",
     "AbortedError",
     "App",
+    "Approval",
+    "Approver",
     "AsyncCall",
     "AsyncClient",
     "AsyncTx",

@@ -264,7 +264,14 @@ class CollectionDeclaration(_message.Message):
     def __init__(self, name: _Optional[str] = ..., index: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., queue_reads: bool = ...) -> None: ...
 
 class ToolDeclaration(_message.Message):
-    __slots__ = ("name", "version", "description", "tier", "schema_json", "keyed", "remembers_refusals", "resources", "approval_ms", "timeout_ms", "key_lifetime_ms", "repeat", "unkeyed", "no_resources", "never_refuses", "may_refuse", "undo_leaves_trace", "isolation", "result_schema_json")
+    __slots__ = ("name", "version", "description", "tier", "schema_json", "keyed", "remembers_refusals", "resources", "approval_ms", "timeout_ms", "key_lifetime_ms", "repeat", "unkeyed", "no_resources", "never_refuses", "may_refuse", "undo_leaves_trace", "isolation", "result_schema_json", "approval_above")
+    class Threshold(_message.Message):
+        __slots__ = ("argument", "amount")
+        ARGUMENT_FIELD_NUMBER: _ClassVar[int]
+        AMOUNT_FIELD_NUMBER: _ClassVar[int]
+        argument: str
+        amount: str
+        def __init__(self, argument: _Optional[str] = ..., amount: _Optional[str] = ...) -> None: ...
     NAME_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     DESCRIPTION_FIELD_NUMBER: _ClassVar[int]
@@ -284,6 +291,7 @@ class ToolDeclaration(_message.Message):
     UNDO_LEAVES_TRACE_FIELD_NUMBER: _ClassVar[int]
     ISOLATION_FIELD_NUMBER: _ClassVar[int]
     RESULT_SCHEMA_JSON_FIELD_NUMBER: _ClassVar[int]
+    APPROVAL_ABOVE_FIELD_NUMBER: _ClassVar[int]
     name: str
     version: int
     description: str
@@ -303,7 +311,8 @@ class ToolDeclaration(_message.Message):
     undo_leaves_trace: bool
     isolation: str
     result_schema_json: str
-    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., keyed: bool = ..., remembers_refusals: bool = ..., resources: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., key_lifetime_ms: _Optional[int] = ..., repeat: bool = ..., unkeyed: bool = ..., no_resources: bool = ..., never_refuses: bool = ..., may_refuse: bool = ..., undo_leaves_trace: bool = ..., isolation: _Optional[str] = ..., result_schema_json: _Optional[str] = ...) -> None: ...
+    approval_above: _containers.RepeatedCompositeFieldContainer[ToolDeclaration.Threshold]
+    def __init__(self, name: _Optional[str] = ..., version: _Optional[int] = ..., description: _Optional[str] = ..., tier: _Optional[str] = ..., schema_json: _Optional[str] = ..., keyed: bool = ..., remembers_refusals: bool = ..., resources: _Optional[_Iterable[str]] = ..., approval_ms: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., key_lifetime_ms: _Optional[int] = ..., repeat: bool = ..., unkeyed: bool = ..., no_resources: bool = ..., never_refuses: bool = ..., may_refuse: bool = ..., undo_leaves_trace: bool = ..., isolation: _Optional[str] = ..., result_schema_json: _Optional[str] = ..., approval_above: _Optional[_Iterable[_Union[ToolDeclaration.Threshold, _Mapping]]] = ...) -> None: ...
 
 class Invocation(_message.Message):
     __slots__ = ("id", "name", "arguments_json", "key", "undo", "result_json", "workflow", "ticket", "complete", "unset_json", "collection_tables")

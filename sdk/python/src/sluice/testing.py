@@ -22,6 +22,7 @@ from ._errors import Refused, Retry
 from ._runs.submissions import Delay, milliseconds
 from ._values.codec import plain
 from ._values.json import encode
+from ._worker.approver import Approver
 from ._worker.client import Client
 
 __all__ = ["Cluster", "ClusterError", "Fake"]
@@ -93,6 +94,11 @@ class Cluster:
         self._process.fakes[name] = fake
         self._process.ask(fake=name)
         return fake
+
+    @property
+    def approver(self) -> Approver:
+        """Answers the workflows that wait for a yes."""
+        return Approver(self.gateway)
 
     def skip(self, time: Delay, *, timeout: float = 60) -> None:
         """Lets time pass for delays, time-outs of stages, pauses between tries and schedules.

@@ -44,6 +44,8 @@ export interface ChangeOptions extends ReadOptions {
   keyLifetimeMs?: number;
   /** A workflow that calls it commits only after a person's yes, which may take this long. */
   approvalMs?: number;
+  /** Limits that to a workflow in whose calls an argument adds up to more than this, as in { amount: "500.00" }. */
+  approvalAbove?: Record<string, number | string>;
   // It allows a change that is meant twice; that gain was not measured. It is off because a retry by mistake would
   // charge twice. Turn it on only where both calls should take effect. See journal/accounting-for-calls.md.
   /** One run may call it twice with the same arguments. Otherwise that aborts the attempt, or if a model asks for it, is not done. */
@@ -108,7 +110,7 @@ type Tier = "read" | "reversible" | "irreversible";
 type Options = Partial<ReversibleOptions<any, any> & IrreversibleOptions>;
 
 const readKeys = ["description", "version", "resources", "timeoutMs"];
-const changeKeys = [...readKeys, "dedupe", "remembersRefusals", "keyLifetimeMs", "approvalMs", "repeat"];
+const changeKeys = [...readKeys, "dedupe", "remembersRefusals", "keyLifetimeMs", "approvalMs", "approvalAbove", "repeat"];
 const optionKeys = { read: [...readKeys, "isolation"], irreversible: [...changeKeys, "decides", "neverRefuses", "mayRefuse", "returns"], reversible: [...changeKeys, "undo", "undoSchema", "undoLeavesTrace"] };
 
 /** Declares a function, and returns what calls it. A tool's arguments are an object, so any other input is its member "input". */
@@ -221,10 +223,11 @@ export function addFunction(app: Registry, tier: Tier, name: string, schema: Sch
   return Object.assign(call, { tool, description, schema, repeat, changesNothing: tier === "read" });
 }
 
-function termsOf({ dedupe, remembersRefusals, neverRefuses, mayRefuse, resources, approvalMs, timeoutMs, keyLifetimeMs, repeat, undoLeavesTrace, isolation }: Options) {
+function termsOf({ dedupe, remembersRefusals, neverRefuses, mayRefuse, resources, approvalMs, approvalAbove = {}, timeoutMs, keyLifetimeMs, repeat, undoLeavesTrace, isolation }: Options) {
   const whole = (ms = 0) => BigInt(Math.round(ms));
   const stated = { unkeyed: dedupe === "none", noResources: resources?.length === 0, neverRefuses, mayRefuse, repeat, undoLeavesTrace, isolation };
-  return { ...stated, keyed: dedupe === "key", remembersRefusals, resources, approvalMs: whole(approvalMs), timeoutMs: whole(timeoutMs), keyLifetimeMs: whole(keyLifetimeMs) };
+  const thresholds = Object.keys(approvalAbove).sort().map((argument) => ({ argument, amount: String(approvalAbove[argument]) }));
+  return { ...stated, approvalAbove: thresholds, keyed: dedupe === "key", remembersRefusals, resources, approvalMs: whole(approvalMs), timeoutMs: whole(timeoutMs), keyLifetimeMs: whole(keyLifetimeMs) };
 }
 
 function resultOf(tier: Tier, value: unknown): string {

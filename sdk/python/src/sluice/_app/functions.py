@@ -8,8 +8,9 @@ import functools
 import gc
 import inspect
 from collections import deque
-from collections.abc import Callable, Coroutine, Iterator, MappingView, Sequence
+from collections.abc import Callable, Coroutine, Iterator, Mapping, MappingView, Sequence
 from datetime import timedelta
+from decimal import Decimal
 from types import SimpleNamespace
 from typing import Any, Literal, NoReturn, ParamSpec, TypedDict, TypeVar, Unpack, cast, overload
 
@@ -71,6 +72,8 @@ class ChangeOptions(ReadOptions, total=False):
     """How long a key is remembered. `dedupe="key"` needs it, since a call that is repeated later takes effect twice."""
     approval: Seconds
     """A workflow that calls it commits only after a person's yes, which may take this long."""
+    approval_above: Mapping[str, int | Decimal]
+    """Limits that to a workflow in whose calls an argument adds up to more than this, as in `{"amount": 500}`."""
 
 
 class ReversibleOptions(ChangeOptions, total=False):
@@ -213,6 +216,10 @@ class HostedTool:
             resources=o.get("resources", ()),
             isolation=o.get("isolation"),
             approval_ms=_milliseconds(o.get("approval", 0)),
+            approval_above=[
+                pb.ToolDeclaration.Threshold(argument=argument, amount=f"{Decimal(str(amount)):f}")
+                for argument, amount in sorted(o.get("approval_above", {}).items())
+            ],
             timeout_ms=_milliseconds(o.get("timeout", 0)),
             key_lifetime_ms=_milliseconds(o.get("key_lifetime", 0)),
         )

@@ -54,7 +54,7 @@ def install(connection: Connection) -> None:
             connection.exec_driver_sql(statement)
     except exc.ProgrammingError as error:
         raise Retry(
-            f"the table of keys cannot be made ({error.orig}). Have the database's owner run sluice.sqlalchemy.INSTALL, "
+            f"the database lacks the table of keys ({error.orig}). Have its owner run sluice.sqlalchemy.INSTALL, "
             "and grant this role USAGE on the schema sluice_functions and all privileges on its table",
             after=5,
         ) from error
