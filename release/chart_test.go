@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	apps "k8s.io/api/apps/v1"
+	batch "k8s.io/api/batch/v1"
 	core "k8s.io/api/core/v1"
 	policy "k8s.io/api/policy/v1"
 	"k8s.io/apimachinery/pkg/labels"
@@ -23,6 +24,8 @@ type rendered struct {
 	services    []core.Service
 	budgets     []policy.PodDisruptionBudget
 	configMaps  []core.ConfigMap
+	jobs        []batch.CronJob
+	alerts      string
 }
 
 // render lints the chart, and refuses any field that Kubernetes does not have.
@@ -49,6 +52,10 @@ func render(t *testing.T, values string) (r rendered) {
 			decode(t, document, &r.budgets)
 		case "ConfigMap":
 			decode(t, document, &r.configMaps)
+		case "CronJob":
+			decode(t, document, &r.jobs)
+		case "PrometheusRule":
+			r.alerts = document
 		case "ServiceMonitor": // which is not Kubernetes' own
 		default:
 			t.Fatalf("nothing checks this:\n%s", document)
@@ -90,6 +97,19 @@ func TestTheChartNeverHasAReplicaWaitForAPeerThatWaitsForIt(t *testing.T) {
 	}
 }
 
+func TestTheChartHasAlertsAndTheGatewaysOwnVolumes(t *testing.T) {
+	r := render(t, "cluster=prod,monitoring.tokenSecret=viewer,gateway.extraVolumes[0].name=carrier,gateway.extraVolumes[0].secret.secretName=carrier,"+
+		"gateway.extraVolumeMounts[0].name=carrier,gateway.extraVolumeMounts[0].mountPath=/carrier")
+	pod := r.deployments[0].Spec.Template.Spec
+	mounts := pod.Containers[0].VolumeMounts
+	if pod.Volumes[len(pod.Volumes)-1].Secret.SecretName != "carrier" || mounts[len(mounts)-1].MountPath != "/carrier" {
+		t.Errorf("got the volumes %v, at %v", pod.Volumes, mounts)
+	}
+	if !strings.Contains(r.alerts, `"alert":"SluiceNoLeader"`) || len(r.jobs) != 0 {
+		t.Errorf("got %d jobs, and the alerts %s", len(r.jobs), r.alerts)
+	}
+}
+
 // kubectl stands in for the guide's `kubectl --namespace NAMESPACE create secret generic NAME --from-file PATH`.
 const kubectl = `kubectl() {
 	test "$4" = secret || return 0
@@ -108,7 +128,7 @@ func TestTheChartsCommandsRunACluster(t *testing.T) {
 		foundHome: strings.Fields(guide(t, `exec sluice-home-1-1 -- (.*)`)),
 		addHome:   strings.Fields(guide(t, `sluice (homes add 1 1=sluice.*)`)),
 	}
-	r := render(t, "cluster=prod,homes=1")
+	r := render(t, "cluster=prod,homes=1,backup.schedule=@hourly,backup.claim=backups")
 	for _, group := range r.groups {
 		members := map[string]*[]*container{"sluice-replica": &d.replicas, "sluice-home-1": &d.home}[group.Name]
 		for i := range *group.Spec.Replicas {
@@ -120,6 +140,7 @@ func TestTheChartsCommandsRunACluster(t *testing.T) {
 	for i := range *r.deployments[0].Spec.Replicas {
 		d.gateways = append(d.gateways, m.fromPod(fmt.Sprint("gateway-", i), "", r.deployments[0].Spec.Template.Spec))
 	}
+	d.backup = m.fromPod("backup", "", r.jobs[0].Spec.JobTemplate.Spec.Template.Spec)
 	m.checkName(d.gateways[0], "sluice.sluice.svc")
 	d.live()
 }
@@ -146,7 +167,9 @@ func (m *machine) fromPod(host, index string, pod core.PodSpec) *container {
 			}
 		}
 	}
-	if probe := spec.ReadinessProbe; probe.Exec != nil {
+	if probe := spec.ReadinessProbe; probe == nil {
+		return c
+	} else if probe.Exec != nil {
 		c.probe = probe.Exec.Command
 	} else if probe.HTTPGet.Scheme == core.URISchemeHTTPS {
 		c.probePath = probe.HTTPGet.Path

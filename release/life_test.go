@@ -20,6 +20,7 @@ import (
 type deployment struct {
 	*machine
 	replicas, gateways, home  []*container
+	backup                    *container // may be nil
 	found, foundHome, addHome []string
 	worker                    string // its token
 }
@@ -59,6 +60,7 @@ func (d *deployment) live() {
 	load.awaitMore()
 	load.stopAndCheck()
 	d.checkDashboard()
+	d.checkBackup()
 
 	d.loseDisks(d.home...)
 	d.awaitUnfounded(d.home)
@@ -71,6 +73,18 @@ func (d *deployment) live() {
 		}
 		return nil
 	})
+}
+
+func (d *deployment) checkBackup() {
+	if d.backup == nil {
+		return
+	}
+	must(d.t, os.MkdirAll(d.backup.mounts["/backups"], 0o700))
+	_, err := d.exec(d.backup, append([]string{"/sluice"}, d.backup.args...)...)
+	must(d.t, err)
+	if files, _ := filepath.Glob(d.backup.mounts["/backups"] + "/sluice-*/*"); len(files) != 2 {
+		d.t.Errorf("the backup has %v", files)
+	}
 }
 
 // awaitUnfounded waits until each replica fails its probe because it has heard the others, and they are all empty.

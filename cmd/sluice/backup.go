@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -8,6 +9,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -17,22 +21,58 @@ import (
 )
 
 func backupCommand() *cobra.Command {
-	cmd := nodeCommand("backup HOST:PORT PATH", "Copy a running cluster's state to a file, or with homes to a new directory", 2,
-		func(cmd *cobra.Command, secure *tls.Config, args []string) error {
+	var keep uint
+	cmd := nodeCommand("backup HOST:PORT[,...] PATH", "Copy a running cluster's state to a file, or with homes to a new directory", 2,
+		func(cmd *cobra.Command, secure *tls.Config, args []string) (err error) {
 			path := filepath.Clean(args[1])
-			partial, err := os.MkdirTemp(filepath.Dir(path), ".partial-")
-			if err != nil {
-				return err
+			if keep > 0 {
+				path = filepath.Join(path, time.Now().UTC().Format(datedBackup))
 			}
-			defer os.RemoveAll(partial)
-			files := backupFiles{path: path, partial: partial}
-			if err := errors.Join(node.Backup(cmd.Context(), args[0], secure, files.create), files.close()); err != nil {
-				return err
+			for address := range strings.SplitSeq(args[0], ",") {
+				failure := backUp(cmd.Context(), address, secure, path)
+				if failure == nil {
+					return pruneBackups(path, keep)
+				}
+				err = errors.Join(err, failure)
 			}
-			return files.publish()
+			return err
 		})
-	cmd.Long = cmd.Short + ".\nHOST:PORT is one of the orderer's replicas. The directory gets a file for each group."
+	cmd.Long = cmd.Short + ".\nEach HOST:PORT is one of the orderer's replicas, and they are tried in turn. The directory gets a file for each group."
+	cmd.Flags().UintVar(&keep, "keep", 0, "make a dated backup inside the directory PATH, and then delete all but so many of those")
 	return cmd
+}
+
+func backUp(ctx context.Context, address string, secure *tls.Config, path string) error {
+	partial, err := os.MkdirTemp(filepath.Dir(path), ".partial-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(partial)
+	files := backupFiles{path: path, partial: partial}
+	if err := errors.Join(node.Backup(ctx, address, secure, files.create), files.close()); err != nil {
+		return err
+	}
+	return files.publish()
+}
+
+// datedBackup is the layout of a name that --keep gives.
+const datedBackup = "sluice-20060102T150405.000Z"
+
+// pruneBackups deletes only dated backups that are older than the latest, so a clock that has gone back cannot cost that one.
+func pruneBackups(latest string, keep uint) error {
+	if keep == 0 {
+		return nil
+	}
+	folder, name := filepath.Split(latest)
+	entries, err := os.ReadDir(filepath.Clean(folder))
+	older := slices.DeleteFunc(entries, func(entry os.DirEntry) bool {
+		_, err := time.Parse(datedBackup, entry.Name())
+		return err != nil || entry.Name() >= name
+	})
+	for _, entry := range older[:max(0, len(older)+1-int(keep))] {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(folder, entry.Name())))
+	}
+	return err
 }
 
 // backupFiles leaves what is at path until its successor is whole and durable. Only the owner may read that.

@@ -1,1 +1,1 @@
-../../docs/alerts.yml
+../helm/sluice/alerts.yml

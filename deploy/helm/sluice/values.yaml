@@ -39,7 +39,19 @@ gateway:
   memoryMiB: 2048
   env: [] # the variables that the configuration names, and OpenTelemetry's
   envFrom: []
+  extraVolumes: [] # for a service's ca_file, cert_file, token_file or passfile
+  extraVolumeMounts: []
   serviceType: ClusterIP
+  nodeSelector: {}
+  tolerations: []
+
+backup:
+  # With one, such as "@hourly", a CronJob takes backups. There is none by default, since it needs a volume that outlives the replicas' own.
+  schedule: ""
+  claim: "" # the name of that PersistentVolumeClaim
+  keep: 48
+  cpu: "1"
+  memoryMiB: 512
   nodeSelector: {}
   tolerations: []
 
@@ -50,4 +62,5 @@ monitoring:
   # That has Prometheus collect the metrics. It is off because it needs the Operator and a token, so set it if you run
   # the Operator. No gain was measured, and it has no journal entry.
   tokenSecret: ""
-  labels: {} # of the ServiceMonitor
+  alerts: true # with tokenSecret, a PrometheusRule has the example alerts
+  labels: {} # of those two

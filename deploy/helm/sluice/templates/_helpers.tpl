@@ -18,7 +18,7 @@ app.kubernetes.io/name: sluice
 app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{- end }}
 
-{{/* What every pod has. It takes the root, and .Values.replica or .Values.gateway. */}}
+{{/* What every pod has. It takes the root, and .Values.replica, .Values.gateway or .Values.backup. */}}
 {{- define "sluice.pod" -}}
 automountServiceAccountToken: false
 {{- /* Kubernetes would set variables such as SLUICE_GATEWAY_PORT. */}}
@@ -36,8 +36,8 @@ nodeSelector: {{ toJson (last .).nodeSelector }}
 tolerations: {{ toJson (last .).tolerations }}
 {{- end }}
 
-{{/* What every container has, likewise. It ends with the arguments that all share. */}}
-{{- define "sluice.container" -}}
+{{/* What every container has, likewise. */}}
+{{- define "sluice.image" -}}
 {{- $ := first . -}}
 {{- $own := last . -}}
 name: sluice
@@ -50,6 +50,12 @@ securityContext:
 resources:
   requests: { cpu: {{ quote $own.cpu }}, memory: {{ int $own.memoryMiB }}Mi }
   limits: { memory: {{ int $own.memoryMiB }}Mi }
+{{- end }}
+
+{{/* What every node's container has, likewise. It ends with the arguments that all share. */}}
+{{- define "sluice.container" -}}
+{{- $ := first . -}}
+{{ include "sluice.image" . }}
 args:
   - serve
   - --cluster={{ required "set cluster to a name of this cluster's own, such as prod" $.Values.cluster }}

@@ -70,6 +70,9 @@ spec:
             {{- if .Values.config }}
             - { name: config, mountPath: /config, readOnly: true }
             {{- end }}
+            {{- range .Values.gateway.extraVolumeMounts }}
+            - {{ toJson . }}
+            {{- end }}
       volumes:
         - name: certs
           secret: { secretName: {{ quote .Values.certsSecret }}, defaultMode: 288 } # 0440
@@ -80,6 +83,9 @@ spec:
         {{- if .Values.config }}
         - name: config
           configMap: { name: {{ .Release.Name }}-config }
+        {{- end }}
+        {{- range .Values.gateway.extraVolumes }}
+        - {{ toJson . }}
         {{- end }}
 ---
 apiVersion: policy/v1

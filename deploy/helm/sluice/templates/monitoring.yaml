@@ -34,3 +34,14 @@ spec:
         ca:
           secret: { name: {{ quote $.Values.certsSecret }}, key: ca.pem }
 {{- end }}
+{{- if and .Values.monitoring.tokenSecret .Values.monitoring.alerts }}
+---
+apiVersion: monitoring.coreos.com/v1
+kind: PrometheusRule
+metadata:
+  name: {{ .Release.Name }}
+  labels:
+    {{- include "sluice.labels" . | nindent 4 }}
+    {{- with .Values.monitoring.labels }}{{ toYaml . | nindent 4 }}{{ end }}
+spec: {{ .Files.Get "alerts.yml" | fromYaml | toJson }}
+{{- end }}
