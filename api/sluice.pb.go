@@ -6847,32 +6847,34 @@ func (x *GetStatusRequest) GetMayBeOwed() bool {
 }
 
 type Status struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	HasTokens         bool                   `protobuf:"varint,7900,opt,name=has_tokens,json=hasTokens,proto3" json:"has_tokens,omitempty"` // a gateway without tokens serves nobody
-	Leader            uint64                 `protobuf:"varint,1,opt,name=leader,proto3" json:"leader,omitempty"`                           // a replica's id
-	Epoch             uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	ClockUs           int64                  `protobuf:"varint,3,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
-	Committed         uint64                 `protobuf:"varint,4,opt,name=committed,proto3" json:"committed,omitempty"`
-	Aborted           uint64                 `protobuf:"varint,5,opt,name=aborted,proto3" json:"aborted,omitempty"`
-	Repairs           uint64                 `protobuf:"varint,6,opt,name=repairs,proto3" json:"repairs,omitempty"`
-	Open              uint64                 `protobuf:"varint,7,opt,name=open,proto3" json:"open,omitempty"` // attempts that the log knows of
-	Waiting           uint64                 `protobuf:"varint,8,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	HeldEffects       uint64                 `protobuf:"varint,9,opt,name=held_effects,json=heldEffects,proto3" json:"held_effects,omitempty"` // sealed and not yet delivered
-	Parked            uint64                 `protobuf:"varint,10,opt,name=parked,proto3" json:"parked,omitempty"`
-	Workers           uint32                 `protobuf:"varint,11,opt,name=workers,proto3" json:"workers,omitempty"`
-	Gateways          uint32                 `protobuf:"varint,12,opt,name=gateways,proto3" json:"gateways,omitempty"`
-	Services          []*ServiceStatus       `protobuf:"bytes,13,rep,name=services,proto3" json:"services,omitempty"`
-	Commands          uint64                 `protobuf:"varint,14,opt,name=commands,proto3" json:"commands,omitempty"` // logged so far
-	Replicas          []*Replica             `protobuf:"bytes,15,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Connected         []*Gateway             `protobuf:"bytes,16,rep,name=connected,proto3" json:"connected,omitempty"`                                            // to the leader
-	Approvals         uint64                 `protobuf:"varint,17,opt,name=approvals,proto3" json:"approvals,omitempty"`                                           // that wait for a person
-	Submissions       uint64                 `protobuf:"varint,400,opt,name=submissions,proto3" json:"submissions,omitempty"`                                      // submitted workflows that have not ended, and
-	ParkedSubmissions uint64                 `protobuf:"varint,401,opt,name=parked_submissions,json=parkedSubmissions,proto3" json:"parked_submissions,omitempty"` // those of them that are PARKED, and
-	UnfitSubmissions  uint64                 `protobuf:"varint,1040,opt,name=unfit_submissions,json=unfitSubmissions,proto3" json:"unfit_submissions,omitempty"`   // those of the parked whose input no live worker can parse
-	AsleepSubmissions uint64                 `protobuf:"varint,1350,opt,name=asleep_submissions,json=asleepSubmissions,proto3" json:"asleep_submissions,omitempty"`
-	ShelfBytes        uint64                 `protobuf:"varint,1351,opt,name=shelf_bytes,json=shelfBytes,proto3" json:"shelf_bytes,omitempty"`             // what the work that waits on disk counts towards its bound
-	EarlySignals      uint64                 `protobuf:"varint,1370,opt,name=early_signals,json=earlySignals,proto3" json:"early_signals,omitempty"`       // signals that are kept for ids which have not been submitted, and
-	DroppedSignals    uint64                 `protobuf:"varint,1371,opt,name=dropped_signals,json=droppedSignals,proto3" json:"dropped_signals,omitempty"` // how many such have ever been dropped, since no stage came for them
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	HasTokens          bool                   `protobuf:"varint,7900,opt,name=has_tokens,json=hasTokens,proto3" json:"has_tokens,omitempty"` // a gateway without tokens serves nobody
+	Leader             uint64                 `protobuf:"varint,1,opt,name=leader,proto3" json:"leader,omitempty"`                           // a replica's id
+	Epoch              uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ClockUs            int64                  `protobuf:"varint,3,opt,name=clock_us,json=clockUs,proto3" json:"clock_us,omitempty"`
+	Committed          uint64                 `protobuf:"varint,4,opt,name=committed,proto3" json:"committed,omitempty"`
+	Aborted            uint64                 `protobuf:"varint,5,opt,name=aborted,proto3" json:"aborted,omitempty"`
+	Repairs            uint64                 `protobuf:"varint,6,opt,name=repairs,proto3" json:"repairs,omitempty"`
+	Open               uint64                 `protobuf:"varint,7,opt,name=open,proto3" json:"open,omitempty"` // attempts that the log knows of
+	Waiting            uint64                 `protobuf:"varint,8,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	HeldEffects        uint64                 `protobuf:"varint,9,opt,name=held_effects,json=heldEffects,proto3" json:"held_effects,omitempty"` // sealed and not yet delivered
+	Parked             uint64                 `protobuf:"varint,10,opt,name=parked,proto3" json:"parked,omitempty"`
+	Workers            uint32                 `protobuf:"varint,11,opt,name=workers,proto3" json:"workers,omitempty"`
+	Gateways           uint32                 `protobuf:"varint,12,opt,name=gateways,proto3" json:"gateways,omitempty"`
+	Services           []*ServiceStatus       `protobuf:"bytes,13,rep,name=services,proto3" json:"services,omitempty"`
+	Commands           uint64                 `protobuf:"varint,14,opt,name=commands,proto3" json:"commands,omitempty"` // logged so far
+	Replicas           []*Replica             `protobuf:"bytes,15,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Connected          []*Gateway             `protobuf:"bytes,16,rep,name=connected,proto3" json:"connected,omitempty"`                                            // to the leader
+	Approvals          uint64                 `protobuf:"varint,17,opt,name=approvals,proto3" json:"approvals,omitempty"`                                           // that wait for a person
+	Submissions        uint64                 `protobuf:"varint,400,opt,name=submissions,proto3" json:"submissions,omitempty"`                                      // submitted workflows that have not ended, and
+	ParkedSubmissions  uint64                 `protobuf:"varint,401,opt,name=parked_submissions,json=parkedSubmissions,proto3" json:"parked_submissions,omitempty"` // those of them that are PARKED, and
+	UnfitSubmissions   uint64                 `protobuf:"varint,1040,opt,name=unfit_submissions,json=unfitSubmissions,proto3" json:"unfit_submissions,omitempty"`   // those of the parked whose input no live worker can parse
+	RunningSubmissions uint64                 `protobuf:"varint,12200,opt,name=running_submissions,json=runningSubmissions,proto3" json:"running_submissions,omitempty"`
+	SubmissionsWaitFor []string               `protobuf:"bytes,12201,rep,name=submissions_wait_for,json=submissionsWaitFor,proto3" json:"submissions_wait_for,omitempty"` // what is full or has halted, and so keeps some from starting
+	AsleepSubmissions  uint64                 `protobuf:"varint,1350,opt,name=asleep_submissions,json=asleepSubmissions,proto3" json:"asleep_submissions,omitempty"`
+	ShelfBytes         uint64                 `protobuf:"varint,1351,opt,name=shelf_bytes,json=shelfBytes,proto3" json:"shelf_bytes,omitempty"`             // what the work that waits on disk counts towards its bound
+	EarlySignals       uint64                 `protobuf:"varint,1370,opt,name=early_signals,json=earlySignals,proto3" json:"early_signals,omitempty"`       // signals that are kept for ids which have not been submitted, and
+	DroppedSignals     uint64                 `protobuf:"varint,1371,opt,name=dropped_signals,json=droppedSignals,proto3" json:"dropped_signals,omitempty"` // how many such have ever been dropped, since no stage came for them
 	// The accounts, or whole collections, whose service has contradicted sole_writer. It is no longer believed for them.
 	SoleWriterContradicted []string `protobuf:"bytes,230,rep,name=sole_writer_contradicted,json=soleWriterContradicted,proto3" json:"sole_writer_contradicted,omitempty"`
 	// Likewise, those whose service has refused an undo that the declared min and max allow. Their debits and credits now take turns.
@@ -7064,6 +7066,20 @@ func (x *Status) GetUnfitSubmissions() uint64 {
 		return x.UnfitSubmissions
 	}
 	return 0
+}
+
+func (x *Status) GetRunningSubmissions() uint64 {
+	if x != nil {
+		return x.RunningSubmissions
+	}
+	return 0
+}
+
+func (x *Status) GetSubmissionsWaitFor() []string {
+	if x != nil {
+		return x.SubmissionsWaitFor
+	}
+	return nil
 }
 
 func (x *Status) GetAsleepSubmissions() uint64 {
@@ -11880,7 +11896,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	" \x01(\bR\bsnapshot\"M\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\bR\amembers\x12\x1f\n" +
-	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\x81\n" +
+	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\xe6\n" +
 	"\n" +
 	"\x06Status\x12\x1e\n" +
 	"\n" +
@@ -11905,7 +11921,9 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\tapprovals\x18\x11 \x01(\x04R\tapprovals\x12!\n" +
 	"\vsubmissions\x18\x90\x03 \x01(\x04R\vsubmissions\x12.\n" +
 	"\x12parked_submissions\x18\x91\x03 \x01(\x04R\x11parkedSubmissions\x12,\n" +
-	"\x11unfit_submissions\x18\x90\b \x01(\x04R\x10unfitSubmissions\x12.\n" +
+	"\x11unfit_submissions\x18\x90\b \x01(\x04R\x10unfitSubmissions\x120\n" +
+	"\x13running_submissions\x18\xa8_ \x01(\x04R\x12runningSubmissions\x121\n" +
+	"\x14submissions_wait_for\x18\xa9_ \x03(\tR\x12submissionsWaitFor\x12.\n" +
 	"\x12asleep_submissions\x18\xc6\n" +
 	" \x01(\x04R\x11asleepSubmissions\x12 \n" +
 	"\vshelf_bytes\x18\xc7\n" +

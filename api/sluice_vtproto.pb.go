@@ -5631,6 +5631,28 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SubmissionsWaitFor) > 0 {
+		for iNdEx := len(m.SubmissionsWaitFor) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SubmissionsWaitFor[iNdEx])
+			copy(dAtA[i:], m.SubmissionsWaitFor[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SubmissionsWaitFor[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0xfa
+			i--
+			dAtA[i] = 0xca
+		}
+	}
+	if m.RunningSubmissions != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunningSubmissions))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xfa
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.ShortOfDisk) > 0 {
 		i -= len(m.ShortOfDisk)
 		copy(dAtA[i:], m.ShortOfDisk)
@@ -12012,6 +12034,15 @@ func (m *Status) SizeVT() (n int) {
 	l = len(m.ShortOfDisk)
 	if l > 0 {
 		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RunningSubmissions != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.RunningSubmissions))
+	}
+	if len(m.SubmissionsWaitFor) > 0 {
+		for _, s := range m.SubmissionsWaitFor {
+			l = len(s)
+			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -27781,6 +27812,57 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ShortOfDisk = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 12200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningSubmissions", wireType)
+			}
+			m.RunningSubmissions = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunningSubmissions |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12201:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SubmissionsWaitFor", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SubmissionsWaitFor = append(m.SubmissionsWaitFor, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

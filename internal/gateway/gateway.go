@@ -60,6 +60,7 @@ type Gateway struct {
 
 	hosting  hosting
 	steps    gatheredSteps
+	watches  keptWatches
 	prepared atomic.Pointer[[]*api.PreparedTransaction]
 	digest   atomic.Pointer[wire.Digest]
 	copyOf   *wire.Original // see Inert

@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"sluice/api"
 	"sluice/internal/catalog/unset"
-	"sluice/internal/gateway/relay"
 	"sluice/internal/gateway/run"
 	"sluice/internal/gateway/valid"
 	"sluice/internal/transport/wire"
@@ -21,8 +19,6 @@ import (
 const (
 	maxOfferedNames = 1024
 	maxBranches     = 128 // as in the log
-	// watchAgainAfter is the wait of a watcher that others have crowded out.
-	watchAgainAfter = 500 * time.Millisecond
 )
 
 // Submit has some worker run a workflow, and returns once that is on a majority.
@@ -56,7 +52,12 @@ func (g *Gateway) logForSubmission(ctx context.Context, workflow string, command
 	if err := valid.Name("workflow", workflow); err != nil {
 		return nil, err
 	}
-	reply, err := wire.UnlessRefused(g.LeaderClient.Do(ctx, command))
+	reply, err := g.LeaderClient.Do(ctx, command)
+	return g.describeSubmission(ctx, workflow, reply, err)
+}
+
+func (g *Gateway) describeSubmission(ctx context.Context, workflow string, reply *wire.Reply, err error) (*api.Submission, error) {
+	reply, err = wire.UnlessRefused(reply, err)
 	switch {
 	case err != nil:
 		return nil, err
@@ -79,27 +80,6 @@ func (g *Gateway) logForSubmission(ctx context.Context, workflow string, command
 		return &api.Submission{Workflow: workflow}, nil
 	}
 	return nil, api.Errorf(api.Error_NOT_FOUND, "workflow %q has not been submitted, or ended longer ago than outcome_memory", workflow)
-}
-
-// Submission says how a submitted workflow stands, once it has ended or needs a person, or the request's wait is over.
-func (g *Gateway) Submission(ctx context.Context, r *api.GetSubmissionRequest) (*api.Submission, error) {
-	watch := func(ctx context.Context, r *api.GetSubmissionRequest) (*api.Submission, error) {
-		return g.logForSubmission(ctx, r.Workflow, &wire.Command{Body: &wire.Command_Watch{Watch: r}})
-	}
-	if r.WaitMs == 0 {
-		return watch(ctx, r)
-	}
-	waiting, cancel := context.WithTimeout(ctx, time.Duration(r.WaitMs)*time.Millisecond)
-	defer cancel()
-	for waiting.Err() == nil {
-		s, err := watch(waiting, r)
-		settled := s.GetOutcome() != nil || s.GetState() == api.Submission_PAUSED || s.GetState() == api.Submission_PARKED
-		if settled || err != nil && waiting.Err() == nil {
-			return s, err
-		}
-		_ = relay.SystemClock{}.Sleep(waiting, watchAgainAfter)
-	}
-	return watch(ctx, &api.GetSubmissionRequest{Workflow: r.Workflow})
 }
 
 // Steer answers, cancels or retries a submitted workflow.
@@ -181,8 +161,7 @@ func (g *Gateway) dropUnlessDerived(ctx context.Context, workflow string) error 
 }
 
 // Take offers workflows by name, and waits for some that are due. The names and the ids start with owner.
-// Unless most is 0, no more than that are newly granted.
-func (g *Gateway) Take(ctx context.Context, r *api.Take, owner string, most int) ([]*api.Assignment, error) {
+func (g *Gateway) Take(ctx context.Context, r *api.Take, owner string) ([]*api.Assignment, error) {
 	if len(r.Names) > maxOfferedNames {
 		return nil, api.Errorf(api.Error_TOO_LARGE, "a worker may offer %d workflows at most", maxOfferedNames)
 	}
@@ -199,7 +178,7 @@ func (g *Gateway) Take(ctx context.Context, r *api.Take, owner string, most int)
 	}
 	logged := proto.CloneOf(r)
 	logged.ReadsUnset = false // which is this gateway's business
-	take := &wire.Take{Request: logged, Owner: owner, Most: uint32(most), TimeoutUs: g.Catalog().Runtime.Timeout.Microseconds()}
+	take := &wire.Take{Request: logged, Owner: owner, TimeoutUs: g.Catalog().Runtime.Timeout.Microseconds()}
 	take.Id = g.Runner.ID + g.takes.Add(1)
 	reply, err := wire.UnlessRefused(g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Take{Take: take}}))
 	if err != nil && ctx.Err() != nil && take.Id != 0 {

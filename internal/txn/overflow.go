@@ -9,6 +9,7 @@ import (
 	"sluice/internal/txn/claims"
 	"sluice/internal/txn/intents"
 	"sluice/internal/txn/overflow"
+	"sluice/internal/txn/submissions"
 )
 
 // A workflow that a record or a lane cannot take does no more work until it can (P17). This file joins package overflow to attempts.
@@ -21,7 +22,7 @@ import (
 //	one that turned it away   the next Begin of its id                             waits to be called
 //
 // To be turned away is to abort, and to keep a place. Whoever has been called passes a full lane, and whoever has been undone
-// passes a full record too. So a workflow is undone at most once.
+// passes a full record too. So a workflow is undone at most once. Submitted work waits for a full lane before it starts: see submissions/start.go.
 
 const (
 	// laneOverflow starts the name of a lane's overflow. A record's has the record's name.
@@ -48,7 +49,7 @@ func (m *Machine) awaitRoom(t *attempts.Attempt, w *wire.Wait) *claims.Blocker {
 		}
 	case *wire.Command_UseLane:
 		service := body.UseLane
-		if m.laneState(service) == intents.Full && !m.overflow.IsCalled(t.Id.Workflow) {
+		if m.isFullFor(t, service) && !m.overflow.IsCalled(t.Id.Workflow) {
 			return m.awaitCall(t, w, laneOverflow+service)
 		}
 		return m.awaitRecovery(t, w, service)
@@ -65,6 +66,25 @@ func (m *Machine) awaitRoom(t *attempts.Attempt, w *wire.Wait) *claims.Blocker {
 		}
 	}
 	return nil
+}
+
+// isFullFor lets a submitted workflow pass a lane that moves, if the lane's window has let it start. That holds back the next ones.
+func (m *Machine) isFullFor(t *attempts.Attempt, service string) bool {
+	if t.Id.Grant == 0 || m.closesLanesToGrants() {
+		return m.laneState(service) == intents.Full
+	}
+	return m.intents.State(service) == intents.Full && !m.submissions.IsPacedFor(t.Id.Workflow, service)
+}
+
+func (m *Machine) movingLanes() (lanes []submissions.Lane) {
+	for _, service := range m.intents.Lanes() {
+		if !m.intents.State(service).Halted() {
+			lane := submissions.Lane{Service: service, Waiting: m.intents.WaitingFor(service)}
+			lane.WaitUs, lane.TurnUs = m.intents.Pace(service)
+			lanes = append(lanes, lane)
+		}
+	}
+	return lanes
 }
 
 // awaitedAtBegin returns the queue that has yet to call an attempt's id, or "" if there is none or the attempt is under way.
@@ -125,6 +145,9 @@ func (m *Machine) turnAway(t *attempts.Attempt, queue string) {
 		m.overflow.NoteUndone(t.Id.Workflow)
 	}
 	m.submissions.NoteRefusal(queue, t.Id.Workflow)
+	if m.paceOf(queue).Halted {
+		m.submissions.NoteHalted(t.Id.Workflow, queue)
+	}
 	reason := tooManyOverwrites(queue)
 	if service, isLane := strings.CutPrefix(queue, laneOverflow); isLane {
 		reason = m.intents.Refusal(service)
@@ -198,6 +221,8 @@ func (m *Machine) paceOf(queue string) (pace overflow.Pace) {
 }
 
 func (m owner) PaceOf(queue string) overflow.Pace { return m.paceOf(queue) }
+
+func (m owner) IsHalted(queue string) bool { return m.paceOf(queue).Halted }
 
 func (m owner) Present(workflow string) bool {
 	return len(m.attempts.Branches(workflow)) > 0 || m.submissions.Get(workflow) != nil

@@ -40,6 +40,8 @@ func (m *Machine) show(q *wire.Query) *wire.Reply {
 		r.Owed = m.listOwed(body.OwedTo)
 	case *wire.Query_Submissions:
 		r.Submissions = m.submissions.List(body.Submissions)
+	case *wire.Query_Submission:
+		r = m.watchSubmission(&api.GetSubmissionRequest{Workflow: body.Submission}, nil)
 	case *wire.Query_Schedules:
 		r.Schedules = m.listSchedules()
 	case *wire.Query_Resolutions:
@@ -85,6 +87,7 @@ func (m *Machine) summary() *api.Status {
 func (m *Machine) status() *api.Status {
 	s := m.summary()
 	m.addErrors(s)
+	s.RunningSubmissions, s.SubmissionsWaitFor = uint64(m.submissions.CountRunning()), m.submissions.Bottlenecks()
 	s.SoleWriterContradicted = m.accounts.OtherWriters()
 	s.BoundsContradicted = m.accounts.FalseBounds()
 	for _, service := range s.Services {

@@ -20,10 +20,7 @@ func (m *Machine) serveSubmission(gateway uint64, command *wire.Command) (reply 
 	case *wire.Command_Signal:
 		return m.signal(command.Attempt, body.Signal, command.Lookup), true
 	case *wire.Command_Watch:
-		if withheld := m.withheldSubmission(body.Watch.Workflow); withheld != nil {
-			return &wire.Reply{Submission: withheld}, true
-		}
-		return m.submissions.Watch(body.Watch, &wire.Waiter{Gateway: gateway, Command: command.Id}), true
+		return m.watchSubmission(body.Watch, &wire.Waiter{Gateway: gateway, Command: command.Id}), true
 	case *wire.Command_Take:
 		return m.take(body.Take, &wire.Waiter{Gateway: gateway, Command: command.Id}), true
 	case *wire.Command_Steer:
@@ -54,6 +51,14 @@ func (m *Machine) serveSubmission(gateway uint64, command *wire.Command) (reply 
 		return nil, false
 	}
 	return m.blank(), true
+}
+
+// watchSubmission changes nothing unless the request waits.
+func (m *Machine) watchSubmission(r *api.GetSubmissionRequest, waiter *wire.Waiter) *wire.Reply {
+	if withheld := m.withheldSubmission(r.Workflow); withheld != nil {
+		return &wire.Reply{Submission: withheld}
+	}
+	return m.submissions.Watch(r, waiter)
 }
 
 // submittedWithOtherInput keeps a workflow that is run directly from ending a submission with a result that is not its own.

@@ -29,19 +29,21 @@ type Controller struct {
 	carried float64
 
 	// Since the last tick.
-	arrived, admitted int
-	busy              time.Duration
+	arrived, admitted, submitted int
+	busy                         time.Duration
 
-	limited   bool
-	needed    time.Duration // when the limit was set, or last refused a Begin
-	permits   float64
-	turns     int // admissions under a limit, ever
-	queue     queue
-	submitted submitted
+	limited bool
+	needed  time.Duration // when the limit was set, or last refused a Begin
+	permits float64
+	queue   queue
+	shares  shares
 }
 
 // Observe takes the delay of a probe. Probes go one at a time.
-func (c *Controller) Observe(now, delay time.Duration) { c.limit.observe(now, delay) }
+func (c *Controller) Observe(now, delay time.Duration) {
+	c.limit.observe(now, delay)
+	c.shares.probes.Add(delay)
+}
 
 // Spend takes CPU time that the gateway has used, divided by the number of its cores.
 func (c *Controller) Spend(busy time.Duration) { c.busy += busy }
@@ -57,11 +59,11 @@ func (c *Controller) Limit() int {
 // Congested reports whether the delay is on its way to the target, so that work which can wait should.
 func (c *Controller) Congested() bool { return c.limit.load(c.limit.mean) > lowLoad }
 
-// Busy reports whether there is a limit, or a delay that sets one if it lasts.
-func (c *Controller) Busy() bool { return c.limited || c.limit.mean-c.limit.base > tolerated }
+// Busy reports whether there is a limit, or a queue such as a limit or the orderer's window keeps.
+func (c *Controller) Busy() bool { return c.limited || c.limit.load(c.limit.mean) > 1 }
 
 // Waiting is how many Begins have no answer yet.
-func (c *Controller) Waiting() int { return len(c.queue.waiting) + len(c.submitted.waiting) }
+func (c *Controller) Waiting() int { return len(c.queue.waiting) }
 
 // Begin calls decide once: at once if there is no limit, and otherwise from a Tick, within about maxWait.
 func (c *Controller) Begin(now time.Duration, workflow string, decide Decide) {
@@ -77,32 +79,14 @@ func (c *Controller) Begin(now time.Duration, workflow string, decide Decide) {
 	}
 }
 
-// BeginSubmitted is Begin for a workflow that a Take was granted. It may wait for up to maxHint.
-func (c *Controller) BeginSubmitted(now time.Duration, workflow string, decide Decide) {
-	if !c.limited {
-		c.Begin(now, workflow, decide)
-		return
-	}
-	c.arrived++
-	c.submitted.waiting = append(c.submitted.waiting, begin{sent: now, decide: decide})
-}
-
-// Take calls allow once: at once if there is no limit, and otherwise from a Tick, when more submitted workflows can begin soon.
-func (c *Controller) Take(allow Allow) {
-	if !c.limited {
-		allow(0)
-		return
-	}
-	c.submitted.takes = append(c.submitted.takes, allow)
-}
-
 // Tick sets or lifts the limit, and answers Begins. open counts the admitted attempts that make work.
 func (c *Controller) Tick(now time.Duration, open int) {
 	elapsed := now - c.limit.now
 	c.arrivals.add(float64(c.arrived), elapsed, arrivalMemory)
 	c.cost.advance(elapsed, c.busy, c.admitted, int(c.limit.open)+c.admitted-open)
-	c.limit.advance(now, c.admitted, open, c.limited)
-	c.arrived, c.admitted, c.busy = 0, 0, 0
+	c.limit.advance(now, c.admitted, open, c.limited || c.holdsSubmitted())
+	c.shares.advance(elapsed, c.admitted-c.submitted, c.submitted)
+	c.arrived, c.admitted, c.submitted, c.busy = 0, 0, 0, 0
 	if c.limited {
 		c.ration(now, elapsed, open)
 		return
@@ -140,31 +124,15 @@ func (c *Controller) mayBeOpen(now time.Duration) int {
 
 func (c *Controller) ration(now, elapsed time.Duration, open int) {
 	rate := c.rate()
-	c.permits = min(c.permits+rate*elapsed.Seconds(), 1+rate*maxWait.Seconds())
+	c.permits = min(c.permits+c.shares.direct(rate)*elapsed.Seconds(), 1+rate*maxWait.Seconds())
 	c.admitted = min(max(int(c.permits), c.mayBeOpen(now)-open), c.Waiting())
 	c.permits = max(0, c.permits-float64(c.admitted))
-	c.admit(c.admitted, elapsed)
+	c.queue.admit(c.admitted, elapsed)
 	if c.queue.refuseOverdue(now, c.limit.admitted.value()) {
 		c.needed = now
-	}
-	c.submitted.refuseOverdue(now)
-	if c.submitted.longestWait(now) >= maxWait {
-		c.needed = now
-	} else {
-		c.submitted.supply(oversupply*max(rate*elapsed.Seconds(), float64(c.admitted), 1), rate*maxWait.Seconds())
 	}
 	// After maxHint, every workflow that was refused has come back or has given up.
 	if c.Waiting() == 0 && now-c.needed > maxHint {
 		c.limited, c.permits, c.queue = false, 0, queue{}
-		c.submitted.lift()
 	}
-}
-
-// admit admits n of the Begins that wait. Direct and submitted workflows take turns, so that a flood of one kind does not shut out the other.
-func (c *Controller) admit(n int, elapsed time.Duration) {
-	half := (c.turns+n)/2 - c.turns/2
-	c.turns += n
-	direct := min(len(c.queue.waiting), max(half, n-len(c.submitted.waiting)))
-	c.queue.admit(direct, elapsed)
-	c.submitted.admit(n - direct)
 }

@@ -5,7 +5,7 @@
 // While a queue stands, Begins are admitted at a limited rate, which steers that delay to a target (limit.go).
 // The gateway's own CPU time gives that rate a ceiling, which a surge meets before any queue stands (cost.go).
 // A Begin that does not fit waits briefly, and is then refused. The workflow keeps its place, and its retry hint
-// says when its turn should come (queue.go). Submitted workflows wait in the log instead, and are granted as they can begin (submitted.go).
+// says when its turn should come (queue.go). Submitted workflows wait in the log instead, whose window goes by the same probes (submitted.go).
 //
 // Only workflows that have not begun are refused. Package apiserver supplies the time and the measurements.
 // journal/overload.md has the designs that lost.

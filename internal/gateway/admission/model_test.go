@@ -25,12 +25,11 @@ type model struct {
 
 	offered func(now time.Duration) float64       // as a share of capacity
 	extra   func(now time.Duration) time.Duration // added to a trip, without queueing
+	speed   func(now time.Duration) float64       // as a share of capacity
 	stalled func(now time.Duration) bool          // the server does nothing
 	held    func(now time.Duration) bool          // a service answers nobody
 
-	workers   int                             // that take submitted workflows
-	submitted func(now time.Duration) float64 // likewise a share of capacity; may be nil
-	backlog   int
+	orderer
 
 	random      *rand.Rand
 	now         time.Duration
@@ -55,7 +54,10 @@ type trip struct {
 // tally is one second.
 type tally struct {
 	committed, refusals, newcomersRefused int
-	submitted                             int           // that began
+	submitted                             int // that began
+	backlog                               int // the most that were held back
+	throughLane                           int
+	laneWait                              time.Duration // the longest
 	queued                                int           // Begins that had to wait for their answer
 	delay                                 time.Duration // of its slowest probe
 	kept                                  time.Duration // the longest that one who was let in had been kept out
@@ -65,7 +67,7 @@ func newModel(offered func(time.Duration) float64) *model {
 	never := func(time.Duration) bool { return false }
 	return &model{
 		capacity: 1000, gateways: 1, pauses: 12, pause: 580 * ms, maxWait: 60 * second, length: 100 * second,
-		offered: offered, extra: func(time.Duration) time.Duration { return 2 * ms }, stalled: never, held: never,
+		offered: offered, extra: func(time.Duration) time.Duration { return 2 * ms }, speed: steady(1), stalled: never, held: never,
 	}
 }
 
@@ -76,24 +78,21 @@ func (m *model) run(seed uint64) {
 		m.probe(g)
 		m.tick(g)
 	}
-	for range m.workers {
-		m.keepTaking()
-	}
-	arrival, submission, id := 0.0, 0.0, 0
+	arrival, id := 0.0, 0
 	for m.now = 0; m.now < m.length; m.now += ms {
 		for ; arrival < m.now.Seconds(); arrival += m.random.ExpFloat64() / (m.capacity * m.offered(m.now)) {
 			id++
 			m.begin(m.random.IntN(m.gateways), strconv.Itoa(id), m.now)
 		}
-		for ; m.submitted != nil && submission < m.now.Seconds(); submission += 1 / (m.capacity * m.submitted(m.now)) {
-			m.backlog++
+		if m.submitted != nil {
+			m.order()
 		}
 		for _, do := range m.due[m.now] {
 			do()
 		}
 		delete(m.due, m.now)
 		if !m.stalled(m.now) {
-			m.serve(m.capacity * ms.Seconds())
+			m.serve(m.capacity * m.speed(m.now) * ms.Seconds())
 		}
 	}
 }
@@ -124,8 +123,9 @@ func (m *model) after(d time.Duration, do func()) {
 func (m *model) tally() *tally { return &m.seconds[m.now/second] }
 
 func (m *model) probe(g int) {
-	sent := m.now
+	sent, queueing := m.now, m.controllers[g].Queueing()
 	m.queue = append(m.queue, trip{0, func() {
+		m.heard, m.queueing = m.now, queueing
 		m.controllers[g].Observe(m.now, m.now-sent)
 		m.tally().delay = max(m.tally().delay, m.now-sent)
 		m.after(50*ms, func() { m.probe(g) })
@@ -142,7 +142,7 @@ func (m *model) begin(g int, id string, arrived time.Duration) {
 			m.open[g]++
 			m.tally().kept = max(m.tally().kept, m.now-arrived)
 			m.admissions = append(m.admissions, admission{arrived, m.now, arrived != sent})
-			m.step(g, m.pauses)
+			m.step(g, m.pauses, func() {})
 			return
 		}
 		m.tally().refusals++
@@ -160,15 +160,15 @@ func (m *model) tick(g int) {
 	m.after(TickEvery, func() { m.tick(g) })
 }
 
-func (m *model) step(g, left int) {
+func (m *model) step(g, left int, done func()) {
 	switch {
 	case left == 0:
-		m.queue = append(m.queue, trip{0.4, func() { m.open[g]--; m.tally().committed++ }})
+		m.queue = append(m.queue, trip{0.4, func() { m.open[g]--; m.tally().committed++; done() }})
 	case left == 1 && m.held(m.now):
-		m.after(m.drawPause(), func() { m.step(g, left) })
+		m.after(m.drawPause(), func() { m.step(g, left, done) })
 	default:
 		m.queue = append(m.queue, trip{0.6 / float64(m.pauses), func() {
-			m.after(m.drawPause(), func() { m.step(g, left-1) })
+			m.after(m.drawPause(), func() { m.step(g, left-1, done) })
 		}})
 	}
 }
@@ -186,6 +186,8 @@ func (m *model) over(from, to int) (sum tally) {
 		sum.newcomersRefused += s.newcomersRefused
 		sum.queued += s.queued
 		sum.submitted += s.submitted
+		sum.throughLane += s.throughLane
+		sum.backlog, sum.laneWait = max(sum.backlog, s.backlog), max(sum.laneWait, s.laneWait)
 		sum.delay, sum.kept = max(sum.delay, s.delay), max(sum.kept, s.kept)
 	}
 	return sum

@@ -1,68 +1,50 @@
 package admission
 
 import (
-	"slices"
 	"time"
+
+	"sluice/internal/replica/health"
 )
 
-// oversupply is how many grants are asked for with each admission. Many Takes get fewer than they may.
-const oversupply = 2
-
-// Allow takes the answer to a Take: how many workflows it may be granted, or 0 for any number.
-// It must not call the Controller.
-type Allow func(most int)
-
-// submitted keeps an overload's backlog of submitted workflows in the log, where it makes no work. Their Begins wait
-// for their turn, and workers are granted more only while that wait is short. If they were refused like any other:
+// A submitted workflow is never held or refused here. The orderer starts no more than the cluster can take, and goes by Queueing.
+// When both kinds flood a gateway, each gets about half:
 //
-//	each refusal logs a Release, a Take and a grant     the whole backlog does that every 2 s
-//	less capacity is left, so the backlog grows         it takes still more of the capacity
-type submitted struct {
-	waiting []begin
-	takes   []Allow
-	grants  float64 // that the next Takes may have
+//   - direct workflows get what submitted ones leave of the limit, and at least half of it;
+//   - while submitted ones have more, the gateway overstates its queueing, so that fewer are started.
+
+// overstated times the limit's target is more than the orderer steers to.
+const overstated = 3
+
+type shares struct {
+	probes             health.Gauge
+	directs, submitted average // admissions
 }
 
-// admit admits the first n of the Begins that wait.
-func (s *submitted) admit(n int) {
-	for _, b := range s.waiting[:n] {
-		b.decide(0)
-	}
-	s.waiting = slices.Delete(s.waiting, 0, n)
+func (s *shares) advance(elapsed time.Duration, direct, submitted int) {
+	s.directs.add(float64(direct), elapsed, arrivalMemory)
+	s.submitted.add(float64(submitted), elapsed, arrivalMemory)
 }
 
-// longestWait is that of the first Begin.
-func (s *submitted) longestWait(now time.Duration) time.Duration {
-	if len(s.waiting) == 0 {
-		return 0
-	}
-	return now - s.waiting[0].sent
+// direct is the part of a rate of admissions that is for direct workflows.
+func (s *shares) direct(rate float64) float64 { return max(rate/2, rate-s.submitted.value()) }
+
+// CountSubmitted takes the Begin of a workflow that has a grant.
+func (c *Controller) CountSubmitted() {
+	c.arrived++
+	c.admitted++
+	c.submitted++
 }
 
-// refuseOverdue sends back what has waited for maxHint, before its grant can expire. Another gateway may have room.
-func (s *submitted) refuseOverdue(now time.Duration) {
-	for s.longestWait(now) >= maxHint {
-		s.waiting[0].decide(maxWait)
-		s.waiting = s.waiting[1:]
+// Queueing is how long the last probes have typically waited.
+func (c *Controller) Queueing() time.Duration {
+	queueing := max(0, c.shares.probes.Typical()-c.limit.base)
+	if c.Waiting() > 0 && c.shares.submitted.value() > c.shares.directs.value() {
+		return overstated * queueing
 	}
+	return queueing
 }
 
-// supply adds grants, up to a burst, and divides them among the oldest Takes.
-func (s *submitted) supply(grants, burst float64) {
-	s.grants = min(s.grants+grants, max(grants, burst))
-	n := min(len(s.takes), int(s.grants))
-	for i, allow := range s.takes[:n] {
-		most := int(s.grants) / (n - i)
-		s.grants -= float64(most)
-		allow(most)
-	}
-	s.takes = slices.Delete(s.takes, 0, n)
-}
-
-// lift lets every Take go on.
-func (s *submitted) lift() {
-	for _, allow := range s.takes {
-		allow(0)
-	}
-	*s = submitted{}
+// holdsSubmitted reports whether the orderer's window must be shrinking. If that does not shorten the delay, it is not a queue.
+func (c *Controller) holdsSubmitted() bool {
+	return c.shares.submitted.value() >= 1 && c.limit.usual()-c.limit.base > tolerated
 }

@@ -30,11 +30,12 @@ type admitter struct {
 func (d *admitter) admit(r *api.BeginRequest, decide func(refusal *api.Error)) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	begin := d.rules.Begin
 	if r.Grant != 0 {
-		begin = d.rules.BeginSubmitted
+		d.rules.CountSubmitted()
+		decide(nil)
+		return
 	}
-	begin(time.Since(d.started), r.Workflow, func(retryAfter time.Duration) {
+	d.rules.Begin(time.Since(d.started), r.Workflow, func(retryAfter time.Duration) {
 		if retryAfter == 0 {
 			decide(nil)
 			return
@@ -45,13 +46,10 @@ func (d *admitter) admit(r *api.BeginRequest, decide func(refusal *api.Error)) {
 	})
 }
 
-// take yields how many workflows a Take may be granted, or 0 for any number, once it may be logged.
-func (d *admitter) take() <-chan int {
+func (d *admitter) probe() *wire.Probe {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	allowed := make(chan int, 1)
-	d.rules.Take(func(most int) { allowed <- most })
-	return allowed
+	return &wire.Probe{Congested: d.rules.Congested(), QueueingUs: max(1, d.rules.Queueing().Microseconds())}
 }
 
 // limit is how many Begins a second are admitted, or 0 if all are.
@@ -65,12 +63,6 @@ func (d *admitter) busy() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.rules.Busy()
-}
-
-func (d *admitter) congested() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.rules.Congested()
 }
 
 func (d *admitter) observe(delay time.Duration, queued int64) {
@@ -141,12 +133,14 @@ func (s *server) probe(ctx context.Context) error {
 // probeLog is the rest of a probe that has had its turn in this process. It reports false if the gateway is stopping.
 func (s *server) probeLog(ctx context.Context, due time.Time, last *lastProbe) bool {
 	sent, begun := time.Now(), s.gateway.Runner.Begun()
-	if s.gateway.Local() && !s.admitter.congested() && last.standsFor(sent, begun) {
+	probe := s.admitter.probe()
+	probe.Local = s.gateway.Local()
+	if probe.Local && !probe.Congested && last.standsFor(sent, begun) {
 		s.admitter.observe(max(sent.Sub(due)+last.took, s.Homes.Delay()), last.queued)
 		return true
 	}
 	s.probingSince.Store(&sent)
-	reply, err := s.gateway.Confirm(ctx, &wire.Query{Body: &wire.Query_Probe{Probe: &wire.Probe{Congested: s.admitter.congested()}}})
+	reply, err := s.gateway.Confirm(ctx, &wire.Query{Body: &wire.Query_Probe{Probe: probe}})
 	if err != nil {
 		return false
 	}

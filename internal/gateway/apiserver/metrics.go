@@ -68,6 +68,7 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 	m.gauge("parked_effects", "Effects that wait for an operator.", s.Parked)
 	m.gauge("pending_approvals", "Attempts that wait for a person's yes.", s.Approvals)
 	m.gauge("submissions", "Workflows that were submitted by name, and have not ended.", s.Submissions)
+	m.gauge("running_submissions", "Submitted workflows that are on a worker.", s.RunningSubmissions)
 	m.gauge("parked_submissions", "Submitted workflows that wait for an operator.", s.ParkedSubmissions)
 	m.gauge("unfit_submissions", "Parked workflows whose input no live worker can parse.", s.UnfitSubmissions)
 	m.gauge("asleep_submissions", "Submitted workflows that wait on disk for their time.", s.AsleepSubmissions)

@@ -51,8 +51,6 @@ type stream struct {
 	answered atomic.Int32
 	// hurries counts the empty batches with which the worker has asked for the responses that wait for company.
 	hurries atomic.Uint64
-	// replaceTake ends the wait of the latest Take for admission control.
-	replaceTake atomic.Pointer[context.CancelFunc]
 
 	out      sync.Mutex
 	ready    []*api.Response

@@ -172,11 +172,7 @@ func (st *stream) take(r *api.Take) ([]*api.Assignment, error) {
 		}
 		offer.OnFailure = st.caller.Workflow(offer.OnFailure)
 	}
-	most, ok := st.awaitRoom(r)
-	if !ok {
-		return nil, st.ctx.Err()
-	}
-	assignments, err := st.gateway.Take(st.ctx, r, owner, most)
+	assignments, err := st.gateway.Take(st.ctx, r, owner)
 	for _, a := range assignments {
 		a.Workflow, a.Name = strings.TrimPrefix(a.Workflow, owner), strings.TrimPrefix(a.Name, owner)
 		for _, e := range append([]*api.Ending{a.Woke.GetFailure()}, a.Woke.GetChildren()...) {
@@ -186,25 +182,6 @@ func (st *stream) take(r *api.Take) ([]*api.Assignment, error) {
 		}
 	}
 	return assignments, err
-}
-
-// awaitRoom holds a Take back in an overload, and says how many workflows it may be granted. As in the log, a later Take ends
-// its wait. Otherwise it could be logged after the one with which its worker stops, and get grants that nobody runs.
-func (st *stream) awaitRoom(r *api.Take) (most int, ok bool) {
-	ctx, replace := context.WithCancel(st.ctx)
-	defer replace()
-	if earlier := st.replaceTake.Swap(&replace); earlier != nil {
-		(*earlier)()
-	}
-	if r.Slots == 0 {
-		return 0, true
-	}
-	select {
-	case most = <-st.admitter.take():
-		return most, true
-	case <-ctx.Done():
-		return 0, false
-	}
 }
 
 // gatherStepsFor is how long a recorded step waits for others. It is lost only if its worker and its gateway both die meanwhile.

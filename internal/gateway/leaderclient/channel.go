@@ -47,6 +47,8 @@ type channel struct {
 	byID         map[uint64]*call
 	unsent       []*call      // on this connection
 	piggybacked  []*call      // follow unsent, with the next command that is waited for
+	watches      []*call      // have yet to be sent again: see watches.go
+	resending    bool         // resendMoreWatches is going to be called
 	untaken      []int        // the number of commands in each frame that the leader has not taken
 	abandoned    int          // since unsent was last weeded
 	heldSince    time.Time    // of the first in piggybacked
@@ -180,11 +182,16 @@ func (l *channel) remove(id uint64) *call {
 func (l *channel) rewind() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.unsent, l.piggybacked, l.untaken = make([]*call, 0, len(l.byID)), nil, nil
+	l.unsent, l.piggybacked, l.watches, l.untaken = nil, nil, nil, nil
 	for c := l.ring.next; c != &l.ring; c = c.next {
-		l.unsent = append(l.unsent, c)
+		if c.isWatch() {
+			l.watches = append(l.watches, c)
+		} else {
+			l.unsent = append(l.unsent, c)
+		}
 	}
 	l.backlog.Store(int64(len(l.unsent)))
+	l.resendWatches()
 }
 
 // abandon forgets a call whose context has ended. Without a leader nothing

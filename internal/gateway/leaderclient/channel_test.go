@@ -31,3 +31,24 @@ func TestAWatchWaitsForCompanyOnlyOnABusyLink(t *testing.T) {
 		}
 	})
 }
+
+func TestANewConnectionGetsItsWatchesAFewAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &Link{ordered: newChannel(link.Ordered)}
+		for range 2*watchesAtOnce + 2 {
+			l.Start(t.Context(), &wire.Command{Body: &wire.Command_Watch{Watch: &api.GetSubmissionRequest{WaitMs: 1000}}}, nil)
+		}
+		answered := l.ordered.ring.prev
+		l.Start(t.Context(), &wire.Command{Body: &wire.Command_Submit{Submit: &wire.Submit{}}}, nil)
+		l.ordered.rewind()
+		l.ordered.remove(answered.id)
+		for i, leave := range []int{1 + watchesAtOnce, watchesAtOnce, 1, 0} {
+			commands, _, _ := l.ordered.next(nil, nil)
+			if len(commands) != leave || i == 0 && commands[0].isWatch() {
+				t.Errorf("at step %d, %d commands leave", i, len(commands))
+			}
+			time.Sleep(watchesEvery)
+			synctest.Wait()
+		}
+	})
+}

@@ -124,13 +124,16 @@ func (r *Router) StartQuery(ctx context.Context, q *wire.Query, heard func(*wire
 	return r.config.Orderer.StartQuery(ctx, q, heard)
 }
 
-// Start is for the gateway's heartbeat batches. It also renews the gateway's relay leases in the homes,
+// Start is for commands of the orderer that name no attempt. A heartbeat batch also renews the gateway's relay leases in the homes,
 // and neither done nor wait ever waits for that.
 func (r *Router) Start(ctx context.Context, c *wire.Command, done func(*wire.Reply, error)) (wait func()) {
 	wait = r.config.Orderer.Start(ctx, c, func(reply *wire.Reply, err error) {
 		done(reply, err)
 		r.learn(reply)
 	})
+	if c.GetHeartbeatBatch() == nil {
+		return wait
+	}
 	for _, h := range r.view.Load().homes {
 		h.noteOffers(c.GetHeartbeatBatch().GetOffers())
 		r.renewLease(h, c.GetHeartbeatBatch().GetSick())

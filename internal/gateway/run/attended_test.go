@@ -203,13 +203,13 @@ func TestAnAttendedSubmissionDoesNotHoldUpTheRivalThatHasTheOnlySlot(t *testing.
 		lease, err := r.gateway.Grant(r.Context(), "worker", "")
 		r.must(err)
 		take := &api.Take{Lease: lease.Id, Names: []string{"job"}, Offers: []*api.Offer{{}}}
-		_, err = r.gateway.Take(r.Context(), take, "", 0)
+		_, err = r.gateway.Take(r.Context(), take, "")
 		r.must(err)
 		take.Slots = 1
 		run := func(id string) *agent {
 			_, err := r.gateway.Submit(r.Context(), &api.SubmitRequest{Workflow: id, Name: "job"})
 			r.must(err)
-			given, err := r.gateway.Take(r.Context(), take, "", 0)
+			given, err := r.gateway.Take(r.Context(), take, "")
 			r.must(err)
 			take.After = given[0].Grant
 			a := &agent{rig: r, run: 1, request: &api.BeginRequest{

@@ -13,7 +13,7 @@ func TestAWorkerWhoseConnectionHasClosedCostsNoAttempt(t *testing.T) {
 		lease, err := r.gateway.Grant(r.Context(), "worker", "")
 		r.must(err)
 		connection, disconnect := context.WithCancel(r.Context())
-		go r.gateway.Take(connection, &api.Take{Lease: lease.Id, Names: []string{"job"}, Offers: []*api.Offer{{}}, Slots: 1}, "", 0)
+		go r.gateway.Take(connection, &api.Take{Lease: lease.Id, Names: []string{"job"}, Offers: []*api.Offer{{}}, Slots: 1}, "")
 		synctest.Wait()
 		disconnect()
 		synctest.Wait()

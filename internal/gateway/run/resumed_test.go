@@ -29,12 +29,12 @@ func (r *rig) take() *agent {
 	lease, err := r.gateway.Grant(r.Context(), "worker", "")
 	r.must(err)
 	take := &api.Take{Lease: lease.Id, Names: []string{"job"}, Offers: []*api.Offer{{}}}
-	_, err = r.gateway.Take(r.Context(), take, "", 0)
+	_, err = r.gateway.Take(r.Context(), take, "")
 	r.must(err)
 	_, err = r.gateway.Submit(r.Context(), &api.SubmitRequest{Workflow: "a", Name: "job"})
 	r.must(err)
 	take.Slots = 1
-	assignments, err := r.gateway.Take(r.Context(), take, "", 0)
+	assignments, err := r.gateway.Take(r.Context(), take, "")
 	r.must(err)
 	given := assignments[0]
 	a := &agent{rig: r, run: 1, request: &api.BeginRequest{

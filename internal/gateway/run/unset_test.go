@@ -25,12 +25,12 @@ func TestASubmissionsListOfUnsetFieldsIsCarriedAndIsNoPartOfItsInput(t *testing.
 				lease, err := r.gateway.Grant(r.Context(), "worker", "")
 				r.must(err)
 				take := &api.Take{Lease: lease.Id, Names: []string{"job"}, Offers: []*api.Offer{{}}, ReadsUnset: c.reads}
-				_, err = r.gateway.Take(r.Context(), take, "", 0)
+				_, err = r.gateway.Take(r.Context(), take, "")
 				r.must(err)
 				r.want("the error of a malformed list", submit(input, `["note"]`), api.Error_INVALID)
 				r.want("the error of the first", submit(input, c.first), api.Error_CODE_UNSPECIFIED)
 				take.Slots = 1
-				assignments, err := r.gateway.Take(r.Context(), take, "", 0)
+				assignments, err := r.gateway.Take(r.Context(), take, "")
 				r.must(err)
 				given := assignments[0]
 				r.want("the input", given.InputJson, input)

@@ -239,7 +239,11 @@ func (k *worker) keepTaking() {
 			take.Names, take.Offers = append(take.Names, handlerName), append(take.Offers, &api.Offer{})
 		}
 		r := k.insist(func(d *session) response {
-			assignments, err := d.gateway.Take(d.ctx, take, "", int(take.After%3)) // as if admission control sometimes had a limit
+			if take.After%3 != 0 { // as if admission control had timed a probe, which is sometimes slow
+				probe := &wire.Probe{QueueingUs: 1 + int64(take.After%5)*100_000}
+				d.router.Send(&wire.Command{Body: &wire.Command_Query{Query: &wire.Query{Body: &wire.Query_Probe{Probe: probe}}}})
+			}
+			assignments, err := d.gateway.Take(d.ctx, take, "")
 			return respond(response{assignments: assignments}, err)
 		})
 		if r.err != nil {

@@ -130,6 +130,9 @@ func countSubmissions(s *api.Status) string {
 	if s.AsleepSubmissions > 0 {
 		text += fmt.Sprintf(", %d asleep", s.AsleepSubmissions)
 	}
+	if len(s.SubmissionsWaitFor) > 0 {
+		text += fmt.Sprintf("; %d run, and others wait for %s", s.RunningSubmissions, visible(strings.Join(s.SubmissionsWaitFor, ", and for ")))
+	}
 	if s.EarlySignals+s.DroppedSignals > 0 {
 		text += fmt.Sprintf("; %d signals wait for their stages, and %d found none", s.EarlySignals, s.DroppedSignals)
 	}

@@ -1684,6 +1684,7 @@ type Query struct {
 	//	*Query_Workflows
 	//	*Query_Parked
 	//	*Query_Submissions
+	//	*Query_Submission
 	//	*Query_Schedules
 	//	*Query_DueSchedules
 	//	*Query_Resolutions
@@ -1931,6 +1932,15 @@ func (x *Query) GetSubmissions() *api.ListSubmissionsRequest {
 	return nil
 }
 
+func (x *Query) GetSubmission() string {
+	if x != nil {
+		if x, ok := x.Body.(*Query_Submission); ok {
+			return x.Submission
+		}
+	}
+	return ""
+}
+
 func (x *Query) GetSchedules() *api.ListSchedulesRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Query_Schedules); ok {
@@ -2107,6 +2117,10 @@ type Query_Submissions struct {
 	Submissions *api.ListSubmissionsRequest `protobuf:"bytes,400,opt,name=submissions,proto3,oneof"`
 }
 
+type Query_Submission struct {
+	Submission string `protobuf:"bytes,12200,opt,name=submission,proto3,oneof"` // from level 6: a workflow. The reply is that of a Watch which does not wait
+}
+
 type Query_Schedules struct {
 	Schedules *api.ListSchedulesRequest `protobuf:"bytes,1400,opt,name=schedules,proto3,oneof"`
 }
@@ -2186,6 +2200,8 @@ func (*Query_Workflows) isQuery_Body() {}
 func (*Query_Parked) isQuery_Body() {}
 
 func (*Query_Submissions) isQuery_Body() {}
+
+func (*Query_Submission) isQuery_Body() {}
 
 func (*Query_Schedules) isQuery_Body() {}
 
@@ -3794,7 +3810,9 @@ func (x *Base) GetPending() bool {
 type Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bases         []*Base                `protobuf:"bytes,1,rep,name=bases,proto3" json:"bases,omitempty"`
-	Congested     bool                   `protobuf:"varint,2,opt,name=congested,proto3" json:"congested,omitempty"` // in admission control's logged probe: its last ones have queued, so backlogs should drain more slowly
+	Congested     bool                   `protobuf:"varint,2,opt,name=congested,proto3" json:"congested,omitempty"`                         // in admission control's logged probe: its last ones have queued, so backlogs should drain more slowly
+	QueueingUs    int64                  `protobuf:"varint,12200,opt,name=queueing_us,json=queueingUs,proto3" json:"queueing_us,omitempty"` // likewise, from level 6: what they have typically waited, and at least 1
+	Local         bool                   `protobuf:"varint,12201,opt,name=local,proto3" json:"local,omitempty"`                             // with that: its gateway probes only once a second while it is idle
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3839,6 +3857,20 @@ func (x *Probe) GetBases() []*Base {
 func (x *Probe) GetCongested() bool {
 	if x != nil {
 		return x.Congested
+	}
+	return false
+}
+
+func (x *Probe) GetQueueingUs() int64 {
+	if x != nil {
+		return x.QueueingUs
+	}
+	return 0
+}
+
+func (x *Probe) GetLocal() bool {
+	if x != nil {
+		return x.Local
 	}
 	return false
 }
@@ -6596,7 +6628,7 @@ type Take struct {
 	Request       *api.Take              `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	Owner         string                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`                           // as in Grant
 	TimeoutUs     int64                  `protobuf:"varint,3,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"` // of an attempt that names none
-	Most          uint32                 `protobuf:"varint,1145,opt,name=most,proto3" json:"most,omitempty"`                         // the new grants that admission control allows it, or 0 for any number
+	Most          uint32                 `protobuf:"varint,1145,opt,name=most,proto3" json:"most,omitempty"`                         // from a gateway of 0.4.0: the new grants that its admission control allows, or 0 for any number
 	Id            uint64                 `protobuf:"varint,7400,opt,name=id,proto3" json:"id,omitempty"`                             // by which its gateway can say that its worker got no reply
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -7197,11 +7229,12 @@ type Verdicts struct {
 	Service     string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
 	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Grant       uint64                 `protobuf:"varint,3,opt,name=grant,proto3" json:"grant,omitempty"`
-	Verdicts    []*Verdict             `protobuf:"bytes,4,rep,name=verdicts,proto3" json:"verdicts,omitempty"`    // consecutive; none if the request failed
-	Trouble     string                 `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`      // why it failed, or why the service is slow
-	Diverged    bool                   `protobuf:"varint,6,opt,name=diverged,proto3" json:"diverged,omitempty"`   // the service's history of the lane is not the log's
-	Finished    *ParticipantMark       `protobuf:"bytes,1100,opt,name=finished,proto3" json:"finished,omitempty"` // in place of verdicts: these have committed, or with `diverged` never will
-	Server      string                 `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`     // the one that gave the verdicts
+	Verdicts    []*Verdict             `protobuf:"bytes,4,rep,name=verdicts,proto3" json:"verdicts,omitempty"`                // consecutive; none if the request failed
+	Trouble     string                 `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`                  // why it failed, or why the service is slow
+	Diverged    bool                   `protobuf:"varint,6,opt,name=diverged,proto3" json:"diverged,omitempty"`               // the service's history of the lane is not the log's
+	Finished    *ParticipantMark       `protobuf:"bytes,1100,opt,name=finished,proto3" json:"finished,omitempty"`             // in place of verdicts: these have committed, or with `diverged` never will
+	Server      string                 `protobuf:"bytes,1250,opt,name=server,proto3" json:"server,omitempty"`                 // the one that gave the verdicts
+	BusyUs      int64                  `protobuf:"varint,12200,opt,name=busy_us,json=busyUs,proto3" json:"busy_us,omitempty"` // from level 6: how long the relay has waited for the database since its last verdicts
 	// In place of verdicts: this database has so many of the LostPromises whose `before` is its number.
 	Searched      *ParticipantMark `protobuf:"bytes,7200,opt,name=searched,proto3" json:"searched,omitempty"`
 	LostPromises  uint64           `protobuf:"varint,7201,opt,name=lost_promises,json=lostPromises,proto3" json:"lost_promises,omitempty"`
@@ -7294,6 +7327,13 @@ func (x *Verdicts) GetServer() string {
 		return x.Server
 	}
 	return ""
+}
+
+func (x *Verdicts) GetBusyUs() int64 {
+	if x != nil {
+		return x.BusyUs
+	}
+	return 0
 }
 
 func (x *Verdicts) GetSearched() *ParticipantMark {
@@ -12367,7 +12407,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x10LifetimesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x06\n" +
-	"\x04bodyJ\x06\b\xd8\t\x10\xd9\t\"\xbe\r\n" +
+	"\x04bodyJ\x06\b\xd8\t\x10\xd9\t\"\xe1\r\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
 	"\x0eunless_decided\x18F \x01(\v2\x14.sluice.wire.AttemptR\runlessDecided\x12+\n" +
@@ -12394,7 +12434,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tworkflows\x18\t \x01(\v2\x1f.sluice.v1.ListWorkflowsRequestH\x00R\tworkflows\x126\n" +
 	"\x06parked\x18\n" +
 	" \x01(\v2\x1c.sluice.v1.ListParkedRequestH\x00R\x06parked\x12F\n" +
-	"\vsubmissions\x18\x90\x03 \x01(\v2!.sluice.v1.ListSubmissionsRequestH\x00R\vsubmissions\x12@\n" +
+	"\vsubmissions\x18\x90\x03 \x01(\v2!.sluice.v1.ListSubmissionsRequestH\x00R\vsubmissions\x12!\n" +
+	"\n" +
+	"submission\x18\xa8_ \x01(\tH\x00R\n" +
+	"submission\x12@\n" +
 	"\tschedules\x18\xf8\n" +
 	" \x01(\v2\x1f.sluice.v1.ListSchedulesRequestH\x00R\tschedules\x12&\n" +
 	"\rdue_schedules\x18\xf9\n" +
@@ -12591,10 +12634,13 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x05State\x12\t\n" +
 	"\x05KNOWN\x10\x00\x12\x0f\n" +
 	"\vASK_SERVICE\x10\x01\x12\r\n" +
-	"\tUNSETTLED\x10\x02\"N\n" +
+	"\tUNSETTLED\x10\x02\"\x87\x01\n" +
 	"\x05Probe\x12'\n" +
 	"\x05bases\x18\x01 \x03(\v2\x11.sluice.wire.BaseR\x05bases\x12\x1c\n" +
-	"\tcongested\x18\x02 \x01(\bR\tcongested\"\xfe\x01\n" +
+	"\tcongested\x18\x02 \x01(\bR\tcongested\x12 \n" +
+	"\vqueueing_us\x18\xa8_ \x01(\x03R\n" +
+	"queueingUs\x12\x15\n" +
+	"\x05local\x18\xa9_ \x01(\bR\x05local\"\xfe\x01\n" +
 	"\x04Read\x12%\n" +
 	"\x04base\x18\x01 \x01(\v2\x11.sluice.wire.BaseR\x04base\x123\n" +
 	"\x15configuration_version\x18\x03 \x01(\x04R\x14configurationVersion\x12\x18\n" +
@@ -12953,7 +12999,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\adecided\x18\x03 \x01(\x04R\adecided\x12\x10\n" +
 	"\x03ids\x18\x04 \x03(\x06R\x03ids\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x1d\n" +
-	"\tdatabases\x18\xbc7 \x03(\tR\tdatabases\"\x92\x03\n" +
+	"\tdatabases\x18\xbc7 \x03(\tR\tdatabases\"\xac\x03\n" +
 	"\bVerdicts\x12\x18\n" +
 	"\aservice\x18\x01 \x01(\tR\aservice\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
@@ -12962,7 +13008,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\atrouble\x18\x05 \x01(\tR\atrouble\x12\x1a\n" +
 	"\bdiverged\x18\x06 \x01(\bR\bdiverged\x129\n" +
 	"\bfinished\x18\xcc\b \x01(\v2\x1c.sluice.wire.ParticipantMarkR\bfinished\x12\x17\n" +
-	"\x06server\x18\xe2\t \x01(\tR\x06server\x129\n" +
+	"\x06server\x18\xe2\t \x01(\tR\x06server\x12\x18\n" +
+	"\abusy_us\x18\xa8_ \x01(\x03R\x06busyUs\x129\n" +
 	"\bsearched\x18\xa08 \x01(\v2\x1c.sluice.wire.ParticipantMarkR\bsearched\x12$\n" +
 	"\rlost_promises\x18\xa18 \x01(\x04R\flostPromises\x12\x17\n" +
 	"\x06probed\x18\xaa\v \x01(\bR\x06probed\"b\n" +
@@ -14027,6 +14074,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Query_Workflows)(nil),
 		(*Query_Parked)(nil),
 		(*Query_Submissions)(nil),
+		(*Query_Submission)(nil),
 		(*Query_Schedules)(nil),
 		(*Query_DueSchedules)(nil),
 		(*Query_Resolutions)(nil),

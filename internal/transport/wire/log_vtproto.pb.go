@@ -2161,6 +2161,24 @@ func (m *Query_OwedRoutes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x80
 	return len(dAtA) - i, nil
 }
+func (m *Query_Submission) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Query_Submission) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.Submission)
+	copy(dAtA[i:], m.Submission)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Submission)))
+	i--
+	dAtA[i] = 0x5
+	i--
+	dAtA[i] = 0xfa
+	i--
+	dAtA[i] = 0xc2
+	return len(dAtA) - i, nil
+}
 func (m *Reply) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4084,6 +4102,29 @@ func (m *Probe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Local {
+		i--
+		if m.Local {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xfa
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.QueueingUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueingUs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xfa
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Congested {
 		i--
@@ -7816,6 +7857,15 @@ func (m *Verdicts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BusyUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusyUs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xfa
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.LostPromises != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostPromises))
@@ -14227,6 +14277,16 @@ func (m *Query_OwedRoutes) SizeVT() (n int) {
 	n += 4
 	return n
 }
+func (m *Query_Submission) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Submission)
+	n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
 func (m *Reply) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -14964,6 +15024,12 @@ func (m *Probe) SizeVT() (n int) {
 	}
 	if m.Congested {
 		n += 2
+	}
+	if m.QueueingUs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.QueueingUs))
+	}
+	if m.Local {
+		n += 4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16411,6 +16477,9 @@ func (m *Verdicts) SizeVT() (n int) {
 	}
 	if m.LostPromises != 0 {
 		n += 3 + protohelpers.SizeOfVarint(uint64(m.LostPromises))
+	}
+	if m.BusyUs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.BusyUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -22549,6 +22618,38 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Body = &Query_OwedRoutes{OwedRoutes: b}
+		case 12200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Submission", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Body = &Query_Submission{Submission: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26990,6 +27091,45 @@ func (m *Probe) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Congested = bool(v != 0)
+		case 12200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueingUs", wireType)
+			}
+			m.QueueingUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueingUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12201:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Local", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Local = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -36118,6 +36258,25 @@ func (m *Verdicts) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostPromises |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusyUs", wireType)
+			}
+			m.BusyUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BusyUs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -77,7 +77,7 @@ func (x Turn_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Turn_Phase.Descriptor instead.
 func (Turn_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26, 0}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type Promise_Stage int32
@@ -132,7 +132,7 @@ func (x Promise_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Promise_Stage.Descriptor instead.
 func (Promise_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35, 0}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39, 0}
 }
 
 type ClusterRow struct {
@@ -2018,6 +2018,9 @@ func (x *TakerRow) GetSinceUs() int64 {
 type WorkflowNameRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	TurnedAwayBy  string                 `protobuf:"bytes,12201,opt,name=turned_away_by,json=turnedAwayBy,proto3" json:"turned_away_by,omitempty"` // the halted queue that has turned its latest workflows away, and
+	TurnedAway    uint32                 `protobuf:"varint,12202,opt,name=turned_away,json=turnedAway,proto3" json:"turned_away,omitempty"`        // how many in a row
+	TriedUs       int64                  `protobuf:"varint,12203,opt,name=tried_us,json=triedUs,proto3" json:"tried_us,omitempty"`                 // when one was last started to try that queue
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2059,6 +2062,326 @@ func (x *WorkflowNameRow) GetName() string {
 	return ""
 }
 
+func (x *WorkflowNameRow) GetTurnedAwayBy() string {
+	if x != nil {
+		return x.TurnedAwayBy
+	}
+	return ""
+}
+
+func (x *WorkflowNameRow) GetTurnedAway() uint32 {
+	if x != nil {
+		return x.TurnedAway
+	}
+	return 0
+}
+
+func (x *WorkflowNameRow) GetTriedUs() int64 {
+	if x != nil {
+		return x.TriedUs
+	}
+	return 0
+}
+
+// Window is described in package txn/window.
+type Window struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Size          int64                  `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`                      // 0 while it is open
+	PhaseUs       int64                  `protobuf:"varint,2,opt,name=phase_us,json=phaseUs,proto3" json:"phase_us,omitempty"` // for how long the condition for the other phase has held
+	CalmUs        int64                  `protobuf:"varint,3,opt,name=calm_us,json=calmUs,proto3" json:"calm_us,omitempty"`    // for how long there has been hardly any wait
+	Working       int64                  `protobuf:"varint,4,opt,name=working,proto3" json:"working,omitempty"`                // an average of the workflows that run and are in no queue, and one
+	Turnover      int64                  `protobuf:"varint,5,opt,name=turnover,proto3" json:"turnover,omitempty"`              // of those that start and end each second
+	Running       int64                  `protobuf:"varint,6,opt,name=running,proto3" json:"running,omitempty"`                // at the last sample
+	Starts        int64                  `protobuf:"varint,7,opt,name=starts,proto3" json:"starts,omitempty"`                  // since then
+	Held          bool                   `protobuf:"varint,8,opt,name=held,proto3" json:"held,omitempty"`                      // likewise
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Window) Reset() {
+	*x = Window{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Window) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Window) ProtoMessage() {}
+
+func (x *Window) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Window.ProtoReflect.Descriptor instead.
+func (*Window) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Window) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Window) GetPhaseUs() int64 {
+	if x != nil {
+		return x.PhaseUs
+	}
+	return 0
+}
+
+func (x *Window) GetCalmUs() int64 {
+	if x != nil {
+		return x.CalmUs
+	}
+	return 0
+}
+
+func (x *Window) GetWorking() int64 {
+	if x != nil {
+		return x.Working
+	}
+	return 0
+}
+
+func (x *Window) GetTurnover() int64 {
+	if x != nil {
+		return x.Turnover
+	}
+	return 0
+}
+
+func (x *Window) GetRunning() int64 {
+	if x != nil {
+		return x.Running
+	}
+	return 0
+}
+
+func (x *Window) GetStarts() int64 {
+	if x != nil {
+		return x.Starts
+	}
+	return 0
+}
+
+func (x *Window) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
+}
+
+// PaceRow has the windows: see submissions/start.go.
+type PaceRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Window        *Window                `protobuf:"bytes,1,opt,name=window,proto3" json:"window,omitempty"`            // the whole cluster's
+	Most          int64                  `protobuf:"varint,2,opt,name=most,proto3" json:"most,omitempty"`               // that may run until the next sweep
+	Swamped       []uint64               `protobuf:"fixed64,3,rep,packed,name=swamped,proto3" json:"swamped,omitempty"` // the gateways whose workers get no grants until then
+	Lanes         []*LaneWindow          `protobuf:"bytes,4,rep,name=lanes,proto3" json:"lanes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PaceRow) Reset() {
+	*x = PaceRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaceRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaceRow) ProtoMessage() {}
+
+func (x *PaceRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaceRow.ProtoReflect.Descriptor instead.
+func (*PaceRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PaceRow) GetWindow() *Window {
+	if x != nil {
+		return x.Window
+	}
+	return nil
+}
+
+func (x *PaceRow) GetMost() int64 {
+	if x != nil {
+		return x.Most
+	}
+	return 0
+}
+
+func (x *PaceRow) GetSwamped() []uint64 {
+	if x != nil {
+		return x.Swamped
+	}
+	return nil
+}
+
+func (x *PaceRow) GetLanes() []*LaneWindow {
+	if x != nil {
+		return x.Lanes
+	}
+	return nil
+}
+
+type LaneWindow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Service       string                 `protobuf:"bytes,1,opt,name=service,proto3" json:"service,omitempty"`
+	Window        *Window                `protobuf:"bytes,2,opt,name=window,proto3" json:"window,omitempty"`
+	Names         []string               `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`                  // that use it
+	LookUs        int64                  `protobuf:"varint,4,opt,name=look_us,json=lookUs,proto3" json:"look_us,omitempty"` // when to look for more of those
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LaneWindow) Reset() {
+	*x = LaneWindow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LaneWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LaneWindow) ProtoMessage() {}
+
+func (x *LaneWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LaneWindow.ProtoReflect.Descriptor instead.
+func (*LaneWindow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LaneWindow) GetService() string {
+	if x != nil {
+		return x.Service
+	}
+	return ""
+}
+
+func (x *LaneWindow) GetWindow() *Window {
+	if x != nil {
+		return x.Window
+	}
+	return nil
+}
+
+func (x *LaneWindow) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *LaneWindow) GetLookUs() int64 {
+	if x != nil {
+		return x.LookUs
+	}
+	return 0
+}
+
+// QueueingRow is a gateway's last word on its probes.
+type QueueingRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Gateway       uint64                 `protobuf:"fixed64,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	QueueingUs    int64                  `protobuf:"varint,2,opt,name=queueing_us,json=queueingUs,proto3" json:"queueing_us,omitempty"`
+	DueUs         int64                  `protobuf:"varint,3,opt,name=due_us,json=dueUs,proto3" json:"due_us,omitempty"` // when its next probe is
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueueingRow) Reset() {
+	*x = QueueingRow{}
+	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueingRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueingRow) ProtoMessage() {}
+
+func (x *QueueingRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueingRow.ProtoReflect.Descriptor instead.
+func (*QueueingRow) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *QueueingRow) GetGateway() uint64 {
+	if x != nil {
+		return x.Gateway
+	}
+	return 0
+}
+
+func (x *QueueingRow) GetQueueingUs() int64 {
+	if x != nil {
+		return x.QueueingUs
+	}
+	return 0
+}
+
+func (x *QueueingRow) GetDueUs() int64 {
+	if x != nil {
+		return x.DueUs
+	}
+	return 0
+}
+
 // TraceRow is about a workflow id that has made a call whose undo leaves a trace: see package txn/traces.
 type TraceRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2076,7 +2399,7 @@ type TraceRow struct {
 
 func (x *TraceRow) Reset() {
 	*x = TraceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2411,7 @@ func (x *TraceRow) String() string {
 func (*TraceRow) ProtoMessage() {}
 
 func (x *TraceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[16]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2424,7 @@ func (x *TraceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRow.ProtoReflect.Descriptor instead.
 func (*TraceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TraceRow) GetWorkflow() string {
@@ -2177,7 +2500,7 @@ type UndoneCall struct {
 
 func (x *UndoneCall) Reset() {
 	*x = UndoneCall{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2512,7 @@ func (x *UndoneCall) String() string {
 func (*UndoneCall) ProtoMessage() {}
 
 func (x *UndoneCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[17]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2525,7 @@ func (x *UndoneCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoneCall.ProtoReflect.Descriptor instead.
 func (*UndoneCall) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UndoneCall) GetEffect() uint64 {
@@ -2275,7 +2598,7 @@ type CoverRow struct {
 
 func (x *CoverRow) Reset() {
 	*x = CoverRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2610,7 @@ func (x *CoverRow) String() string {
 func (*CoverRow) ProtoMessage() {}
 
 func (x *CoverRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[18]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2623,7 @@ func (x *CoverRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoverRow.ProtoReflect.Descriptor instead.
 func (*CoverRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CoverRow) GetWorkflow() string {
@@ -2349,7 +2672,7 @@ type Cover struct {
 
 func (x *Cover) Reset() {
 	*x = Cover{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2684,7 @@ func (x *Cover) String() string {
 func (*Cover) ProtoMessage() {}
 
 func (x *Cover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[19]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2697,7 @@ func (x *Cover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cover.ProtoReflect.Descriptor instead.
 func (*Cover) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Cover) GetResource() string {
@@ -2409,7 +2732,7 @@ type UndoCountRow struct {
 
 func (x *UndoCountRow) Reset() {
 	*x = UndoCountRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2744,7 @@ func (x *UndoCountRow) String() string {
 func (*UndoCountRow) ProtoMessage() {}
 
 func (x *UndoCountRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[20]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2757,7 @@ func (x *UndoCountRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndoCountRow.ProtoReflect.Descriptor instead.
 func (*UndoCountRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *UndoCountRow) GetCount() uint32 {
@@ -2463,7 +2786,7 @@ type BlobRow struct {
 
 func (x *BlobRow) Reset() {
 	*x = BlobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2798,7 @@ func (x *BlobRow) String() string {
 func (*BlobRow) ProtoMessage() {}
 
 func (x *BlobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[21]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2811,7 @@ func (x *BlobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobRow.ProtoReflect.Descriptor instead.
 func (*BlobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BlobRow) GetText() string {
@@ -2546,7 +2869,7 @@ type ClaimsRow struct {
 
 func (x *ClaimsRow) Reset() {
 	*x = ClaimsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2881,7 @@ func (x *ClaimsRow) String() string {
 func (*ClaimsRow) ProtoMessage() {}
 
 func (x *ClaimsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[22]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2894,7 @@ func (x *ClaimsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimsRow.ProtoReflect.Descriptor instead.
 func (*ClaimsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ClaimsRow) GetAttempt() uint64 {
@@ -2713,7 +3036,7 @@ type WideRestRow struct {
 
 func (x *WideRestRow) Reset() {
 	*x = WideRestRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2725,7 +3048,7 @@ func (x *WideRestRow) String() string {
 func (*WideRestRow) ProtoMessage() {}
 
 func (x *WideRestRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[23]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2738,7 +3061,7 @@ func (x *WideRestRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WideRestRow.ProtoReflect.Descriptor instead.
 func (*WideRestRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WideRestRow) GetResource() string {
@@ -2779,7 +3102,7 @@ type ReadQueueRow struct {
 
 func (x *ReadQueueRow) Reset() {
 	*x = ReadQueueRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +3114,7 @@ func (x *ReadQueueRow) String() string {
 func (*ReadQueueRow) ProtoMessage() {}
 
 func (x *ReadQueueRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[24]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +3127,7 @@ func (x *ReadQueueRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadQueueRow.ProtoReflect.Descriptor instead.
 func (*ReadQueueRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{24}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadQueueRow) GetReaders() uint32 {
@@ -2834,7 +3157,7 @@ type ApprovalRow struct {
 
 func (x *ApprovalRow) Reset() {
 	*x = ApprovalRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2846,7 +3169,7 @@ func (x *ApprovalRow) String() string {
 func (*ApprovalRow) ProtoMessage() {}
 
 func (x *ApprovalRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[25]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2859,7 +3182,7 @@ func (x *ApprovalRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRow.ProtoReflect.Descriptor instead.
 func (*ApprovalRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{25}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ApprovalRow) GetAttempt() uint64 {
@@ -2952,7 +3275,7 @@ type Turn struct {
 
 func (x *Turn) Reset() {
 	*x = Turn{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3287,7 @@ func (x *Turn) String() string {
 func (*Turn) ProtoMessage() {}
 
 func (x *Turn) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[26]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3300,7 @@ func (x *Turn) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Turn.ProtoReflect.Descriptor instead.
 func (*Turn) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{26}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Turn) GetPhase() Turn_Phase {
@@ -3020,7 +3343,7 @@ type RestRow struct {
 
 func (x *RestRow) Reset() {
 	*x = RestRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3032,7 +3355,7 @@ func (x *RestRow) String() string {
 func (*RestRow) ProtoMessage() {}
 
 func (x *RestRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[27]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3045,7 +3368,7 @@ func (x *RestRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestRow.ProtoReflect.Descriptor instead.
 func (*RestRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{27}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RestRow) GetResource() string {
@@ -3080,7 +3403,7 @@ type ExpiredRow struct {
 
 func (x *ExpiredRow) Reset() {
 	*x = ExpiredRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3415,7 @@ func (x *ExpiredRow) String() string {
 func (*ExpiredRow) ProtoMessage() {}
 
 func (x *ExpiredRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[28]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3428,7 @@ func (x *ExpiredRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredRow.ProtoReflect.Descriptor instead.
 func (*ExpiredRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{28}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExpiredRow) GetWorkflow() string {
@@ -3135,7 +3458,7 @@ type ExpiredRequest struct {
 
 func (x *ExpiredRequest) Reset() {
 	*x = ExpiredRequest{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3470,7 @@ func (x *ExpiredRequest) String() string {
 func (*ExpiredRequest) ProtoMessage() {}
 
 func (x *ExpiredRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[29]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3483,7 @@ func (x *ExpiredRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiredRequest.ProtoReflect.Descriptor instead.
 func (*ExpiredRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{29}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExpiredRequest) GetDigest() string {
@@ -3211,7 +3534,7 @@ type Obstacle struct {
 
 func (x *Obstacle) Reset() {
 	*x = Obstacle{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3546,7 @@ func (x *Obstacle) String() string {
 func (*Obstacle) ProtoMessage() {}
 
 func (x *Obstacle) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[30]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3559,7 @@ func (x *Obstacle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Obstacle.ProtoReflect.Descriptor instead.
 func (*Obstacle) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{30}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Obstacle) GetRead() *Payload {
@@ -3279,7 +3602,7 @@ type DecisionsRow struct {
 
 func (x *DecisionsRow) Reset() {
 	*x = DecisionsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3291,7 +3614,7 @@ func (x *DecisionsRow) String() string {
 func (*DecisionsRow) ProtoMessage() {}
 
 func (x *DecisionsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[31]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3304,7 +3627,7 @@ func (x *DecisionsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionsRow.ProtoReflect.Descriptor instead.
 func (*DecisionsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{31}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DecisionsRow) GetDecisions() []*api.ApprovalDecision {
@@ -3343,7 +3666,7 @@ type BalanceUseRow struct {
 
 func (x *BalanceUseRow) Reset() {
 	*x = BalanceUseRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3355,7 +3678,7 @@ func (x *BalanceUseRow) String() string {
 func (*BalanceUseRow) ProtoMessage() {}
 
 func (x *BalanceUseRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[32]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3368,7 +3691,7 @@ func (x *BalanceUseRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceUseRow.ProtoReflect.Descriptor instead.
 func (*BalanceUseRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{32}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BalanceUseRow) GetReadings() []*Reading {
@@ -3424,7 +3747,7 @@ type ContradictionsRow struct {
 
 func (x *ContradictionsRow) Reset() {
 	*x = ContradictionsRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3436,7 +3759,7 @@ func (x *ContradictionsRow) String() string {
 func (*ContradictionsRow) ProtoMessage() {}
 
 func (x *ContradictionsRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[33]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3449,7 +3772,7 @@ func (x *ContradictionsRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContradictionsRow.ProtoReflect.Descriptor instead.
 func (*ContradictionsRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{33}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ContradictionsRow) GetOtherWriters() []string {
@@ -3488,7 +3811,7 @@ type PendingIntent struct {
 
 func (x *PendingIntent) Reset() {
 	*x = PendingIntent{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3500,7 +3823,7 @@ func (x *PendingIntent) String() string {
 func (*PendingIntent) ProtoMessage() {}
 
 func (x *PendingIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[34]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3513,7 +3836,7 @@ func (x *PendingIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingIntent.ProtoReflect.Descriptor instead.
 func (*PendingIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{34}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PendingIntent) GetAttempt() uint64 {
@@ -3623,7 +3946,7 @@ type Promise struct {
 
 func (x *Promise) Reset() {
 	*x = Promise{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +3958,7 @@ func (x *Promise) String() string {
 func (*Promise) ProtoMessage() {}
 
 func (x *Promise) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[35]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +3971,7 @@ func (x *Promise) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promise.ProtoReflect.Descriptor instead.
 func (*Promise) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{35}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Promise) GetStage() Promise_Stage {
@@ -3714,7 +4037,7 @@ type PhaseRow struct {
 
 func (x *PhaseRow) Reset() {
 	*x = PhaseRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3726,7 +4049,7 @@ func (x *PhaseRow) String() string {
 func (*PhaseRow) ProtoMessage() {}
 
 func (x *PhaseRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[36]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3739,7 +4062,7 @@ func (x *PhaseRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseRow.ProtoReflect.Descriptor instead.
 func (*PhaseRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PhaseRow) GetAttempt() uint64 {
@@ -3789,7 +4112,7 @@ type CalleeRow struct {
 
 func (x *CalleeRow) Reset() {
 	*x = CalleeRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3801,7 +4124,7 @@ func (x *CalleeRow) String() string {
 func (*CalleeRow) ProtoMessage() {}
 
 func (x *CalleeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[37]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3814,7 +4137,7 @@ func (x *CalleeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CalleeRow.ProtoReflect.Descriptor instead.
 func (*CalleeRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{37}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CalleeRow) GetService() string {
@@ -3880,7 +4203,7 @@ type LaneRow struct {
 
 func (x *LaneRow) Reset() {
 	*x = LaneRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3892,7 +4215,7 @@ func (x *LaneRow) String() string {
 func (*LaneRow) ProtoMessage() {}
 
 func (x *LaneRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[38]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3905,7 +4228,7 @@ func (x *LaneRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaneRow.ProtoReflect.Descriptor instead.
 func (*LaneRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{38}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LaneRow) GetService() string {
@@ -4146,7 +4469,7 @@ type AwaitedParticipant struct {
 
 func (x *AwaitedParticipant) Reset() {
 	*x = AwaitedParticipant{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4158,7 +4481,7 @@ func (x *AwaitedParticipant) String() string {
 func (*AwaitedParticipant) ProtoMessage() {}
 
 func (x *AwaitedParticipant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[39]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4171,7 +4494,7 @@ func (x *AwaitedParticipant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitedParticipant.ProtoReflect.Descriptor instead.
 func (*AwaitedParticipant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{39}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AwaitedParticipant) GetService() string {
@@ -4224,7 +4547,7 @@ type RetryState struct {
 
 func (x *RetryState) Reset() {
 	*x = RetryState{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4236,7 +4559,7 @@ func (x *RetryState) String() string {
 func (*RetryState) ProtoMessage() {}
 
 func (x *RetryState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[40]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4249,7 +4572,7 @@ func (x *RetryState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryState.ProtoReflect.Descriptor instead.
 func (*RetryState) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RetryState) GetSince() uint64 {
@@ -4293,7 +4616,7 @@ type ApprovalRequest struct {
 
 func (x *ApprovalRequest) Reset() {
 	*x = ApprovalRequest{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4628,7 @@ func (x *ApprovalRequest) String() string {
 func (*ApprovalRequest) ProtoMessage() {}
 
 func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4641,7 @@ func (x *ApprovalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApprovalRequest.ProtoReflect.Descriptor instead.
 func (*ApprovalRequest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ApprovalRequest) GetAsk() *Ask {
@@ -4360,7 +4683,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4372,7 +4695,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4385,7 +4708,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Claim) GetResource() string {
@@ -4434,7 +4757,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4446,7 +4769,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4459,7 +4782,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Wait) GetGateway() uint64 {
@@ -4599,7 +4922,7 @@ type ResourceRow struct {
 
 func (x *ResourceRow) Reset() {
 	*x = ResourceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4611,7 +4934,7 @@ func (x *ResourceRow) String() string {
 func (*ResourceRow) ProtoMessage() {}
 
 func (x *ResourceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4624,7 +4947,7 @@ func (x *ResourceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceRow.ProtoReflect.Descriptor instead.
 func (*ResourceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ResourceRow) GetName() string {
@@ -4759,7 +5082,7 @@ type ResourcesRow struct {
 
 func (x *ResourcesRow) Reset() {
 	*x = ResourcesRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4771,7 +5094,7 @@ func (x *ResourcesRow) String() string {
 func (*ResourcesRow) ProtoMessage() {}
 
 func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4784,7 +5107,7 @@ func (x *ResourcesRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourcesRow.ProtoReflect.Descriptor instead.
 func (*ResourcesRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ResourcesRow) GetHorizon() uint64 {
@@ -4825,7 +5148,7 @@ type NarrowedRow struct {
 
 func (x *NarrowedRow) Reset() {
 	*x = NarrowedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4837,7 +5160,7 @@ func (x *NarrowedRow) String() string {
 func (*NarrowedRow) ProtoMessage() {}
 
 func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4850,7 +5173,7 @@ func (x *NarrowedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NarrowedRow.ProtoReflect.Descriptor instead.
 func (*NarrowedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *NarrowedRow) GetResources() []string {
@@ -4873,7 +5196,7 @@ type IndexRow struct {
 
 func (x *IndexRow) Reset() {
 	*x = IndexRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4885,7 +5208,7 @@ func (x *IndexRow) String() string {
 func (*IndexRow) ProtoMessage() {}
 
 func (x *IndexRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4898,7 +5221,7 @@ func (x *IndexRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRow.ProtoReflect.Descriptor instead.
 func (*IndexRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *IndexRow) GetCollection() string {
@@ -4942,7 +5265,7 @@ type OrderingKeyRow struct {
 
 func (x *OrderingKeyRow) Reset() {
 	*x = OrderingKeyRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4954,7 +5277,7 @@ func (x *OrderingKeyRow) String() string {
 func (*OrderingKeyRow) ProtoMessage() {}
 
 func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4967,7 +5290,7 @@ func (x *OrderingKeyRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderingKeyRow.ProtoReflect.Descriptor instead.
 func (*OrderingKeyRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *OrderingKeyRow) GetKey() string {
@@ -5030,7 +5353,7 @@ type BalanceTracker struct {
 
 func (x *BalanceTracker) Reset() {
 	*x = BalanceTracker{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5042,7 +5365,7 @@ func (x *BalanceTracker) String() string {
 func (*BalanceTracker) ProtoMessage() {}
 
 func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5055,7 +5378,7 @@ func (x *BalanceTracker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceTracker.ProtoReflect.Descriptor instead.
 func (*BalanceTracker) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *BalanceTracker) GetUncommitted() int64 {
@@ -5226,7 +5549,7 @@ type Reconciliation struct {
 
 func (x *Reconciliation) Reset() {
 	*x = Reconciliation{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5238,7 +5561,7 @@ func (x *Reconciliation) String() string {
 func (*Reconciliation) ProtoMessage() {}
 
 func (x *Reconciliation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5251,7 +5574,7 @@ func (x *Reconciliation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconciliation.ProtoReflect.Descriptor instead.
 func (*Reconciliation) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Reconciliation) GetStartedAt() uint64 {
@@ -5301,7 +5624,7 @@ type Unchanged struct {
 
 func (x *Unchanged) Reset() {
 	*x = Unchanged{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5313,7 +5636,7 @@ func (x *Unchanged) String() string {
 func (*Unchanged) ProtoMessage() {}
 
 func (x *Unchanged) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5326,7 +5649,7 @@ func (x *Unchanged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unchanged.ProtoReflect.Descriptor instead.
 func (*Unchanged) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Unchanged) GetResource() string {
@@ -5362,7 +5685,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5374,7 +5697,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5387,7 +5710,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Reading) GetAccount() string {
@@ -5440,7 +5763,7 @@ type OutcomeRow struct {
 
 func (x *OutcomeRow) Reset() {
 	*x = OutcomeRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5452,7 +5775,7 @@ func (x *OutcomeRow) String() string {
 func (*OutcomeRow) ProtoMessage() {}
 
 func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5465,7 +5788,7 @@ func (x *OutcomeRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRow.ProtoReflect.Descriptor instead.
 func (*OutcomeRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *OutcomeRow) GetOutcome() *api.Outcome {
@@ -5617,7 +5940,7 @@ type UnconfirmedRow struct {
 
 func (x *UnconfirmedRow) Reset() {
 	*x = UnconfirmedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5629,7 +5952,7 @@ func (x *UnconfirmedRow) String() string {
 func (*UnconfirmedRow) ProtoMessage() {}
 
 func (x *UnconfirmedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5642,7 +5965,7 @@ func (x *UnconfirmedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnconfirmedRow.ProtoReflect.Descriptor instead.
 func (*UnconfirmedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *UnconfirmedRow) GetWorkflow() string {
@@ -5698,7 +6021,7 @@ type Pointer struct {
 
 func (x *Pointer) Reset() {
 	*x = Pointer{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5710,7 +6033,7 @@ func (x *Pointer) String() string {
 func (*Pointer) ProtoMessage() {}
 
 func (x *Pointer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5723,7 +6046,7 @@ func (x *Pointer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pointer.ProtoReflect.Descriptor instead.
 func (*Pointer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Pointer) GetEffect() uint64 {
@@ -5761,7 +6084,7 @@ type ServiceRow struct {
 
 func (x *ServiceRow) Reset() {
 	*x = ServiceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5773,7 +6096,7 @@ func (x *ServiceRow) String() string {
 func (*ServiceRow) ProtoMessage() {}
 
 func (x *ServiceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5786,7 +6109,7 @@ func (x *ServiceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceRow.ProtoReflect.Descriptor instead.
 func (*ServiceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ServiceRow) GetWithholding() bool {
@@ -5895,7 +6218,7 @@ type JobRow struct {
 
 func (x *JobRow) Reset() {
 	*x = JobRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5907,7 +6230,7 @@ func (x *JobRow) String() string {
 func (*JobRow) ProtoMessage() {}
 
 func (x *JobRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5920,7 +6243,7 @@ func (x *JobRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRow.ProtoReflect.Descriptor instead.
 func (*JobRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *JobRow) GetEffect() uint64 {
@@ -5983,7 +6306,7 @@ type PostponedRow struct {
 
 func (x *PostponedRow) Reset() {
 	*x = PostponedRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5995,7 +6318,7 @@ func (x *PostponedRow) String() string {
 func (*PostponedRow) ProtoMessage() {}
 
 func (x *PostponedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6008,7 +6331,7 @@ func (x *PostponedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostponedRow.ProtoReflect.Descriptor instead.
 func (*PostponedRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *PostponedRow) GetEffect() uint64 {
@@ -6043,7 +6366,7 @@ type LingeringRow struct {
 
 func (x *LingeringRow) Reset() {
 	*x = LingeringRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6055,7 +6378,7 @@ func (x *LingeringRow) String() string {
 func (*LingeringRow) ProtoMessage() {}
 
 func (x *LingeringRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6068,7 +6391,7 @@ func (x *LingeringRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LingeringRow.ProtoReflect.Descriptor instead.
 func (*LingeringRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *LingeringRow) GetPurchase() *Effect {
@@ -6097,7 +6420,7 @@ type SpanRow struct {
 
 func (x *SpanRow) Reset() {
 	*x = SpanRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6109,7 +6432,7 @@ func (x *SpanRow) String() string {
 func (*SpanRow) ProtoMessage() {}
 
 func (x *SpanRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6122,7 +6445,7 @@ func (x *SpanRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRow.ProtoReflect.Descriptor instead.
 func (*SpanRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SpanRow) GetSpan() uint64 {
@@ -6162,7 +6485,7 @@ type RelayRow struct {
 
 func (x *RelayRow) Reset() {
 	*x = RelayRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6174,7 +6497,7 @@ func (x *RelayRow) String() string {
 func (*RelayRow) ProtoMessage() {}
 
 func (x *RelayRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6187,7 +6510,7 @@ func (x *RelayRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRow.ProtoReflect.Descriptor instead.
 func (*RelayRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RelayRow) GetGateway() uint64 {
@@ -6257,7 +6580,7 @@ type Vouched struct {
 
 func (x *Vouched) Reset() {
 	*x = Vouched{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6269,7 +6592,7 @@ func (x *Vouched) String() string {
 func (*Vouched) ProtoMessage() {}
 
 func (x *Vouched) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6282,7 +6605,7 @@ func (x *Vouched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouched.ProtoReflect.Descriptor instead.
 func (*Vouched) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Vouched) GetTokens() []uint64 {
@@ -6310,7 +6633,7 @@ type Detour struct {
 
 func (x *Detour) Reset() {
 	*x = Detour{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6322,7 +6645,7 @@ func (x *Detour) String() string {
 func (*Detour) ProtoMessage() {}
 
 func (x *Detour) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6335,7 +6658,7 @@ func (x *Detour) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Detour.ProtoReflect.Descriptor instead.
 func (*Detour) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Detour) GetService() string {
@@ -6365,7 +6688,7 @@ type GivenUpRow struct {
 
 func (x *GivenUpRow) Reset() {
 	*x = GivenUpRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6377,7 +6700,7 @@ func (x *GivenUpRow) String() string {
 func (*GivenUpRow) ProtoMessage() {}
 
 func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6390,7 +6713,7 @@ func (x *GivenUpRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUpRow.ProtoReflect.Descriptor instead.
 func (*GivenUpRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *GivenUpRow) GetWorkflow() string {
@@ -6448,7 +6771,7 @@ type RateRow struct {
 
 func (x *RateRow) Reset() {
 	*x = RateRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6460,7 +6783,7 @@ func (x *RateRow) String() string {
 func (*RateRow) ProtoMessage() {}
 
 func (x *RateRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6473,7 +6796,7 @@ func (x *RateRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateRow.ProtoReflect.Descriptor instead.
 func (*RateRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RateRow) GetService() string {
@@ -6616,7 +6939,7 @@ type Shutout struct {
 
 func (x *Shutout) Reset() {
 	*x = Shutout{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6628,7 +6951,7 @@ func (x *Shutout) String() string {
 func (*Shutout) ProtoMessage() {}
 
 func (x *Shutout) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6641,7 +6964,7 @@ func (x *Shutout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shutout.ProtoReflect.Descriptor instead.
 func (*Shutout) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Shutout) GetKind() uint64 {
@@ -6693,7 +7016,7 @@ type ShelfRow struct {
 
 func (x *ShelfRow) Reset() {
 	*x = ShelfRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6705,7 +7028,7 @@ func (x *ShelfRow) String() string {
 func (*ShelfRow) ProtoMessage() {}
 
 func (x *ShelfRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6718,7 +7041,7 @@ func (x *ShelfRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShelfRow.ProtoReflect.Descriptor instead.
 func (*ShelfRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ShelfRow) GetName() string {
@@ -6767,7 +7090,7 @@ type ShelfPlaceRow struct {
 
 func (x *ShelfPlaceRow) Reset() {
 	*x = ShelfPlaceRow{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6779,7 +7102,7 @@ func (x *ShelfPlaceRow) String() string {
 func (*ShelfPlaceRow) ProtoMessage() {}
 
 func (x *ShelfPlaceRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6792,7 +7115,7 @@ func (x *ShelfPlaceRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShelfPlaceRow.ProtoReflect.Descriptor instead.
 func (*ShelfPlaceRow) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ShelfPlaceRow) GetState() int32 {
@@ -6822,7 +7145,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6834,7 +7157,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6847,7 +7170,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Watermark) GetPosition() uint64 {
@@ -6888,7 +7211,7 @@ type PhaseRow_Use struct {
 
 func (x *PhaseRow_Use) Reset() {
 	*x = PhaseRow_Use{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6900,7 +7223,7 @@ func (x *PhaseRow_Use) String() string {
 func (*PhaseRow_Use) ProtoMessage() {}
 
 func (x *PhaseRow_Use) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6913,7 +7236,7 @@ func (x *PhaseRow_Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseRow_Use.ProtoReflect.Descriptor instead.
 func (*PhaseRow_Use) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{36, 0}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *PhaseRow_Use) GetResource() string {
@@ -6942,7 +7265,7 @@ type UnconfirmedRow_Write struct {
 
 func (x *UnconfirmedRow_Write) Reset() {
 	*x = UnconfirmedRow_Write{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6954,7 +7277,7 @@ func (x *UnconfirmedRow_Write) String() string {
 func (*UnconfirmedRow_Write) ProtoMessage() {}
 
 func (x *UnconfirmedRow_Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6967,7 +7290,7 @@ func (x *UnconfirmedRow_Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnconfirmedRow_Write.ProtoReflect.Descriptor instead.
 func (*UnconfirmedRow_Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{54, 0}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{58, 0}
 }
 
 func (x *UnconfirmedRow_Write) GetResource() string {
@@ -7003,7 +7326,7 @@ type UnconfirmedRow_Child struct {
 
 func (x *UnconfirmedRow_Child) Reset() {
 	*x = UnconfirmedRow_Child{}
-	mi := &file_internal_transport_wire_state_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7015,7 +7338,7 @@ func (x *UnconfirmedRow_Child) String() string {
 func (*UnconfirmedRow_Child) ProtoMessage() {}
 
 func (x *UnconfirmedRow_Child) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_state_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_state_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7028,7 +7351,7 @@ func (x *UnconfirmedRow_Child) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnconfirmedRow_Child.ProtoReflect.Descriptor instead.
 func (*UnconfirmedRow_Child) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{54, 1}
+	return file_internal_transport_wire_state_proto_rawDescGZIP(), []int{58, 1}
 }
 
 func (x *UnconfirmedRow_Child) GetWorkflow() string {
@@ -7280,9 +7603,38 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x04most\x18\xf9\b \x01(\rR\x04most\x12)\n" +
 	"\x06offers\x18\x90\b \x03(\v2\x10.sluice.v1.OfferR\x06offers\x12\x13\n" +
 	"\x04take\x18\xe89 \x01(\x04R\x04take\x12\x1a\n" +
-	"\bsince_us\x18\xe99 \x01(\x03R\asinceUs\"%\n" +
+	"\bsince_us\x18\xe99 \x01(\x03R\asinceUs\"\x8a\x01\n" +
 	"\x0fWorkflowNameRow\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x82\x02\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x0eturned_away_by\x18\xa9_ \x01(\tR\fturnedAwayBy\x12 \n" +
+	"\vturned_away\x18\xaa_ \x01(\rR\n" +
+	"turnedAway\x12\x1a\n" +
+	"\btried_us\x18\xab_ \x01(\x03R\atriedUs\"\xcc\x01\n" +
+	"\x06Window\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x19\n" +
+	"\bphase_us\x18\x02 \x01(\x03R\aphaseUs\x12\x17\n" +
+	"\acalm_us\x18\x03 \x01(\x03R\x06calmUs\x12\x18\n" +
+	"\aworking\x18\x04 \x01(\x03R\aworking\x12\x1a\n" +
+	"\bturnover\x18\x05 \x01(\x03R\bturnover\x12\x18\n" +
+	"\arunning\x18\x06 \x01(\x03R\arunning\x12\x16\n" +
+	"\x06starts\x18\a \x01(\x03R\x06starts\x12\x12\n" +
+	"\x04held\x18\b \x01(\bR\x04held\"\x93\x01\n" +
+	"\aPaceRow\x12+\n" +
+	"\x06window\x18\x01 \x01(\v2\x13.sluice.wire.WindowR\x06window\x12\x12\n" +
+	"\x04most\x18\x02 \x01(\x03R\x04most\x12\x18\n" +
+	"\aswamped\x18\x03 \x03(\x06R\aswamped\x12-\n" +
+	"\x05lanes\x18\x04 \x03(\v2\x17.sluice.wire.LaneWindowR\x05lanes\"\x82\x01\n" +
+	"\n" +
+	"LaneWindow\x12\x18\n" +
+	"\aservice\x18\x01 \x01(\tR\aservice\x12+\n" +
+	"\x06window\x18\x02 \x01(\v2\x13.sluice.wire.WindowR\x06window\x12\x14\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\x12\x17\n" +
+	"\alook_us\x18\x04 \x01(\x03R\x06lookUs\"_\n" +
+	"\vQueueingRow\x12\x18\n" +
+	"\agateway\x18\x01 \x01(\x06R\agateway\x12\x1f\n" +
+	"\vqueueing_us\x18\x02 \x01(\x03R\n" +
+	"queueingUs\x12\x15\n" +
+	"\x06due_us\x18\x03 \x01(\x03R\x05dueUs\"\x82\x02\n" +
 	"\bTraceRow\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\x12\x12\n" +
 	"\x04tool\x18\x02 \x01(\tR\x04tool\x12\x1b\n" +
@@ -7798,7 +8150,7 @@ func file_internal_transport_wire_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_internal_transport_wire_state_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_internal_transport_wire_state_proto_goTypes = []any{
 	(Turn_Phase)(0),              // 0: sluice.wire.Turn.Phase
 	(Promise_Stage)(0),           // 1: sluice.wire.Promise.Stage
@@ -7818,181 +8170,188 @@ var file_internal_transport_wire_state_proto_goTypes = []any{
 	(*Waiter)(nil),               // 15: sluice.wire.Waiter
 	(*TakerRow)(nil),             // 16: sluice.wire.TakerRow
 	(*WorkflowNameRow)(nil),      // 17: sluice.wire.WorkflowNameRow
-	(*TraceRow)(nil),             // 18: sluice.wire.TraceRow
-	(*UndoneCall)(nil),           // 19: sluice.wire.UndoneCall
-	(*CoverRow)(nil),             // 20: sluice.wire.CoverRow
-	(*Cover)(nil),                // 21: sluice.wire.Cover
-	(*UndoCountRow)(nil),         // 22: sluice.wire.UndoCountRow
-	(*BlobRow)(nil),              // 23: sluice.wire.BlobRow
-	(*ClaimsRow)(nil),            // 24: sluice.wire.ClaimsRow
-	(*WideRestRow)(nil),          // 25: sluice.wire.WideRestRow
-	(*ReadQueueRow)(nil),         // 26: sluice.wire.ReadQueueRow
-	(*ApprovalRow)(nil),          // 27: sluice.wire.ApprovalRow
-	(*Turn)(nil),                 // 28: sluice.wire.Turn
-	(*RestRow)(nil),              // 29: sluice.wire.RestRow
-	(*ExpiredRow)(nil),           // 30: sluice.wire.ExpiredRow
-	(*ExpiredRequest)(nil),       // 31: sluice.wire.ExpiredRequest
-	(*Obstacle)(nil),             // 32: sluice.wire.Obstacle
-	(*DecisionsRow)(nil),         // 33: sluice.wire.DecisionsRow
-	(*BalanceUseRow)(nil),        // 34: sluice.wire.BalanceUseRow
-	(*ContradictionsRow)(nil),    // 35: sluice.wire.ContradictionsRow
-	(*PendingIntent)(nil),        // 36: sluice.wire.PendingIntent
-	(*Promise)(nil),              // 37: sluice.wire.Promise
-	(*PhaseRow)(nil),             // 38: sluice.wire.PhaseRow
-	(*CalleeRow)(nil),            // 39: sluice.wire.CalleeRow
-	(*LaneRow)(nil),              // 40: sluice.wire.LaneRow
-	(*AwaitedParticipant)(nil),   // 41: sluice.wire.AwaitedParticipant
-	(*RetryState)(nil),           // 42: sluice.wire.RetryState
-	(*ApprovalRequest)(nil),      // 43: sluice.wire.ApprovalRequest
-	(*Claim)(nil),                // 44: sluice.wire.Claim
-	(*Wait)(nil),                 // 45: sluice.wire.Wait
-	(*ResourceRow)(nil),          // 46: sluice.wire.ResourceRow
-	(*ResourcesRow)(nil),         // 47: sluice.wire.ResourcesRow
-	(*NarrowedRow)(nil),          // 48: sluice.wire.NarrowedRow
-	(*IndexRow)(nil),             // 49: sluice.wire.IndexRow
-	(*OrderingKeyRow)(nil),       // 50: sluice.wire.OrderingKeyRow
-	(*BalanceTracker)(nil),       // 51: sluice.wire.BalanceTracker
-	(*Reconciliation)(nil),       // 52: sluice.wire.Reconciliation
-	(*Unchanged)(nil),            // 53: sluice.wire.Unchanged
-	(*Reading)(nil),              // 54: sluice.wire.Reading
-	(*OutcomeRow)(nil),           // 55: sluice.wire.OutcomeRow
-	(*UnconfirmedRow)(nil),       // 56: sluice.wire.UnconfirmedRow
-	(*Pointer)(nil),              // 57: sluice.wire.Pointer
-	(*ServiceRow)(nil),           // 58: sluice.wire.ServiceRow
-	(*JobRow)(nil),               // 59: sluice.wire.JobRow
-	(*PostponedRow)(nil),         // 60: sluice.wire.PostponedRow
-	(*LingeringRow)(nil),         // 61: sluice.wire.LingeringRow
-	(*SpanRow)(nil),              // 62: sluice.wire.SpanRow
-	(*RelayRow)(nil),             // 63: sluice.wire.RelayRow
-	(*Vouched)(nil),              // 64: sluice.wire.Vouched
-	(*Detour)(nil),               // 65: sluice.wire.Detour
-	(*GivenUpRow)(nil),           // 66: sluice.wire.GivenUpRow
-	(*RateRow)(nil),              // 67: sluice.wire.RateRow
-	(*Shutout)(nil),              // 68: sluice.wire.Shutout
-	(*ShelfRow)(nil),             // 69: sluice.wire.ShelfRow
-	(*ShelfPlaceRow)(nil),        // 70: sluice.wire.ShelfPlaceRow
-	(*Watermark)(nil),            // 71: sluice.wire.Watermark
-	(*PhaseRow_Use)(nil),         // 72: sluice.wire.PhaseRow.Use
-	(*UnconfirmedRow_Write)(nil), // 73: sluice.wire.UnconfirmedRow.Write
-	(*UnconfirmedRow_Child)(nil), // 74: sluice.wire.UnconfirmedRow.Child
-	(*Identity)(nil),             // 75: sluice.wire.Identity
-	(*Settings)(nil),             // 76: sluice.wire.Settings
-	(*Mark)(nil),                 // 77: sluice.wire.Mark
-	(*api.Resolution)(nil),       // 78: sluice.v1.Resolution
-	(*LostPromises)(nil),         // 79: sluice.wire.LostPromises
-	(*ErasingTools)(nil),         // 80: sluice.wire.ErasingTools
-	(*Digest)(nil),               // 81: sluice.wire.Digest
-	(*Attempt)(nil),              // 82: sluice.wire.Attempt
-	(*Standing)(nil),             // 83: sluice.wire.Standing
-	(api.Submission_State)(0),    // 84: sluice.v1.Submission.State
-	(api.Priority)(0),            // 85: sluice.v1.Priority
-	(*api.Question)(nil),         // 86: sluice.v1.Question
-	(api.After)(0),               // 87: sluice.v1.After
-	(*Signal)(nil),               // 88: sluice.wire.Signal
-	(*api.Offer)(nil),            // 89: sluice.v1.Offer
-	(*Told)(nil),                 // 90: sluice.wire.Told
-	(PendingCall_IdRule)(0),      // 91: sluice.wire.PendingCall.IdRule
-	(*BuriedRead)(nil),           // 92: sluice.wire.BuriedRead
-	(*api.Ending)(nil),           // 93: sluice.v1.Ending
-	(*api.ApprovalDecision)(nil), // 94: sluice.v1.ApprovalDecision
-	(*Payload)(nil),              // 95: sluice.wire.Payload
-	(*Base)(nil),                 // 96: sluice.wire.Base
-	(*Watched)(nil),              // 97: sluice.wire.Watched
-	(*api.Error)(nil),            // 98: sluice.v1.Error
-	(*Verdict)(nil),              // 99: sluice.wire.Verdict
-	(*ParticipantMark)(nil),      // 100: sluice.wire.ParticipantMark
-	(*Ask)(nil),                  // 101: sluice.wire.Ask
-	(*Op)(nil),                   // 102: sluice.wire.Op
-	(*Command)(nil),              // 103: sluice.wire.Command
-	(*api.Outcome)(nil),          // 104: sluice.v1.Outcome
-	(*Confirmed)(nil),            // 105: sluice.wire.Confirmed
-	(*Effect)(nil),               // 106: sluice.wire.Effect
-	(Result_Kind)(0),             // 107: sluice.wire.Result.Kind
-	(*Offers)(nil),               // 108: sluice.wire.Offers
+	(*Window)(nil),               // 18: sluice.wire.Window
+	(*PaceRow)(nil),              // 19: sluice.wire.PaceRow
+	(*LaneWindow)(nil),           // 20: sluice.wire.LaneWindow
+	(*QueueingRow)(nil),          // 21: sluice.wire.QueueingRow
+	(*TraceRow)(nil),             // 22: sluice.wire.TraceRow
+	(*UndoneCall)(nil),           // 23: sluice.wire.UndoneCall
+	(*CoverRow)(nil),             // 24: sluice.wire.CoverRow
+	(*Cover)(nil),                // 25: sluice.wire.Cover
+	(*UndoCountRow)(nil),         // 26: sluice.wire.UndoCountRow
+	(*BlobRow)(nil),              // 27: sluice.wire.BlobRow
+	(*ClaimsRow)(nil),            // 28: sluice.wire.ClaimsRow
+	(*WideRestRow)(nil),          // 29: sluice.wire.WideRestRow
+	(*ReadQueueRow)(nil),         // 30: sluice.wire.ReadQueueRow
+	(*ApprovalRow)(nil),          // 31: sluice.wire.ApprovalRow
+	(*Turn)(nil),                 // 32: sluice.wire.Turn
+	(*RestRow)(nil),              // 33: sluice.wire.RestRow
+	(*ExpiredRow)(nil),           // 34: sluice.wire.ExpiredRow
+	(*ExpiredRequest)(nil),       // 35: sluice.wire.ExpiredRequest
+	(*Obstacle)(nil),             // 36: sluice.wire.Obstacle
+	(*DecisionsRow)(nil),         // 37: sluice.wire.DecisionsRow
+	(*BalanceUseRow)(nil),        // 38: sluice.wire.BalanceUseRow
+	(*ContradictionsRow)(nil),    // 39: sluice.wire.ContradictionsRow
+	(*PendingIntent)(nil),        // 40: sluice.wire.PendingIntent
+	(*Promise)(nil),              // 41: sluice.wire.Promise
+	(*PhaseRow)(nil),             // 42: sluice.wire.PhaseRow
+	(*CalleeRow)(nil),            // 43: sluice.wire.CalleeRow
+	(*LaneRow)(nil),              // 44: sluice.wire.LaneRow
+	(*AwaitedParticipant)(nil),   // 45: sluice.wire.AwaitedParticipant
+	(*RetryState)(nil),           // 46: sluice.wire.RetryState
+	(*ApprovalRequest)(nil),      // 47: sluice.wire.ApprovalRequest
+	(*Claim)(nil),                // 48: sluice.wire.Claim
+	(*Wait)(nil),                 // 49: sluice.wire.Wait
+	(*ResourceRow)(nil),          // 50: sluice.wire.ResourceRow
+	(*ResourcesRow)(nil),         // 51: sluice.wire.ResourcesRow
+	(*NarrowedRow)(nil),          // 52: sluice.wire.NarrowedRow
+	(*IndexRow)(nil),             // 53: sluice.wire.IndexRow
+	(*OrderingKeyRow)(nil),       // 54: sluice.wire.OrderingKeyRow
+	(*BalanceTracker)(nil),       // 55: sluice.wire.BalanceTracker
+	(*Reconciliation)(nil),       // 56: sluice.wire.Reconciliation
+	(*Unchanged)(nil),            // 57: sluice.wire.Unchanged
+	(*Reading)(nil),              // 58: sluice.wire.Reading
+	(*OutcomeRow)(nil),           // 59: sluice.wire.OutcomeRow
+	(*UnconfirmedRow)(nil),       // 60: sluice.wire.UnconfirmedRow
+	(*Pointer)(nil),              // 61: sluice.wire.Pointer
+	(*ServiceRow)(nil),           // 62: sluice.wire.ServiceRow
+	(*JobRow)(nil),               // 63: sluice.wire.JobRow
+	(*PostponedRow)(nil),         // 64: sluice.wire.PostponedRow
+	(*LingeringRow)(nil),         // 65: sluice.wire.LingeringRow
+	(*SpanRow)(nil),              // 66: sluice.wire.SpanRow
+	(*RelayRow)(nil),             // 67: sluice.wire.RelayRow
+	(*Vouched)(nil),              // 68: sluice.wire.Vouched
+	(*Detour)(nil),               // 69: sluice.wire.Detour
+	(*GivenUpRow)(nil),           // 70: sluice.wire.GivenUpRow
+	(*RateRow)(nil),              // 71: sluice.wire.RateRow
+	(*Shutout)(nil),              // 72: sluice.wire.Shutout
+	(*ShelfRow)(nil),             // 73: sluice.wire.ShelfRow
+	(*ShelfPlaceRow)(nil),        // 74: sluice.wire.ShelfPlaceRow
+	(*Watermark)(nil),            // 75: sluice.wire.Watermark
+	(*PhaseRow_Use)(nil),         // 76: sluice.wire.PhaseRow.Use
+	(*UnconfirmedRow_Write)(nil), // 77: sluice.wire.UnconfirmedRow.Write
+	(*UnconfirmedRow_Child)(nil), // 78: sluice.wire.UnconfirmedRow.Child
+	(*Identity)(nil),             // 79: sluice.wire.Identity
+	(*Settings)(nil),             // 80: sluice.wire.Settings
+	(*Mark)(nil),                 // 81: sluice.wire.Mark
+	(*api.Resolution)(nil),       // 82: sluice.v1.Resolution
+	(*LostPromises)(nil),         // 83: sluice.wire.LostPromises
+	(*ErasingTools)(nil),         // 84: sluice.wire.ErasingTools
+	(*Digest)(nil),               // 85: sluice.wire.Digest
+	(*Attempt)(nil),              // 86: sluice.wire.Attempt
+	(*Standing)(nil),             // 87: sluice.wire.Standing
+	(api.Submission_State)(0),    // 88: sluice.v1.Submission.State
+	(api.Priority)(0),            // 89: sluice.v1.Priority
+	(*api.Question)(nil),         // 90: sluice.v1.Question
+	(api.After)(0),               // 91: sluice.v1.After
+	(*Signal)(nil),               // 92: sluice.wire.Signal
+	(*api.Offer)(nil),            // 93: sluice.v1.Offer
+	(*Told)(nil),                 // 94: sluice.wire.Told
+	(PendingCall_IdRule)(0),      // 95: sluice.wire.PendingCall.IdRule
+	(*BuriedRead)(nil),           // 96: sluice.wire.BuriedRead
+	(*api.Ending)(nil),           // 97: sluice.v1.Ending
+	(*api.ApprovalDecision)(nil), // 98: sluice.v1.ApprovalDecision
+	(*Payload)(nil),              // 99: sluice.wire.Payload
+	(*Base)(nil),                 // 100: sluice.wire.Base
+	(*Watched)(nil),              // 101: sluice.wire.Watched
+	(*api.Error)(nil),            // 102: sluice.v1.Error
+	(*Verdict)(nil),              // 103: sluice.wire.Verdict
+	(*ParticipantMark)(nil),      // 104: sluice.wire.ParticipantMark
+	(*Ask)(nil),                  // 105: sluice.wire.Ask
+	(*Op)(nil),                   // 106: sluice.wire.Op
+	(*Command)(nil),              // 107: sluice.wire.Command
+	(*api.Outcome)(nil),          // 108: sluice.v1.Outcome
+	(*Confirmed)(nil),            // 109: sluice.wire.Confirmed
+	(*Effect)(nil),               // 110: sluice.wire.Effect
+	(Result_Kind)(0),             // 111: sluice.wire.Result.Kind
+	(*Offers)(nil),               // 112: sluice.wire.Offers
 }
 var file_internal_transport_wire_state_proto_depIdxs = []int32{
-	75,  // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
-	71,  // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
-	76,  // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
-	77,  // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
-	78,  // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
-	79,  // 5: sluice.wire.ClusterRow.lost_promises:type_name -> sluice.wire.LostPromises
-	80,  // 6: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
-	81,  // 7: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
+	79,  // 0: sluice.wire.ClusterRow.identity:type_name -> sluice.wire.Identity
+	75,  // 1: sluice.wire.ClusterRow.restored:type_name -> sluice.wire.Watermark
+	80,  // 2: sluice.wire.ClusterRow.settings:type_name -> sluice.wire.Settings
+	81,  // 3: sluice.wire.ClusterRow.past_leaderships:type_name -> sluice.wire.Mark
+	82,  // 4: sluice.wire.ClusterRow.resolutions:type_name -> sluice.v1.Resolution
+	83,  // 5: sluice.wire.ClusterRow.lost_promises:type_name -> sluice.wire.LostPromises
+	84,  // 6: sluice.wire.ClusterRow.erasing_tools:type_name -> sluice.wire.ErasingTools
+	85,  // 7: sluice.wire.ClusterRow.digest:type_name -> sluice.wire.Digest
 	13,  // 8: sluice.wire.ClusterRow.unclaimed:type_name -> sluice.wire.Unclaimed
 	4,   // 9: sluice.wire.WaitingListsRow.lists:type_name -> sluice.wire.WaitingList
 	5,   // 10: sluice.wire.WaitingList.places:type_name -> sluice.wire.Place
-	82,  // 11: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
-	45,  // 12: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
-	83,  // 13: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
-	84,  // 14: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
-	85,  // 15: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
-	32,  // 16: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
-	86,  // 17: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
+	86,  // 11: sluice.wire.AttemptRow.id:type_name -> sluice.wire.Attempt
+	49,  // 12: sluice.wire.AttemptRow.waits:type_name -> sluice.wire.Wait
+	87,  // 13: sluice.wire.AttemptRow.standing:type_name -> sluice.wire.Standing
+	88,  // 14: sluice.wire.SubmissionRow.state:type_name -> sluice.v1.Submission.State
+	89,  // 15: sluice.wire.SubmissionRow.priority:type_name -> sluice.v1.Priority
+	36,  // 16: sluice.wire.SubmissionRow.obstacle:type_name -> sluice.wire.Obstacle
+	90,  // 17: sluice.wire.SubmissionRow.question:type_name -> sluice.v1.Question
 	15,  // 18: sluice.wire.SubmissionRow.watchers:type_name -> sluice.wire.Waiter
 	11,  // 19: sluice.wire.SubmissionRow.stage:type_name -> sluice.wire.Stage
 	14,  // 20: sluice.wire.SubmissionRow.joins:type_name -> sluice.wire.Listener
-	87,  // 21: sluice.wire.Stage.after:type_name -> sluice.v1.After
-	88,  // 22: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
+	91,  // 21: sluice.wire.Stage.after:type_name -> sluice.v1.After
+	92,  // 22: sluice.wire.UnclaimedRow.signal:type_name -> sluice.wire.Signal
 	15,  // 23: sluice.wire.TakerRow.waiter:type_name -> sluice.wire.Waiter
-	89,  // 24: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
-	90,  // 25: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
-	19,  // 26: sluice.wire.TraceRow.undone:type_name -> sluice.wire.UndoneCall
-	91,  // 27: sluice.wire.UndoneCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
-	21,  // 28: sluice.wire.CoverRow.covers:type_name -> sluice.wire.Cover
-	21,  // 29: sluice.wire.CoverRow.changes:type_name -> sluice.wire.Cover
-	92,  // 30: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
-	93,  // 31: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
-	14,  // 32: sluice.wire.BlobRow.listener:type_name -> sluice.wire.Listener
-	44,  // 33: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
-	44,  // 34: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
-	53,  // 35: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
-	43,  // 36: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
-	94,  // 37: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
-	53,  // 38: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
-	28,  // 39: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
-	31,  // 40: sluice.wire.ApprovalRow.unused:type_name -> sluice.wire.ExpiredRequest
-	0,   // 41: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
-	31,  // 42: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
-	94,  // 43: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
-	95,  // 44: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
-	94,  // 45: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
-	54,  // 46: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
-	96,  // 47: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
-	97,  // 48: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
-	98,  // 49: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
-	45,  // 50: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
-	99,  // 51: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
-	37,  // 52: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
-	1,   // 53: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
-	99,  // 54: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
-	72,  // 55: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
-	41,  // 56: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
-	100, // 57: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
-	101, // 58: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
-	102, // 59: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
-	103, // 60: sluice.wire.Wait.command:type_name -> sluice.wire.Command
-	52,  // 61: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
-	104, // 62: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
-	42,  // 63: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
-	105, // 64: sluice.wire.OutcomeRow.mark_statement:type_name -> sluice.wire.Confirmed
-	18,  // 65: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
-	55,  // 66: sluice.wire.UnconfirmedRow.commit:type_name -> sluice.wire.OutcomeRow
-	104, // 67: sluice.wire.UnconfirmedRow.withheld:type_name -> sluice.v1.Outcome
-	73,  // 68: sluice.wire.UnconfirmedRow.writes:type_name -> sluice.wire.UnconfirmedRow.Write
-	14,  // 69: sluice.wire.UnconfirmedRow.joins:type_name -> sluice.wire.Listener
-	74,  // 70: sluice.wire.UnconfirmedRow.children:type_name -> sluice.wire.UnconfirmedRow.Child
-	106, // 71: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
-	107, // 72: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
-	108, // 73: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
-	65,  // 74: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
-	64,  // 75: sluice.wire.RelayRow.vouched:type_name -> sluice.wire.Vouched
-	68,  // 76: sluice.wire.RateRow.shutouts:type_name -> sluice.wire.Shutout
-	77,  // [77:77] is the sub-list for method output_type
-	77,  // [77:77] is the sub-list for method input_type
-	77,  // [77:77] is the sub-list for extension type_name
-	77,  // [77:77] is the sub-list for extension extendee
-	0,   // [0:77] is the sub-list for field type_name
+	93,  // 24: sluice.wire.TakerRow.offers:type_name -> sluice.v1.Offer
+	18,  // 25: sluice.wire.PaceRow.window:type_name -> sluice.wire.Window
+	20,  // 26: sluice.wire.PaceRow.lanes:type_name -> sluice.wire.LaneWindow
+	18,  // 27: sluice.wire.LaneWindow.window:type_name -> sluice.wire.Window
+	94,  // 28: sluice.wire.TraceRow.known:type_name -> sluice.wire.Told
+	23,  // 29: sluice.wire.TraceRow.undone:type_name -> sluice.wire.UndoneCall
+	95,  // 30: sluice.wire.UndoneCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
+	25,  // 31: sluice.wire.CoverRow.covers:type_name -> sluice.wire.Cover
+	25,  // 32: sluice.wire.CoverRow.changes:type_name -> sluice.wire.Cover
+	96,  // 33: sluice.wire.BlobRow.buried_reads:type_name -> sluice.wire.BuriedRead
+	97,  // 34: sluice.wire.BlobRow.ending:type_name -> sluice.v1.Ending
+	14,  // 35: sluice.wire.BlobRow.listener:type_name -> sluice.wire.Listener
+	48,  // 36: sluice.wire.ClaimsRow.scope:type_name -> sluice.wire.Claim
+	48,  // 37: sluice.wire.ClaimsRow.claims:type_name -> sluice.wire.Claim
+	57,  // 38: sluice.wire.ClaimsRow.horizons:type_name -> sluice.wire.Unchanged
+	47,  // 39: sluice.wire.ApprovalRow.request:type_name -> sluice.wire.ApprovalRequest
+	98,  // 40: sluice.wire.ApprovalRow.yes:type_name -> sluice.v1.ApprovalDecision
+	57,  // 41: sluice.wire.ApprovalRow.unchanged:type_name -> sluice.wire.Unchanged
+	32,  // 42: sluice.wire.ApprovalRow.turn:type_name -> sluice.wire.Turn
+	35,  // 43: sluice.wire.ApprovalRow.unused:type_name -> sluice.wire.ExpiredRequest
+	0,   // 44: sluice.wire.Turn.phase:type_name -> sluice.wire.Turn.Phase
+	35,  // 45: sluice.wire.ExpiredRow.requests:type_name -> sluice.wire.ExpiredRequest
+	98,  // 46: sluice.wire.ExpiredRequest.yes:type_name -> sluice.v1.ApprovalDecision
+	99,  // 47: sluice.wire.Obstacle.read:type_name -> sluice.wire.Payload
+	98,  // 48: sluice.wire.DecisionsRow.decisions:type_name -> sluice.v1.ApprovalDecision
+	58,  // 49: sluice.wire.BalanceUseRow.readings:type_name -> sluice.wire.Reading
+	100, // 50: sluice.wire.BalanceUseRow.last_balance:type_name -> sluice.wire.Base
+	101, // 51: sluice.wire.BalanceUseRow.watched:type_name -> sluice.wire.Watched
+	102, // 52: sluice.wire.PendingIntent.revoked:type_name -> sluice.v1.Error
+	49,  // 53: sluice.wire.PendingIntent.deferred:type_name -> sluice.wire.Wait
+	103, // 54: sluice.wire.PendingIntent.held:type_name -> sluice.wire.Verdict
+	41,  // 55: sluice.wire.PendingIntent.promise:type_name -> sluice.wire.Promise
+	1,   // 56: sluice.wire.Promise.stage:type_name -> sluice.wire.Promise.Stage
+	103, // 57: sluice.wire.Promise.verdict:type_name -> sluice.wire.Verdict
+	76,  // 58: sluice.wire.PhaseRow.uses:type_name -> sluice.wire.PhaseRow.Use
+	45,  // 59: sluice.wire.LaneRow.awaited:type_name -> sluice.wire.AwaitedParticipant
+	104, // 60: sluice.wire.LaneRow.written:type_name -> sluice.wire.ParticipantMark
+	105, // 61: sluice.wire.ApprovalRequest.ask:type_name -> sluice.wire.Ask
+	106, // 62: sluice.wire.Claim.answers:type_name -> sluice.wire.Op
+	107, // 63: sluice.wire.Wait.command:type_name -> sluice.wire.Command
+	56,  // 64: sluice.wire.BalanceTracker.running:type_name -> sluice.wire.Reconciliation
+	108, // 65: sluice.wire.OutcomeRow.outcome:type_name -> sluice.v1.Outcome
+	46,  // 66: sluice.wire.OutcomeRow.retry_state:type_name -> sluice.wire.RetryState
+	109, // 67: sluice.wire.OutcomeRow.mark_statement:type_name -> sluice.wire.Confirmed
+	22,  // 68: sluice.wire.OutcomeRow.trace:type_name -> sluice.wire.TraceRow
+	59,  // 69: sluice.wire.UnconfirmedRow.commit:type_name -> sluice.wire.OutcomeRow
+	108, // 70: sluice.wire.UnconfirmedRow.withheld:type_name -> sluice.v1.Outcome
+	77,  // 71: sluice.wire.UnconfirmedRow.writes:type_name -> sluice.wire.UnconfirmedRow.Write
+	14,  // 72: sluice.wire.UnconfirmedRow.joins:type_name -> sluice.wire.Listener
+	78,  // 73: sluice.wire.UnconfirmedRow.children:type_name -> sluice.wire.UnconfirmedRow.Child
+	110, // 74: sluice.wire.LingeringRow.purchase:type_name -> sluice.wire.Effect
+	111, // 75: sluice.wire.LingeringRow.result:type_name -> sluice.wire.Result.Kind
+	112, // 76: sluice.wire.RelayRow.offers:type_name -> sluice.wire.Offers
+	69,  // 77: sluice.wire.RelayRow.detours:type_name -> sluice.wire.Detour
+	68,  // 78: sluice.wire.RelayRow.vouched:type_name -> sluice.wire.Vouched
+	72,  // 79: sluice.wire.RateRow.shutouts:type_name -> sluice.wire.Shutout
+	80,  // [80:80] is the sub-list for method output_type
+	80,  // [80:80] is the sub-list for method input_type
+	80,  // [80:80] is the sub-list for extension type_name
+	80,  // [80:80] is the sub-list for extension extendee
+	0,   // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_state_proto_init() }
@@ -8003,15 +8362,15 @@ func file_internal_transport_wire_state_proto_init() {
 	file_internal_transport_wire_log_proto_init()
 	file_internal_transport_wire_lost_proto_init()
 	file_internal_transport_wire_promise_proto_init()
-	file_internal_transport_wire_state_proto_msgTypes[43].OneofWrappers = []any{}
-	file_internal_transport_wire_state_proto_msgTypes[49].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[47].OneofWrappers = []any{}
+	file_internal_transport_wire_state_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_state_proto_rawDesc), len(file_internal_transport_wire_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   73,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

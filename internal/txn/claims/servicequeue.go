@@ -41,6 +41,15 @@ func (c *Table) FirstInServiceQueue(service string) *attempts.Attempt {
 	return first.Attempt
 }
 
+// InServiceQueue yields the attempts that wait for room at a service, oldest first.
+func (c *Table) InServiceQueue(service string) iter.Seq[*attempts.Attempt] {
+	return func(yield func(*attempts.Attempt) bool) {
+		if waiting := c.serviceQueues[service]; waiting != nil {
+			waiting.Ascend(func(w Waiter) bool { return yield(w.Attempt) })
+		}
+	}
+}
+
 // ServiceQueuesFrom lists the queues in which somebody waits, and whose names have a prefix.
 func (c *Table) ServiceQueuesFrom(prefix string) iter.Seq[string] {
 	start, _ := slices.BinarySearch(c.queuedServices, prefix)

@@ -2,6 +2,7 @@ package intents
 
 import (
 	"cmp"
+	"iter"
 
 	"sluice/api"
 	"sluice/internal/txn/claims"
@@ -73,6 +74,22 @@ func (in *Table) CountSealsAtGate() {
 	for _, l := range in.allLanes() {
 		if l.SealsAtGate != seals[l.Service] {
 			in.lanes.Edit(l.Service).SealsAtGate = seals[l.Service]
+		}
+	}
+}
+
+// WaitingFor yields, in no order, the workflows whose seals are in a lane, or need it next.
+func (in *Table) WaitingFor(service string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for t := range in.claims.InServiceQueue(laneQueue + service) {
+			if !yield(t.Id.Workflow) {
+				return
+			}
+		}
+		for w, t := range in.claims.Waiting() {
+			if w.Command.GetSeal().GetDecider().GetService() == service && !claims.Follows(w) && !yield(t.Id.Workflow) {
+				return
+			}
 		}
 	}
 }

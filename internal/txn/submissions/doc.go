@@ -14,7 +14,7 @@
 //
 // transitions.go has a submission's states, and the table of the ways between them.
 //
-// suspects.go finds the submission that kills its workers.
+// start.go says when one may start, and suspects.go finds the submission that kills its workers.
 //
 // The package decides nothing about attempts. That an id commits at most once follows from its outcome, as for any workflow.
 package submissions

@@ -35,6 +35,9 @@ type queue struct {
 	schemas          map[uint64]int // how many live workers have each
 	takers           []*wire.TakerRow
 	users            int // the submissions of this name in any state, and the leases that offer it
+	row              *wire.WorkflowNameRow
+	running          int
+	windows          []*laneWindow // that it uses
 	keys
 
 	nextTaker, offered int // in the present Dispatch
@@ -68,10 +71,11 @@ func (s *Table) queue(name string) *queue {
 	return nil
 }
 
-func (s *Table) addQueue(name string) {
+func (s *Table) addQueue(row *wire.WorkflowNameRow) {
+	name := row.Name
 	i, _ := s.findQueue(name)
 	s.queues = slices.Insert(s.queues, i, &queue{
-		name: name, trusted: newLine(), suspect: newLine(), unstarted: newLine(),
+		name: name, row: row, trusted: newLine(), suspect: newLine(), unstarted: newLine(),
 		handedBack: newLine(), unfit: map[*Row]bool{}, schemas: map[uint64]int{},
 		keys: newKeys(s.concurrencyOf(name)),
 	})
@@ -121,9 +125,12 @@ func (s *Table) learnNames(owner string, names []string) *api.Error {
 
 func (s *Table) learnName(name string) {
 	if s.queue(name) == nil {
-		name = strings.Clone(name)
-		s.names.Insert(name).Name = name
-		s.addQueue(name)
+		row := s.names.Insert(name)
+		row.Name = strings.Clone(name)
+		s.addQueue(row)
+		if len(s.laneWindows) > 0 { // one may have had this name before it was forgotten
+			s.indexWindows()
+		}
 	}
 }
 
@@ -247,7 +254,7 @@ func (s *Table) firstDue(q *queue, l *line, rank int) *Row {
 	return row
 }
 
-// offer gives a due submission to the next of its queue's takers, or puts it off. It reports false if no taker has room for it.
+// offer gives a due submission to the next of its queue's takers, or puts it off. It reports false if it may not start, or no taker has room for it.
 func (s *Table) offer(r *batch, q *queue, row *Row) bool {
 	switch earlyMs := s.earlyByMs(row); {
 	case earlyMs > 0:
@@ -257,12 +264,15 @@ func (s *Table) offer(r *batch, q *queue, row *Row) bool {
 		s.putOffUntilCalled(row)
 	case !s.owner.Settled(row):
 		s.requeue(row, rescheduled, settlePollMs, func() {})
+	case row.Attempt == 0 && !s.mayStart(q): // an attempt that a person has answered is no new work
+		return false
 	default:
 		for range q.takers {
 			taker := q.takers[q.nextTaker%len(q.takers)]
 			q.nextTaker++
 			if s.hasRoom(r, taker, row) && !s.mustAskAgain(r, taker, row) {
 				s.grant(r, row, taker)
+				s.noteStart(q)
 				return true
 			}
 		}
@@ -276,7 +286,7 @@ func (s *Table) hasRoom(r *batch, taker *wire.TakerRow, row *Row) bool {
 	if len(row.HandedBackBy) > 0 && !mayFit(row, offerOf(taker, row.Name).GetSchema()) {
 		return false
 	}
-	if taker.Most != 0 && r.grantsOf(taker) >= int(taker.Most) {
+	if hasItsMost(r, taker) || slices.Contains(s.pace().GetSwamped(), taker.Waiter.Gateway) {
 		return false
 	}
 	h := s.holding(taker.Lease)

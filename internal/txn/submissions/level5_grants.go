@@ -1,4 +1,14 @@
 package submissions
 
+import "sluice/internal/transport/wire"
+
 // runsSuspectsAlone reports whether every suspect has a company of one.
 func (s *Table) runsSuspectsAlone() bool { return s.log.Level() < 6 }
+
+// startsAll reports whether there are no windows. Gateways of 0.4.0 hold Takes back instead.
+func (s *Table) startsAll() bool { return s.log.Level() < 6 }
+
+// hasItsMost reports whether such a gateway has allowed a Take no more grants.
+func hasItsMost(r *batch, taker *wire.TakerRow) bool {
+	return taker.Most != 0 && r.grantsOf(taker) >= int(taker.Most)
+}

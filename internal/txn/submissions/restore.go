@@ -1,6 +1,7 @@
 package submissions
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -85,5 +86,5 @@ func (s *Table) reason(row *Row) string {
 	if mayHaveRun(s.log.Restored, row) || outlivedRestore(s.log.Restored, row) {
 		return restoredReason
 	}
-	return row.Reason
+	return cmp.Or(s.heldBack(row), row.Reason)
 }

@@ -40,6 +40,8 @@ type Owner interface {
 	Settled(*Row) bool
 	// AwaitsCall reports whether a workflow waits in the overflow of a queue, which will then invoke Call.
 	AwaitsCall(workflow string) bool
+	// IsHalted reports whether such a queue does not move.
+	IsHalted(queue string) bool
 	// Worker names the worker of a lease.
 	Worker(lease uint64) string
 }
@@ -56,6 +58,9 @@ type Table struct {
 	unclaimed      *table.Sorted // see signals.go
 	unclaimedLimit int           // maxUnclaimedBytes, but for tests
 	endedLimit     int           // and maxEndedBytes
+
+	paces     *table.Table[uint64, wire.PaceRow, *wire.PaceRow]         // has at most one row
+	queueings *table.Table[uint64, wire.QueueingRow, *wire.QueueingRow] // by gateway
 
 	shelf shelf
 	waker waker
@@ -85,9 +90,12 @@ type Table struct {
 	shares    wire.Shares
 
 	stepsInRows int // bytes
+
+	laneWindows []*laneWindow
+	running     int
 }
 
-// Load opens the tables, whose prefixes are 'B', 'D', 'F', 'G' and '^', and those of the shelf.
+// Load opens the tables, whose prefixes are 'B', 'D', 'F', 'G', '^', '+' and ',', and those of the shelf.
 func Load(set *table.Set, log *cluster.State, owner Owner) *Table {
 	s := &Table{
 		log: log, owner: owner, limit: maxSubmissions, shares: wire.Shares{},
@@ -98,9 +106,11 @@ func Load(set *table.Set, log *cluster.State, owner Owner) *Table {
 	s.unclaimed, s.unclaimedLimit, s.endedLimit = table.LoadSorted(set, unclaimedPrefix).ReadOnce(), maxUnclaimedBytes, maxEndedBytes
 	s.blobs.SpillAbove(largeBlobBytes)
 	for row := range s.names.All() {
-		s.addQueue(row.Name)
+		s.addQueue(row)
 	}
 	s.rows = rows{table: s, inMemory: table.Resident[string, Row](set, 'B'), read: map[string]*Row{}}
+	s.paces, s.queueings = table.Resident[uint64, wire.PaceRow](set, '+'), table.Resident[uint64, wire.QueueingRow](set, ',')
+	s.indexWindows()
 	s.loadShelf(set)
 	for row := range s.rows.All() {
 		s.index(row)
@@ -219,6 +229,9 @@ func (s *Table) End(workflow string, outcome *api.Outcome) {
 		return
 	}
 	s.rows.Edit(workflow)
+	if outcome.GetState() == api.Outcome_COMMITTED {
+		s.noteCommit(s.queue(row.Name))
+	}
 	s.tellEnd(row, outcome)
 	s.endStage(row)
 	s.unindex(row)
@@ -250,6 +263,7 @@ func (s *Table) index(row *Row) {
 		s.indexRefused(row)
 	case running:
 		s.holding(row.Lease).add(row)
+		s.countRunning(s.queue(row.Name), +1)
 	case approved:
 		s.approved[row] = true
 	case parked:
@@ -278,6 +292,7 @@ func (s *Table) unindex(row *Row) {
 		s.unindexRefused(row)
 	case running:
 		s.holding(row.Lease).remove(row)
+		s.countRunning(s.queue(row.Name), -1)
 	case approved:
 		delete(s.approved, row)
 	case parked:

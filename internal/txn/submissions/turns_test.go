@@ -19,6 +19,7 @@ type oneSlot struct {
 }
 
 func (k *oneSlot) Tell(_ *wire.Waiter, r *wire.Reply) { k.given = r.Assignments[0] }
+func (*oneSlot) IsHalted(string) bool                 { return false }
 func (*oneSlot) Settled(*Row) bool                    { return true }
 func (*oneSlot) AwaitsCall(string) bool               { return false }
 

@@ -1192,7 +1192,7 @@ class GetStatusRequest(_message.Message):
     def __init__(self, members: bool = ..., may_be_owed: bool = ...) -> None: ...
 
 class Status(_message.Message):
-    __slots__ = ("has_tokens", "leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "asleep_submissions", "shelf_bytes", "early_signals", "dropped_signals", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "closed", "unsettled", "lacks_markers", "short_of_disk", "prepared", "has_been_at_level3")
+    __slots__ = ("has_tokens", "leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "running_submissions", "submissions_wait_for", "asleep_submissions", "shelf_bytes", "early_signals", "dropped_signals", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "closed", "unsettled", "lacks_markers", "short_of_disk", "prepared", "has_been_at_level3")
     HAS_TOKENS_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
@@ -1214,6 +1214,8 @@ class Status(_message.Message):
     SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
     PARKED_SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
     UNFIT_SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
+    RUNNING_SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
+    SUBMISSIONS_WAIT_FOR_FIELD_NUMBER: _ClassVar[int]
     ASLEEP_SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
     SHELF_BYTES_FIELD_NUMBER: _ClassVar[int]
     EARLY_SIGNALS_FIELD_NUMBER: _ClassVar[int]
@@ -1249,6 +1251,8 @@ class Status(_message.Message):
     submissions: int
     parked_submissions: int
     unfit_submissions: int
+    running_submissions: int
+    submissions_wait_for: _containers.RepeatedScalarFieldContainer[str]
     asleep_submissions: int
     shelf_bytes: int
     early_signals: int
@@ -1263,7 +1267,7 @@ class Status(_message.Message):
     short_of_disk: str
     prepared: _containers.RepeatedCompositeFieldContainer[PreparedTransaction]
     has_been_at_level3: bool
-    def __init__(self, has_tokens: bool = ..., leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., asleep_submissions: _Optional[int] = ..., shelf_bytes: _Optional[int] = ..., early_signals: _Optional[int] = ..., dropped_signals: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., closed: bool = ..., unsettled: _Optional[_Iterable[str]] = ..., lacks_markers: bool = ..., short_of_disk: _Optional[str] = ..., prepared: _Optional[_Iterable[_Union[PreparedTransaction, _Mapping]]] = ..., has_been_at_level3: bool = ...) -> None: ...
+    def __init__(self, has_tokens: bool = ..., leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., running_submissions: _Optional[int] = ..., submissions_wait_for: _Optional[_Iterable[str]] = ..., asleep_submissions: _Optional[int] = ..., shelf_bytes: _Optional[int] = ..., early_signals: _Optional[int] = ..., dropped_signals: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., closed: bool = ..., unsettled: _Optional[_Iterable[str]] = ..., lacks_markers: bool = ..., short_of_disk: _Optional[str] = ..., prepared: _Optional[_Iterable[_Union[PreparedTransaction, _Mapping]]] = ..., has_been_at_level3: bool = ...) -> None: ...
 
 class PreparedTransaction(_message.Message):
     __slots__ = ("service", "name", "coordinator", "age_ms", "trouble")

@@ -1,0 +1,116 @@
+package txn
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"sluice/internal/transport/wire"
+)
+
+// each plays some lines for each number of a span, which stands in them for #.
+func each(w *world, from, to int, lines ...string) (story string) {
+	for i := from; i < to; i++ {
+		story += w.playSeam(strings.Split(strings.ReplaceAll(strings.Join(lines, "\n"), "#", fmt.Sprint(i)), "\n")...)
+	}
+	return story
+}
+
+func wantGrants(t *testing.T, story string, want int, why string) {
+	t.Helper()
+	if got := strings.Count(story, " is given "); got != want {
+		t.Errorf("%s: %d grants, and not %d", why, got, want)
+	}
+}
+
+// queueFor has a second pass, in which the gateways say that their probes wait so many milliseconds.
+func queueFor(w *world, byGateway ...int64) (story string) {
+	for range 10 {
+		for i, ms := range byGateway {
+			probe := &wire.Query{Body: &wire.Query_Probe{Probe: &wire.Probe{QueueingUs: 1 + ms*1000}}}
+			w.log(uint64(i+1), &wire.Command{Body: &wire.Command_Query{Query: probe}}, func(*wire.Reply) {})
+		}
+		story += w.playSeam("heartbeat w", "tick 100ms")
+	}
+	return story
+}
+
+func withWorker(w *world) *world {
+	w.playSeam("grant w", "take w slots=1000 on-failure=other")
+	return w
+}
+
+func TestSubmissionsWaitWhileTheGatewaysHaveAQueue(t *testing.T) {
+	t.Parallel()
+	w := withWorker(newWorld(t))
+	wantGrants(t, each(w, 0, 100, "submit j#"), 100, "with no queue")
+	queueFor(w, 300, 300)
+	wantGrants(t, each(w, 100, 110, "submit j#")+queueFor(w, 300, 300), 0, "with a queue")
+	if reason := w.machine.submissions.Describe(w.machine.submissions.Get("j100")).Reason; !strings.Contains(reason, "the gateways or the leader") {
+		t.Errorf("the reason for its wait is %q", reason)
+	}
+	wantGrants(t, queueFor(w, 0, 0), 10, "once the queue has gone")
+}
+
+func TestASilentGatewayCountsAsAQueue(t *testing.T) {
+	t.Parallel()
+	w := withWorker(newWorld(t))
+	each(w, 0, 100, "submit j#")
+	queueFor(w, 0)
+	queueFor(w)
+	wantGrants(t, each(w, 100, 110, "submit j#"), 0, "while the only gateway is silent")
+	wantGrants(t, queueFor(w)+queueFor(w)+queueFor(w), 10, "once it has gone")
+}
+
+func TestOneGatewaysQueueHoldsBackOnlyItsWorkers(t *testing.T) {
+	t.Parallel()
+	w := withWorker(newWorld(t)) // who is on gateway 1
+	w.playSeam("start-gateway 2")
+	each(w, 0, 100, "submit j#")
+	queueFor(w, 0, 900)
+	wantGrants(t, each(w, 100, 110, "submit j#"), 10, "beside a swamped gateway")
+	queueFor(w, 900, 0)
+	wantGrants(t, each(w, 110, 120, "submit j#"), 0, "on it")
+}
+
+func TestAFullLaneHoldsBackTheNamesThatUseItAndRefusesNoGrant(t *testing.T) {
+	t.Parallel()
+	w := withWorker(slowLane(t))
+	each(w, 0, 161, "submit j#", "j#: runs-on w")
+	each(w, 0, 160, "j#: put db/j# 1", "j#: seal")
+	queueFor(w, 0)
+	w.playSeam("verdicts")
+	queueFor(w, 0)
+	if story := w.playSeam("j160: uses db", "direct: uses db"); !strings.Contains(story, "j160: may use db") || strings.Contains(story, "direct: may use") {
+		t.Errorf("just the one with a grant should pass:\n%s", story)
+	}
+	wantGrants(t, w.playSeam("submit late"), 0, "of the name that fills the lane")
+	wantGrants(t, w.playSeam("submit bystander name=other"), 1, "of another")
+}
+
+func TestANameThatSeldomUsesAFullLaneGoesOn(t *testing.T) {
+	t.Parallel()
+	w := withWorker(slowLane(t))
+	each(w, 0, 100, "submit j#", "j#: runs-on w")
+	w.playSeam("j0: put db/j0 1", "j0: seal")
+	sealMany(w, 100, 260)
+	queueFor(w, 0)
+	w.playSeam("verdicts")
+	queueFor(w, 0)
+	if story := w.playSeam("j1: uses db"); !strings.Contains(story, "j1: aborted, OVERLOADED") {
+		t.Errorf("one that needs the lane keeps its slot:\n%s", story)
+	}
+	wantGrants(t, w.playSeam("submit late"), 1, "of its name")
+}
+
+func TestANameWhoseWorkflowsAllMeetAHaltedLaneStaysInItsQueue(t *testing.T) {
+	t.Parallel()
+	w := withWorker(newWorld(t))
+	w.playSeam("x: put db/x 1", "x: seal", "tick 2s", "heartbeat w", "tick 2s", "heartbeat w")
+	turnAway := []string{"submit j#", "j#: runs-on w", "j#: uses db", "release j# RETRY by=w"}
+	wantGrants(t, each(w, 0, 64, turnAway...), 64, "until that shows")
+	wantGrants(t, each(w, 64, 100, "submit j#"), 1, "then")
+	wantGrants(t, w.playSeam("submit bystander name=other"), 1, "of another name")
+	wantGrants(t, w.playSeam("tick 100ms"), 1, "to try the lane again")
+	wantGrants(t, w.playSeam("j65: runs-on w", "j65: seal"), 34, "once one has committed without the lane")
+}
