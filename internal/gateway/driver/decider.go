@@ -115,21 +115,12 @@ type Batch struct {
 	After, AfterID uint64
 	// AfterServer gave the verdict on After. A batch that has no Permit does not know it.
 	AfterServer string
-	// Intents are consecutive, and reach at least as far as any earlier grant's did.
+	// Intents are consecutive, and reach at least as far as any earlier request's did. Other requests share their Steps.
 	Intents []Intent
 	// Participants has the other databases that the intents use, by name.
 	Participants map[string]Joiner
-	// Grow is set while the batch is open, since its lane expects a crowded row's next intent. It waits for a few milliseconds,
-	// appends the intents that have come, which have no new participant, and sets itself to nil unless more are worth waiting for.
-	// A driver should work on the first intents meanwhile, or else call Close. It may also ignore this.
-	Grow func()
-}
-
-// Close waits until a batch has all its intents.
-func (b *Batch) Close() {
-	for b.Grow != nil {
-		b.Grow()
-	}
+	// InLine is set if other batches of the lane may be in flight. See Place.
+	InLine Place
 }
 
 // Intent is one workflow's steps.

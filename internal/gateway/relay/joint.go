@@ -17,21 +17,20 @@ func (c *Relay) joiner(name string) driver.Joiner {
 	return joiner
 }
 
-// addParticipants gives a batch the other databases of an intent. It returns their names, or else that of one which is missing.
-func (e *retryLoop) addParticipants(batch *driver.Batch, intent *wire.Intent) (names []string, missing string) {
-	for _, name := range intent.Databases {
-		if name == e.service.Name {
+// addParticipants gives a batch some other databases. It returns the name of one that is missing, if there is one.
+func (e *retryLoop) addParticipants(batch *driver.Batch, names []string) (missing string) {
+	for _, name := range names {
+		if batch.Participants[name] != nil {
 			continue
 		}
 		if batch.Participants == nil {
 			batch.Participants = map[string]driver.Joiner{}
 		}
-		batch.Participants[name], names = e.joiner(name), append(names, name)
-		if batch.Participants[name] == nil {
-			return nil, name
+		if batch.Participants[name] = e.joiner(name); batch.Participants[name] == nil {
+			return name
 		}
 	}
-	return names, ""
+	return ""
 }
 
 // takeAwaited starts to ask the participants that the log awaits, beside the lane's own requests. The pool is locked.

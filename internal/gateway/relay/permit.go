@@ -17,15 +17,18 @@ import (
 //
 //	A takes the last pallet in a participant, which loses that     the participant's own lane has lost nothing, and gives B the pallet
 //
-// A batch's participants ask at the same time, but only while the goroutine that is dispatching waits for them.
-func (p *Pool) permit(ctx context.Context, l *lane, database, server string) driver.Answer {
+// A batch's participants ask at the same time. A follower may use no new server, since the audit would not know of the commits ahead.
+func (f *flight) permit(ctx context.Context, database, server string) driver.Answer {
+	p, l := f.pool, f.lane
 	p.mu.Lock()
 	permitted := l.servers[database]
 	p.mu.Unlock()
 	if permitted == server {
 		return driver.Answer{Kind: driver.Done}
 	}
-	p.awaitReported(l)                                         // or the audit would not know of those commits
+	if f.Follows() {
+		return driver.Answer{Kind: driver.Retry}
+	}
 	if _, err := p.relay.audit(l.life, database); err != nil { // it may take longer than any one request may
 		return driver.Answer{Kind: driver.Retry, Reason: "it is not yet known whether commits are lost: " + err.Error()}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sluice/internal/catalog"
+	"sluice/internal/gotune/goroutines"
 	"sluice/internal/transport/wire"
 )
 
@@ -22,8 +23,11 @@ type Pool struct {
 	relay  *Relay
 	active sync.WaitGroup
 	spawn  func(func())
-	life   context.Context
-	stop   context.CancelFunc
+	// spawnAtOnce is for a lane's batches, which every commit waits for.
+	spawnAtOnce func(func())
+	goroutines  goroutines.Pool
+	life        context.Context
+	stop        context.CancelFunc
 
 	mu        sync.Mutex
 	running   map[uint64]run // by the job's first effect
@@ -50,13 +54,20 @@ func NewPool(relay *Relay) *Pool {
 			delivery()
 		})
 	}
+	p.spawnAtOnce = func(task func()) {
+		p.active.Add(1)
+		p.goroutines.Go(func() {
+			defer p.active.Done()
+			task()
+		})
+	}
 	return p
 }
 
 // NewPoolOn returns a Pool whose deliveries are started by spawn, which must not
 // run them before it returns. Close does not wait for those.
 func NewPoolOn(relay *Relay, spawn func(delivery func())) *Pool {
-	p := &Pool{relay: relay, spawn: spawn, running: map[uint64]run{}, gathering: map[*catalog.Records]*jobBatch{}, ended: map[uint64]uint64{}}
+	p := &Pool{relay: relay, spawn: spawn, spawnAtOnce: spawn, running: map[uint64]run{}, gathering: map[*catalog.Records]*jobBatch{}, ended: map[uint64]uint64{}}
 	p.lanes = map[string]*lane{}
 	p.life, p.stop = context.WithCancel(context.Background())
 	return p
@@ -146,4 +157,5 @@ func (p *Pool) Close() {
 	}
 	p.mu.Unlock()
 	p.active.Wait()
+	p.goroutines.Close()
 }

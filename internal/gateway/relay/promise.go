@@ -37,7 +37,7 @@ func (c *Relay) isOutdated(intent *wire.Intent, steps []driver.Step) bool {
 }
 
 // latestVersion is not always that of the last intent, which may be a second pass.
-func latestVersion(intents []*wire.Intent) (version uint64) {
+func latestVersion(intents []*laneIntent) (version uint64) {
 	for _, intent := range intents {
 		version = max(version, intent.ConfigurationVersion)
 	}

@@ -20,7 +20,7 @@ func (d *Driver) Turns() time.Time { return d.starved.due }
 
 // LaneTraffic counts what the lane's idle session has sent.
 func (d *Driver) LaneTraffic() (roundTrips, statements int) {
-	p := preparedOn(d.idleSession.Load().conn)
+	p := preparedOn(d.idleSessions.stack[len(d.idleSessions.stack)-1].conn)
 	return p.roundTrips, p.executed
 }
 
@@ -50,7 +50,7 @@ func (d *Driver) Fold(ctx context.Context, batch *driver.Batch) ([]*wire.Verdict
 	if err != nil {
 		return nil, err
 	}
-	defer d.returnSession(s)
+	defer d.returnSession(s, true)
 	for {
 		s.folds.unfolded = 0
 		verdicts, err := d.decideFolded(ctx, s, batch)

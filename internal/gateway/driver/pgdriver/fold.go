@@ -58,11 +58,16 @@ type foldedRow struct {
 	putBlindly bool // its first step is a put
 	unread     bool // see foldfresh.go
 
+	shared bool     // a batch ahead uses it (foldbehind.go)
+	early  *version // as it has been written before the fold's turn (foldearly.go), or nil
+	peek   bool     // it is a copy, which is read with no lock
+
 	state  byte           // as its first probe found it, or 0
 	start  value          // likewise, or as the forecast assumes
 	flaws  map[string]int // of the versions that the server has evaluated, by nameOf
 	flawed bool           // one of those is, so the next may well be
 	assumption
+	surprised bool // a probe has found that to be wrong
 
 	held, heldAtStart int64   // see promisefold.go
 	promised          version // the last update that a promise would make
@@ -107,14 +112,16 @@ type doubt struct {
 }
 
 // judge gives verdicts to as many of the intents as fold, from the rows as they were read.
-func (f *fold) judge() {
+func (f *fold) judge() { f.judgeBy(f.apply) }
+
+func (f *fold) judgeBy(apply stepFunc) {
 	f.verdicts, f.reported, f.inserts, f.doubts, f.logged, f.children = nil, 0, 0, nil, nil, nil
 	f.forgetPasses()
 	for _, r := range f.rows {
 		r.startAt(r.start)
 	}
 	for _, in := range f.intents {
-		if !f.judgeIntent(in, f.apply) {
+		if !f.judgeIntent(in, apply) {
 			break
 		}
 	}

@@ -53,6 +53,8 @@ const foldingSQL = `SELECT json_build_object(
 		WHERE ` + harmfulDefaultSQL + `),
 	'Dated', EXISTS (SELECT FROM (SELECT adbin::text FROM pg_attrdef WHERE adrelid = c.oid) defaults (tree)
 		WHERE tree ~ 'SQLVALUEFUNCTION|COERCEVIAIO' OR EXISTS (SELECT ` + callsSQL + ` WHERE provolatile = 's')),
+	'Numbered', EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attidentity <> '')
+		OR EXISTS (SELECT FROM (SELECT adbin::text FROM pg_attrdef WHERE adrelid = c.oid) defaults (tree) WHERE EXISTS (SELECT ` + callsSQL + ` WHERE proname = 'nextval')),
 	'InOrder', EXISTS (SELECT FROM (SELECT oid, adbin::text FROM pg_attrdef WHERE adrelid = c.oid) defaults (own, tree)
 		WHERE EXISTS (SELECT ` + callsSQL + ` WHERE proname IN ('clock_timestamp', 'uuidv7'))
 			OR EXISTS (SELECT FROM pg_depend d JOIN pg_depend other USING (classid, refclassid, refobjid) JOIN pg_sequence ON seqrelid = refobjid
@@ -86,6 +88,7 @@ type folding struct {
 	OID                      uint32
 	Writes, Inserts, Deletes bool                         // may be folded
 	Dated                    bool                         // a default may read the time at which its transaction began
+	Numbered                 bool                         // a sequence numbers its new rows
 	InOrder                  bool                         // a logger, the clock or a sequence that other tables share could show the order of its writes (foldlog.go)
 	Overloaded               bool                         // one of the driver's statements might resolve to the user's code
 	Checks                   []struct{ Name, SQL string } // in the order in which PostgreSQL evaluates them

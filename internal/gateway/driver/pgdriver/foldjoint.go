@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"sluice/internal/gateway/line"
 )
 
 // A fold over several databases follows joint.go's protocol, in four round trips:
@@ -43,9 +45,9 @@ func (r *foldRun) connect(ctx context.Context) error {
 	return nil
 }
 
-// commitAcross writes the last fold, and commits.
+// commitAcross writes the fold, and commits.
 func (r *foldRun) commitAcross(ctx context.Context) error {
-	j, coordinator, verdicts := r.joint, r.parts[0], r.allVerdicts()
+	j, coordinator, verdicts := r.joint, r.parts[0], r.verdicts
 	j.size = len(verdicts)
 	for _, p := range r.parts {
 		copy(p.verdicts, verdicts)
@@ -57,7 +59,7 @@ func (r *foldRun) commitAcross(ctx context.Context) error {
 	}
 	decision := append(j.decisions(), r.record()...)
 	err := r.inEach(func(p *foldPart) error {
-		writes := append(p.write(r.doubts, r.logged), p.unaltered()...)
+		writes := r.finish(p, r.doubts)
 		if p == coordinator {
 			return p.send(ctx, append(writes, decision...))
 		}
@@ -71,25 +73,25 @@ func (r *foldRun) commitAcross(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.place.Reach(line.Committing, len(verdicts))
 	err = coordinator.send(ctx, []query{{sql: "COMMIT"}})
 	j.commitSubordinates(ctx, verdicts, err)
 	return err
 }
 
-// begin has the coordinator lock the lane's row, and each participant its vote.
-func (r *foldRun) begin() {
-	follow := r.follow()
+// fence has the next round trip lock the lane's row in the coordinator, and its vote in each participant.
+func (r *foldRun) fence() {
+	coordinator := r.parts[0]
+	coordinator.pending = append(coordinator.pending, r.follow()...)
 	for _, p := range r.parts[1:] {
-		follow = append(follow, readRow(p.decisionName(), &p.decision))
-		vote := query{sql: lockLaneSQL, params: texts(p.voteName()), onRow: func(_ []pgconn.FieldDescription, c [][]byte) { p.at = scanProgress(c) }}
-		p.begin(append([]query{vote}, r.lookAround(p)...))
+		coordinator.pending = append(coordinator.pending, readRow(p.decisionName(), &p.decision))
+		p.pending = append(p.pending, query{sql: lockLaneSQL, params: texts(p.voteName()), onRow: func(_ []pgconn.FieldDescription, c [][]byte) { p.at = scanProgress(c) }})
 	}
-	r.parts[0].begin(follow)
 }
 
 // readAcross fails unless every vote is of the coordinator's last decision. joint.checkSubordinates then finds out why.
-func (r *foldRun) readAcross(ctx context.Context) error {
-	err := r.inEach(func(p *foldPart) error { return p.read(ctx, r.fold) })
+func (r *foldRun) readAcross(ctx context.Context, takes func(*foldedRow) bool) error {
+	err := r.inEach(func(p *foldPart) error { return p.read(ctx, r.fold, takes) })
 	disagrees := func(p *foldPart) bool {
 		return p.at == nil || p.decision == nil || p.at.grant > r.batch.Grant || p.at.intentID != p.decision.intentID
 	}

@@ -51,7 +51,7 @@ func (p *foldPart) exchange(ctx context.Context, queries []query) (succeeded int
 }
 
 func (p *foldPart) send(ctx context.Context, queries []query) error {
-	if len(queries) == 0 {
+	if len(p.pending)+len(queries) == 0 {
 		return nil
 	}
 	p.exchange(ctx, append(p.pending, queries...))
@@ -59,16 +59,9 @@ func (p *foldPart) send(ctx context.Context, queries []query) error {
 	return p.err
 }
 
-// begin has the first round trip start with a fence.
-func (p *foldPart) begin(fence []query) {
-	if p.pending = fence; p.waiter == nil {
-		p.pending = slices.Insert(fence, 0, query{sql: "BEGIN"})
-	}
-}
-
 // read locks and reads the rows, and may go on. If it waits for one of those in vain, the next try skips it.
-func (p *foldPart) read(ctx context.Context, f *fold, rest ...query) error {
-	reads := p.lockAndRead(f)
+func (p *foldPart) read(ctx context.Context, f *fold, takes func(*foldedRow) bool, rest ...query) error {
+	reads := p.lockAndRead(f, takes)
 	read := p.exchange(ctx, slices.Concat(p.pending, reads, rest)) - len(p.pending)
 	p.pending = nil
 	if 0 <= read && read < len(reads) && causeOf(p.err) == causeLock && !p.skips {
@@ -106,17 +99,20 @@ func (t *foldedTable) storedAs(column int, member string) (stored string, known 
 	return member, t.described.columns[column].storesAsWritten(member)
 }
 
-// lockAndRead returns the queries that probe every row, with the versions of the forecast.
-func (p *foldPart) lockAndRead(f *fold) []query {
+// lockAndRead returns the queries that probe some rows, with the versions of the forecast.
+func (p *foldPart) lockAndRead(f *fold, takes func(*foldedRow) bool) []query {
 	probed := make(map[*foldedRow]bool, len(f.doubts))
 	probes := make([]doubt, 0, len(f.doubts))
 	for _, d := range f.doubts {
-		if d.row.in.part == p {
+		if d.row.in.part == p && takes(d.row) {
 			probed[d.row], probes = true, append(probes, d)
 		}
 	}
 	for _, t := range p.tables {
 		for _, r := range t.rows {
+			if !takes(r) {
+				continue
+			}
 			if r.unread = r.unread && !probed[r]; r.unread {
 				r.state = rowAbsent
 			} else if !probed[r] {
@@ -131,16 +127,15 @@ func (p *foldPart) lockAndRead(f *fold) []query {
 // probe returns the queries that evaluate those of some versions that are in this database.
 func (p *foldPart) probe(all []doubt) (queries []query) {
 	for _, t := range p.tables {
-		for _, writes := range []bool{true, false} {
+		for _, lock := range []string{writeLock, readLock, noLock} {
 			var inputs arrays
 			var probes []*doubt
 			for i := range all {
-				if d := &all[i]; d.row.in == t && d.row.writes == writes {
+				if d := &all[i]; d.row.in == t && d.row.lock() == lock {
 					probes = append(probes, d)
 					d.addTo(&inputs)
 				}
 			}
-			lock := (&usage{row: row{table: t.described}, writes: writes}).lock()
 			if p.skips && lock != noLock {
 				lock += skipLocked
 			}
@@ -150,6 +145,13 @@ func (p *foldPart) probe(all []doubt) (queries []query) {
 		}
 	}
 	return queries
+}
+
+func (r *foldedRow) lock() string {
+	if r.peek {
+		return noLock
+	}
+	return (&usage{row: r.row, writes: r.writes}).lock()
 }
 
 func (d *doubt) addTo(inputs *arrays) {
@@ -165,6 +167,7 @@ func (d *doubt) addTo(inputs *arrays) {
 // learn takes a probe's result.
 func (d *doubt) learn(result [][]byte) {
 	r, state, values := d.row, result[probeState][0], result[probeValues:]
+	r.surprised = r.surprised || result[probeSurprised] != nil
 	if r.state == 0 {
 		r.state, r.start, r.assumption = state, nil, assumeNothing
 		if state == rowPresent {
@@ -195,11 +198,11 @@ func (d *doubt) learn(result [][]byte) {
 	r.flaws[r.nameOf(given)], r.flawed = flaw, r.flawed || flaw != flawless
 }
 
-// write returns the queries that leave each row as the fold has it. They fail if a doubt was
+// write returns the queries that leave some rows as the fold has them. They fail if a doubt was
 // justified, or if a row that was taken for absent is there now.
 //
 // Deletes come last. An insert then meets every row that it would have met in its own place, and perhaps more.
-func (p *foldPart) write(doubts []doubt, logged []loggedWrite) (queries []query) {
+func (p *foldPart) write(doubts []doubt, logged []loggedWrite, takes func(*foldedRow) bool) (queries []query) {
 	if probes := p.probe(doubts); len(probes) > 0 {
 		queries = slices.Concat([]query{{sql: forgetSurprisesSQL}}, probes, []query{{sql: unsurprisedSQL, guards: errSurprised}})
 	}
@@ -211,7 +214,7 @@ func (p *foldPart) write(doubts []doubt, logged []loggedWrite) (queries []query)
 		var fresh []*foldedRow
 		for _, r := range t.rows {
 			switch {
-			case !r.relied:
+			case !r.relied, !takes(r):
 			case r.staysAbsent():
 				absent.key(r.row)
 			case t.InOrder:

@@ -119,7 +119,7 @@ const (
 	probePlace = iota
 	probeState
 	probeFlaw
-	_
+	probeSurprised
 	probeHeld
 	probeValues
 )

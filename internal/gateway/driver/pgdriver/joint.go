@@ -112,19 +112,6 @@ func (d *Driver) newJoint(s *laneSession, batch *driver.Batch, mayAge bool) *joi
 	return j
 }
 
-// takeNewIntents follows the growth of a batch that has all its participants.
-func (j *joint) takeNewIntents() {
-	intents := j.batch.Intents[len(j.foregone):]
-	for _, p := range j.parts {
-		p.take(intents)
-	}
-	for _, intent := range intents {
-		if j.foregone = append(j.foregone, nil); intent.Revoked {
-			j.foregone[len(j.foregone)-1] = &wire.Verdict{Kind: wire.Verdict_REVOKED}
-		}
-	}
-}
-
 // driverOf returns the driver that applies one of a batch's steps.
 func (d *Driver) driverOf(batch *driver.Batch, step *driver.Step) *Driver {
 	if participant, ok := batch.Participants[step.Service().Name].(*Driver); ok {

@@ -62,7 +62,8 @@ type Driver struct {
 
 	settingReaders settingReaders
 
-	idleSession       atomic.Pointer[laneSession]
+	idleSessions      idleSessions
+	evicted           atomic.Int64 // when evictFollowers last ran, in nanoseconds
 	putOff            atomic.Pointer[putOff]
 	refusers          refusers
 	suspects          suspects
@@ -141,7 +142,7 @@ func New(service *catalog.Service) (*Driver, error) {
 func (d *Driver) Close() {
 	d.stop()
 	d.goroutines.Close()
-	d.idleSession.Swap(nil).close()
+	d.idleSessions.close()
 	d.waiters.closeIdle()
 	d.closeCanceller()
 	d.pool.Close()

@@ -1,0 +1,157 @@
+package line
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// MaxDepth is the most batches in flight. Each has a session in every database.
+	MaxDepth = 6
+	// worthStarting is how many intents must wait, for each batch that has yet to commit, before another starts well ahead of its turn.
+	// Such a batch takes two more round trips.
+	worthStarting = 128
+
+	// If followers keep failing, none starts for a time that doubles.
+	firstRest, longestRest = 50 * time.Millisecond, time.Second
+)
+
+// Stage is how far a batch has got. It only rises.
+type Stage int
+
+// The stages. Any may be passed over.
+const (
+	Sent       Stage = iota // its driver has yet to say which intents it takes
+	Taken                   // it has said so, and which rows those use
+	Begun                   // its transactions have begun, and it has its own rows
+	Committing              // it has all its locks, and its COMMIT is leaving
+	Decided                 // all the intents that it took have verdicts
+	Broken                  // it will not end as it has said, so nothing behind it counts
+)
+
+// Row is a record.
+type Row struct{ Collection, Key string }
+
+// Place is a batch's.
+type Place struct {
+	After uint64 // the number before its first intent's
+
+	stage Stage
+	taken int
+	uses  func(Row) bool
+	ahead *Place // until that leaves
+	// sharing has the uses of the batches that were in flight when it joined. It is empty unless it follows one.
+	sharing   []func(Row) bool
+	dismissed bool // a batch ahead has broken
+}
+
+// Follows reports whether a batch was in flight when this one joined. It never changes.
+func (p *Place) Follows() bool { return len(p.sharing) > 0 }
+
+// Shares reports whether one of those uses a row. It never changes.
+func (p *Place) Shares(row Row) bool {
+	return slices.ContainsFunc(p.sharing, func(uses func(Row) bool) bool { return uses(row) })
+}
+
+// Ahead returns the stage of the batch before it.
+func (p *Place) Ahead() Stage {
+	switch {
+	case p.dismissed:
+		return Broken
+	case p.ahead == nil:
+		return Decided
+	}
+	return p.ahead.stage
+}
+
+// Line is a lane's batches in flight. Its zero value is empty.
+type Line struct {
+	places    []*Place
+	rest      time.Duration // after the next follower that fails
+	restUntil time.Time
+}
+
+// Len counts the batches.
+func (l *Line) Len() int { return len(l.places) }
+
+// Last returns the number of the last intent that the batches have taken. It is not ok unless a batch could follow them.
+func (l *Line) Last() (number uint64, ok bool) {
+	last := l.places[len(l.places)-1]
+	return last.After + uint64(last.taken), Taken <= last.stage && last.stage <= Committing && !last.dismissed
+}
+
+// IsWorthFollowing reports whether a batch should start now, behind a Last that is ok. depth bounds the batches.
+func (l *Line) IsWorthFollowing(waiting, depth int, now time.Time) bool {
+	if len(l.places) >= depth || now.Before(l.restUntil) && l.restUntil.Sub(now) <= longestRest { // or the clock was set back
+		return false
+	}
+	uncommitted := 0
+	for _, p := range l.places {
+		if p.stage < Committing {
+			uncommitted++
+		}
+	}
+	return waiting >= max(1, uncommitted*worthStarting)
+}
+
+// Join adds a batch. Into an empty line it must bring all the lane's intents. Otherwise:
+//
+//	two batches commit, and their answers are lost     the first is sent again alone, and the database seems to be ahead of the log
+func (l *Line) Join(after uint64) *Place {
+	p := &Place{After: after}
+	for _, ahead := range l.places {
+		p.ahead, p.sharing = ahead, append(p.sharing, ahead.uses)
+	}
+	l.places = append(l.places, p)
+	return p
+}
+
+// Take says how many of its intents a batch will decide. uses may be called at any time, from any goroutine.
+func (l *Line) Take(p *Place, intents int, uses func(Row) bool) {
+	if p.stage == Sent {
+		p.stage, p.taken, p.uses = Taken, intents, uses
+	}
+}
+
+// Reach moves a batch that has taken intents, of which it now means to decide so many. It is the only change of stage.
+func (l *Line) Reach(p *Place, stage Stage, intents int) {
+	if p.stage == Sent && stage < Decided {
+		return
+	}
+	if intents != p.taken && l.HasFollowers(p) || intents == 0 {
+		stage = Broken
+	}
+	if p.stage, p.taken = max(p.stage, stage), intents; p.stage == Broken {
+		for _, behind := range l.places[slices.Index(l.places, p)+1:] {
+			behind.dismissed = true
+		}
+	}
+}
+
+// End follows a batch's request.
+func (l *Line) End(p *Place, verdicts int, now time.Time) {
+	l.Reach(p, Decided, verdicts)
+	switch {
+	case !p.Follows() || p.dismissed:
+	case verdicts > 0:
+		l.rest = 0
+	default:
+		l.restUntil, l.rest = now.Add(l.rest), min(max(2*l.rest, firstRest), longestRest)
+	}
+}
+
+// HasFollowers reports whether a batch is behind p.
+func (l *Line) HasFollowers(p *Place) bool { return l.places[len(l.places)-1] != p }
+
+// MayReport reports whether the answer of a batch that has ended is now the lane's next. If it is dismissed, nobody ever takes that answer.
+func (l *Line) MayReport(p *Place) (now, dismissed bool) { return l.places[0] == p, p.dismissed }
+
+// Leave follows the report, or the dismissal, of a batch that has ended.
+func (l *Line) Leave(p *Place) {
+	l.places = slices.DeleteFunc(l.places, func(other *Place) bool { return other == p })
+	for _, other := range l.places {
+		if other.ahead == p {
+			other.ahead = nil
+		}
+	}
+}

@@ -1,0 +1,225 @@
+package relay
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/line"
+	"sluice/internal/transport/wire"
+)
+
+// This file gives a lane's line (package line) its lock, its clock and a goroutine for each batch.
+
+// lookAgain bounds a wait in a line, since a simulated clock does not notice that it has been cut short.
+const lookAgain = 20 * time.Millisecond
+
+// flight is one request of a lane's. It implements driver.Place.
+type flight struct {
+	*line.Place
+	pool *Pool
+	lane *lane
+
+	batch   driver.Batch
+	intents []*laneIntent
+	floors  []*wire.Floor
+	lost    []*wire.LostPromises
+	relay   *Relay    // with the configuration of the batches ahead, if it follows any
+	started time.Time // or zero once its successors are expected
+}
+
+// launch starts the next batch, if that is due. It follows every change to a lane. The pool is locked.
+func (p *Pool) launch(l *lane) {
+	after, ok, now := l.last, l.life.Err() == nil, p.relay.config.Clock.Now()
+	if ok && l.line.Len() > 0 {
+		after, ok = l.line.Last()
+		ok = ok && l.issued > after && l.line.IsWorthFollowing(int(l.issued-after), l.relay.lineDepth(), now)
+	}
+	if !ok || l.intents[after+1] == nil {
+		return
+	}
+	if pause := l.successors.Pause(int(l.issued-after), now); pause > 0 {
+		p.launchAfter(l, now, pause)
+		return
+	}
+	f := &flight{pool: p, lane: l, intents: l.intentsAfter(after), lost: l.lost, started: now}
+	if len(f.intents) == 0 {
+		return
+	}
+	f.batch = driver.Batch{
+		Lane: p.relay.laneName(l.service, l.incarnation), Grant: l.grant, Permit: f.permit, InLine: f,
+		Logged: l.logged, After: after, AfterID: l.lastID, AfterServer: l.lastServer,
+	}
+	if after > l.last {
+		last := l.intents[after]
+		if last == nil { // the log has said that the lane is another's
+			return
+		}
+		f.batch.AfterID, f.batch.AfterServer = last.Id, l.servers[l.service]
+	}
+	for _, floor := range l.floors {
+		if floor != nil {
+			f.floors = append(f.floors, floor)
+		}
+	}
+	if f.Place = l.line.Join(after); f.Follows() {
+		f.relay = l.relay
+	}
+	l.successors.Start()
+	p.spawnAtOnce(f.fly)
+}
+
+// launchAfter has launch called again after a pause, or sooner. The pool is locked.
+func (p *Pool) launchAfter(l *lane, now time.Time, pause time.Duration) {
+	alarm := now.Add(pause)
+	if !l.alarm.IsZero() && !l.alarm.After(alarm) {
+		return
+	}
+	l.alarm = alarm
+	p.spawnAtOnce(func() {
+		_ = p.relay.config.Clock.Sleep(l.life, pause) // if the lane has ended, nothing is launched
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		l.alarm = time.Time{}
+		p.launch(l)
+	})
+}
+
+func crowdOf(intent *wire.Intent) line.Crowd {
+	return line.Crowd{Row: intent.CrowdedRow, Seals: intent.SealsBehind}
+}
+
+// expectSuccessors precedes the commit of the batch's first intents, or else follows it. The pool is locked.
+func (f *flight) expectSuccessors(intents int) {
+	if f.started.IsZero() || intents == 0 {
+		return
+	}
+	var crowds []line.Crowd
+	for n := f.After + 1; f.lane.intents[n] != nil && (n <= f.After+uint64(intents) || len(crowds) > 0); n++ {
+		crowd := crowdOf(f.lane.intents[n].Intent)
+		crowds = slices.DeleteFunc(crowds, func(c line.Crowd) bool { return c.Row == crowd.Row })
+		if crowd.Row != "" && n <= f.After+uint64(intents) {
+			crowds = append(crowds, crowd)
+		}
+	}
+	f.lane.successors.Commit(crowds, f.started, f.pool.relay.config.Clock.Now())
+	f.started = time.Time{}
+}
+
+// lineDepth lets a line have half as many sessions as a database's pool.
+func (c *Relay) lineDepth() int {
+	depth := line.MaxDepth
+	for _, service := range c.config.Catalog.Services {
+		if service.Postgres.Connections > 0 {
+			depth = min(depth, (service.Postgres.Connections+1)/2)
+		}
+	}
+	return depth
+}
+
+func (f *flight) fly() {
+	p, l := f.pool, f.lane
+	e := &retryLoop{Relay: p.relay, seed: l.grant + f.After}
+	verdicts, answer := e.askLane(l.life, l.service, f)
+	var first, dismissed bool
+	f.change(func() {
+		l.line.End(f.Place, len(verdicts), e.now())
+		f.expectSuccessors(len(verdicts))
+		f.wait(context.Background(), nil, func() bool {
+			first, dismissed = l.line.MayReport(f.Place)
+			return first || dismissed
+		})
+	})
+	if gaveWay := f.Follows() && answer.Kind == driver.Retry && answer.Reason == ""; !dismissed && !gaveWay {
+		f.conclude(e, verdicts, answer)
+	}
+	f.change(func() { l.line.Leave(f.Place) })
+}
+
+// conclude reports the verdicts, and goes straight on without waiting for the log.
+func (f *flight) conclude(e *retryLoop, verdicts []*wire.Verdict, answer driver.Answer) {
+	p, l := f.pool, f.lane
+	if l.life.Err() == nil || len(verdicts) > 0 {
+		p.report(l, verdicts, answer)
+	}
+	p.mu.Lock()
+	switch {
+	case len(verdicts) > 0:
+		last := f.intents[len(verdicts)-1]
+		l.advance(last.Number, last.Id, l.servers[l.service])
+	case answer.Kind == driver.Mismatch, answer.Kind == driver.Refused:
+		clear(l.intents) // if the lane is still this relay's, the log sends them again
+	default:
+		// Every commit on the database waits for this one request, so it never backs off further.
+		l.failures++
+		e.seed += l.failures
+		defer e.config.Clock.Sleep(l.life, e.jitter(firstBackoff*2)) // if the lane has ended, nothing is launched
+	}
+	p.mu.Unlock()
+}
+
+// change makes a change to the line under the pool's lock, and has all look at it again that may have waited for that.
+func (f *flight) change(change func()) {
+	f.pool.mu.Lock()
+	defer f.pool.mu.Unlock()
+	change()
+	f.lane.wakeFlights()
+	f.pool.launch(f.lane)
+}
+
+func (l *lane) wakeFlights() {
+	for _, wake := range l.waking {
+		wake()
+	}
+	l.waking = l.waking[:0]
+}
+
+// wait returns once a condition on the line holds, or ctx has ended, or a time has come unless that is nil. The pool is locked, except while it sleeps.
+func (f *flight) wait(ctx context.Context, until *time.Time, holds func() bool) {
+	clock := f.pool.relay.config.Clock
+	for first := true; !holds() && ctx.Err() == nil && (until == nil || clock.Now().Before(*until)); first = false {
+		if first { // others may be waiting for the change that precedes this
+			f.lane.wakeFlights()
+		}
+		woken, wake := context.WithCancel(ctx)
+		f.lane.waking = append(f.lane.waking, wake)
+		f.pool.mu.Unlock()
+		_ = clock.Sleep(woken, lookAgain) // the condition says why it has ended
+		wake()
+		f.pool.mu.Lock()
+	}
+}
+
+// Take implements driver.Place.
+func (f *flight) Take(intents int, uses func(line.Row) bool) {
+	f.change(func() {
+		f.lane.relay = f.relay
+		f.lane.line.Take(f.Place, intents, uses)
+	})
+}
+
+// Reach implements driver.Place.
+func (f *flight) Reach(stage line.Stage, intents int) {
+	f.change(func() {
+		if f.lane.line.Reach(f.Place, stage, intents); stage == line.Committing {
+			f.expectSuccessors(intents)
+		}
+	})
+}
+
+// Await implements driver.Place.
+func (f *flight) Await(ctx context.Context, stage line.Stage, most time.Duration) line.Stage {
+	f.pool.mu.Lock()
+	defer f.pool.mu.Unlock()
+	f.wait(ctx, new(f.relay.config.Clock.Now().Add(most)), func() bool { return f.Ahead() >= stage })
+	return f.Ahead()
+}
+
+// GoAlone implements driver.Place.
+func (f *flight) GoAlone(ctx context.Context) {
+	f.change(func() {
+		f.lane.line.Reach(f.Place, line.Broken, 0)
+		f.wait(ctx, nil, func() bool { return !f.lane.line.HasFollowers(f.Place) })
+	})
+}
