@@ -13,8 +13,8 @@ type Place interface {
 	Follows() bool
 	// Shares reports whether one of those uses a row.
 	Shares(line.Row) bool
-	// Take lets others follow the batch's first intents, which use nothing but some rows.
-	Take(intents int, uses func(line.Row) bool)
+	// Take lets others follow the batch's first intents, which use nothing but some rows. None starts before the batch is committing, unless `worth` intents wait.
+	Take(intents, worth int, uses func(line.Row) bool)
 	// Reach says how far the batch has got, and how many intents it now means to decide.
 	Reach(stage line.Stage, intents int)
 	// Await waits until the batch ahead has reached a stage, for at most a time, and returns that batch's stage.
@@ -35,7 +35,7 @@ func (Alone) Follows() bool { return false }
 func (Alone) Shares(line.Row) bool { return false }
 
 // Take implements Place.
-func (Alone) Take(int, func(line.Row) bool) {}
+func (Alone) Take(int, int, func(line.Row) bool) {}
 
 // Reach implements Place.
 func (Alone) Reach(line.Stage, int) {}

@@ -8,9 +8,6 @@ import (
 const (
 	// MaxDepth is the most batches in flight. Each has a session in every database.
 	MaxDepth = 6
-	// worthStarting is how many intents must wait, for each batch that has yet to commit, before another starts well ahead of its turn.
-	// Such a batch takes two more round trips.
-	worthStarting = 128
 
 	// If followers keep failing, none starts for a time that doubles.
 	firstRest, longestRest = 50 * time.Millisecond, time.Second
@@ -38,6 +35,7 @@ type Place struct {
 
 	stage Stage
 	taken int
+	worth int // see Take
 	uses  func(Row) bool
 	ahead *Place // until that leaves
 	// sharing has the uses of the batches that were in flight when it joined. It is empty unless it follows one.
@@ -85,13 +83,13 @@ func (l *Line) IsWorthFollowing(waiting, depth int, now time.Time) bool {
 	if len(l.places) >= depth || now.Before(l.restUntil) && l.restUntil.Sub(now) <= longestRest { // or the clock was set back
 		return false
 	}
-	uncommitted := 0
+	worth := 0
 	for _, p := range l.places {
 		if p.stage < Committing {
-			uncommitted++
+			worth += p.worth
 		}
 	}
-	return waiting >= max(1, uncommitted*worthStarting)
+	return waiting >= max(1, worth)
 }
 
 // Join adds a batch. Into an empty line it must bring all the lane's intents. Otherwise:
@@ -106,10 +104,11 @@ func (l *Line) Join(after uint64) *Place {
 	return p
 }
 
-// Take says how many of its intents a batch will decide. uses may be called at any time, from any goroutine.
-func (l *Line) Take(p *Place, intents int, uses func(Row) bool) {
+// Take says how many of its intents a batch will decide, and how many more must wait before a follower is worth starting ahead of its turn.
+// uses may be called at any time, from any goroutine.
+func (l *Line) Take(p *Place, intents, worth int, uses func(Row) bool) {
 	if p.stage == Sent {
-		p.stage, p.taken, p.uses = Taken, intents, uses
+		p.stage, p.taken, p.worth, p.uses = Taken, intents, worth, uses
 	}
 }
 

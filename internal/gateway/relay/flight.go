@@ -143,20 +143,21 @@ func (f *flight) conclude(e *retryLoop, verdicts []*wire.Verdict, answer driver.
 	if l.life.Err() == nil || len(verdicts) > 0 {
 		p.report(l, verdicts, answer)
 	}
-	p.mu.Lock()
-	switch {
-	case len(verdicts) > 0:
-		last := f.intents[len(verdicts)-1]
-		l.advance(last.Number, last.Id, l.servers[l.service])
-	case answer.Kind == driver.Mismatch, answer.Kind == driver.Refused:
-		clear(l.intents) // if the lane is still this relay's, the log sends them again
-	default:
+	if len(verdicts) == 0 && answer.Kind != driver.Mismatch && answer.Kind != driver.Refused {
 		// Every commit on the database waits for this one request, so it never backs off further.
 		l.failures++
 		e.seed += l.failures
-		defer e.config.Clock.Sleep(l.life, e.jitter(firstBackoff*2)) // if the lane has ended, nothing is launched
+		_ = e.config.Clock.Sleep(l.life, e.jitter(firstBackoff*2)) // if the lane has ended, nothing is launched
+		return
 	}
-	p.mu.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(verdicts) == 0 {
+		clear(l.intents) // if the lane is still this relay's, the log sends them again
+		return
+	}
+	last := f.intents[len(verdicts)-1]
+	l.advance(last.Number, last.Id, l.servers[l.service])
 }
 
 // change makes a change to the line under the pool's lock, and has all look at it again that may have waited for that.
@@ -192,10 +193,10 @@ func (f *flight) wait(ctx context.Context, until *time.Time, holds func() bool) 
 }
 
 // Take implements driver.Place.
-func (f *flight) Take(intents int, uses func(line.Row) bool) {
+func (f *flight) Take(intents, worth int, uses func(line.Row) bool) {
 	f.change(func() {
 		f.lane.relay = f.relay
-		f.lane.line.Take(f.Place, intents, uses)
+		f.lane.line.Take(f.Place, intents, worth, uses)
 	})
 }
 

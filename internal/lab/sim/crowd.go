@@ -1,7 +1,7 @@
 package sim
 
 // FirstSeedWithACrowd starts a range of 1e12 seeds in which most workflows read and overwrite one row of a database, and
-// the others add to it. So successors watch that row, and batches stay open for them (P19). Half have a second database.
+// the others add to it. So successors watch that row, and lanes pause for them (P19). Half have a second database.
 const FirstSeedWithACrowd = 35 * FirstSeedWithHomes
 
 func (p *plan) drawCrowd(seed uint64) {

@@ -14,6 +14,7 @@ import (
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/line"
 	"sluice/internal/gateway/relay"
 	"sluice/internal/transport/wire"
 	operations "sluice/internal/txn/record"
@@ -35,6 +36,7 @@ type decidingPlan struct {
 	Unprepared         string        // the one of the two that cannot prepare, if any
 	NeverRefuses       bool          // the services that do not decide are declared to take every write
 	Pinned, SoleWriter bool          // the stock is declared so (reserve.go)
+	Line               bool          // batches follow each other (line.go)
 	Searched, Misfits  bool          // see dbsearch.go and misfit.go
 }
 
@@ -211,13 +213,20 @@ func (c caller) AwaitUnlocked(ctx context.Context, deadline time.Time, _ *catalo
 // Decide implements driver.Decider.
 func (c caller) Decide(ctx context.Context, deadline time.Time, batch *driver.Batch) ([]*wire.Verdict, driver.Answer) {
 	c.world.lag(ctx, writeLag)
-	had := len(batch.Intents)
-	if batch.Close(); len(batch.Intents) > had {
-		c.world.count("database: an open batch grew")
+	isNext := func() bool {
+		return c.lane.applied == batch.After && batch.Grant >= c.lane.grant && c.lane.open == nil && (len(batch.Participants) == 0 || c.other().lane.prepared == nil)
 	}
-	if len(batch.Participants) > 0 {
-		return c.decideJointly(ctx, deadline, batch)
-	}
+	return c.inLine(ctx, deadline, batch, isNext, func(taken int) ([]*wire.Verdict, driver.Answer) {
+		if len(batch.Participants) > 0 {
+			return c.decideJointly(ctx, deadline, batch, taken)
+		}
+		c.reach(batch, line.Committing, taken)
+		return c.decideAlone(ctx, deadline, batch, taken)
+	})
+}
+
+// decideAlone is Decide for a batch with no participant.
+func (c caller) decideAlone(ctx context.Context, deadline time.Time, batch *driver.Batch, taken int) ([]*wire.Verdict, driver.Answer) {
 	var replies [][]*wire.Verdict // one for each copy of the request that lands
 	answer := c.request(ctx, deadline, true, func() driver.Answer {
 		if batch.Lane == "" {
@@ -226,7 +235,7 @@ func (c caller) Decide(ctx context.Context, deadline time.Time, batch *driver.Ba
 		} else if answer := c.fence(batch); answer.Kind != driver.Done {
 			return answer
 		} else {
-			replies = append(replies, c.decideInLane(batch, 1+c.world.rand.IntN(len(batch.Intents)), c.transact))
+			replies = append(replies, c.decideInLane(batch, c.world.countOf(batch, taken), c.transact))
 		}
 		return driver.Answer{Kind: driver.Done, Version: uint64(len(replies) - 1)}
 	})

@@ -12,6 +12,7 @@ import (
 	"sluice/api"
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/line"
 	"sluice/internal/transport/wire"
 )
 
@@ -395,11 +396,23 @@ func (c replicatedCaller) Decide(ctx context.Context, deadline time.Time, batch 
 	if c.sessions != nil && !c.sessions.admit(ctx) {
 		return nil, unwitnessed
 	}
-	server, isReplay := c.Server(), strings.Contains(batch.Lane, wire.ReplayLane("store"))
+	server := c.Server()
 	if answer := batch.Permits(ctx, "store", server); answer.Kind != driver.Done {
 		w.count("database: a relay was kept from a new server")
 		return nil, answer
 	}
+	isNext := func() bool {
+		row := w.primary.lanes[batch.Lane]
+		return c.Server() == server && row.Number == batch.After && row.check(batch) == driver.Done
+	}
+	return c.inLine(ctx, deadline, batch, isNext, func(taken int) ([]*wire.Verdict, driver.Answer) {
+		c.reach(batch, line.Committing, taken)
+		return c.decideOn(ctx, deadline, server, batch, taken)
+	})
+}
+
+func (c replicatedCaller) decideOn(ctx context.Context, deadline time.Time, server string, batch *driver.Batch, taken int) ([]*wire.Verdict, driver.Answer) {
+	w, isReplay := c.world, strings.Contains(batch.Lane, wire.ReplayLane("store"))
 	return askFor(ctx, c, deadline, func() (verdicts []*wire.Verdict, _ driver.Kind) {
 		if c.Server() != server {
 			return nil, driver.NoAnswer // its connection has gone with the old server
@@ -419,7 +432,7 @@ func (c replicatedCaller) Decide(ctx context.Context, deadline time.Time, batch 
 				w.lockForAWhile(leaf)
 			}
 		}
-		for _, intent := range batch.Intents[:1+w.rand.IntN(len(batch.Intents))] {
+		for _, intent := range batch.Intents[:w.countOf(batch, taken)] {
 			verdicts = append(verdicts, c.decideOrRecall(batch, intent))
 		}
 		if !isReplay {

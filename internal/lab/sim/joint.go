@@ -9,6 +9,7 @@ import (
 
 	"sluice/api"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/line"
 	"sluice/internal/transport/wire"
 )
 
@@ -88,7 +89,7 @@ func (p *part) locks(step driver.Step) bool {
 }
 
 // decideJointly is Decide for a batch with a participant.
-func (c caller) decideJointly(ctx context.Context, deadline time.Time, batch *driver.Batch) ([]*wire.Verdict, driver.Answer) {
+func (c caller) decideJointly(ctx context.Context, deadline time.Time, batch *driver.Batch, taken int) ([]*wire.Verdict, driver.Answer) {
 	w, participant := c.world, caller{service: c.other(), from: c.from}
 	w.db.tokens++
 	own := &part{token: w.db.tokens}
@@ -104,12 +105,13 @@ func (c caller) decideJointly(ctx context.Context, deadline time.Time, batch *dr
 	}
 	// Each later request has a deadline of its own, since four of the slowest would not fit in the simulator's short time-out.
 	patience := func() time.Time { return w.timeOn(c.from).Add(w.catalog.Services["store"].Timeout) }
-	vote := participant.request(ctx, patience(), false, func() driver.Answer { return c.prepare(batch, own) })
+	vote := participant.request(ctx, patience(), false, func() driver.Answer { return c.prepare(batch, own, taken) })
 	if vote.Kind == driver.Refused {
 		c.Finish(ctx, patience(), batch.Lane, participant)
 		return nil, driver.Answer{Kind: driver.Retry, Reason: vote.Reason}
 	}
 	var verdicts []*wire.Verdict
+	c.reach(batch, line.Committing, taken)
 	answer = c.request(ctx, patience(), false, func() (answer driver.Answer) {
 		verdicts, answer = c.commitJointly(batch, own, vote.Kind == driver.Done)
 		return answer
@@ -155,13 +157,13 @@ func (s *service) begin(batch *driver.Batch, own *part) ([]*wire.Verdict, driver
 }
 
 // prepare judges some of a batch in both databases, and prepares the participant's part. It answers Refused if an earlier one is in the way.
-func (s *service) prepare(batch *driver.Batch, own *part) driver.Answer {
+func (s *service) prepare(batch *driver.Batch, own *part, taken int) driver.Answer {
 	w, participant := s.world, s.other()
 	if participant.lane.prepared != nil {
 		return driver.Answer{Kind: driver.Refused, Reason: "an earlier try is prepared"}
 	}
 	subordinate, after := &part{token: own.token}, w.actual
-	for _, intent := range batch.Intents[:1+w.rand.IntN(len(batch.Intents))] {
+	for _, intent := range batch.Intents[:w.countOf(batch, taken)] {
 		v, _ := s.judge(&after, intent)
 		own.verdicts = append(own.verdicts, v)
 		if v.Kind == wire.Verdict_ACCEPTED {

@@ -147,6 +147,7 @@ func (w *world) build() {
 	w.plan.drawPromises(w.result.Seed)
 	w.plan.drawReports(w.result.Seed)
 	w.plan.drawMix(w.result.Seed)
+	w.plan.drawLine(w.result.Seed)
 	if w.scenario != nil {
 		w.scenario(w.plan)
 	}

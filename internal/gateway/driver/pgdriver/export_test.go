@@ -62,6 +62,9 @@ func (d *Driver) Fold(ctx context.Context, batch *driver.Batch) ([]*wire.Verdict
 	}
 }
 
+// ShortenBatches lets a few intents fill a line.
+func (d *Driver) ShortenBatches(intents int) { d.shortBatches = intents }
+
 // NeverFold has every intent applied by itself.
 func (d *Driver) NeverFold() { d.neverFolds = true }
 

@@ -153,7 +153,6 @@ func compareFolds(t *testing.T, firstSeed, count uint64, triggers func(*rand.Ran
 		t.Log(schema)
 		folded.start(schema, config)
 		stepped.start(schema, config)
-		folded.piece = int(seed % 4)
 		inFolds := 0
 		for range 80 {
 			var intents []steps
@@ -213,7 +212,7 @@ func (l *lab) logged() []string {
 // fold returns the verdicts of one fold, if the intents start with one.
 func (l *lab) fold(intents ...steps) []*wire.Verdict {
 	l.Helper()
-	verdicts, err := l.driver.Fold(l.Context(), l.inPieces(l.batch(intents...)))
+	verdicts, err := l.driver.Fold(l.Context(), l.batch(intents...))
 	l.must(err)
 	l.after += uint64(len(verdicts))
 	return verdicts

@@ -1,6 +1,7 @@
 package pgdriver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -16,6 +17,8 @@ import (
 // If its turn is further off, it reads its own rows in a round trip of their own, and writes some of them too (foldearly.go).
 
 const (
+	// worthStarting is how many intents are worth the two more round trips of a follower that starts ahead of its turn.
+	worthStarting = 128
 	// longestEarly is how long a follower keeps its rows for a turn that does not come.
 	longestEarly = 500 * time.Millisecond
 	// longestHandOver is how long it waits in the server for a batch that is committing.
@@ -99,8 +102,8 @@ func (d *Driver) evictFollowers(batch *driver.Batch) {
 
 // lead lets others follow the fold.
 func (r *foldRun) lead() {
-	rows := r.rows
-	r.place.Take(len(r.intents), func(row line.Row) bool { return rows[lockName{collection: row.Collection, key: row.Key}] != nil })
+	rows, worth := r.rows, cmp.Or(r.parts[0].driver.shortBatches, worthStarting)
+	r.place.Take(len(r.intents), worth, func(row line.Row) bool { return rows[lockName{collection: row.Collection, key: row.Key}] != nil })
 }
 
 func isShared(r *foldedRow) bool { return r.shared }

@@ -16,7 +16,7 @@ import (
 
 func (r *jointRelay) fold(want string, intents ...steps) {
 	r.Helper()
-	verdicts, err := r.driver.Fold(r.Context(), r.inPieces(r.batch(intents...)))
+	verdicts, err := r.driver.Fold(r.Context(), r.batch(intents...))
 	r.must(err)
 	r.after += uint64(len(r.wantVerdicts(verdicts, want)))
 }
@@ -35,18 +35,16 @@ func TestFoldsAcrossDatabases(t *testing.T) {
 				t.Fatalf("got %+v", left)
 			}
 		},
-		"a batch that grows has one transaction, whose folds see each other": func(t *testing.T, all databases) {
+		"a batch has one transaction, whose intents see each other": func(t *testing.T, all databases) {
 			r := all.relay(t, 1, nil)
-			r.piece = 1
 			r.fold("accepted stale refused accepted", steps{r.add("s/a", 1), r.add("p/a", 1)}, steps{r.saw("p/a", `{"n":100}`), r.add("p/a", 1), r.add("s/b", 9)},
 				steps{r.add("p/b", 9), r.add("s/a", 60)}, steps{r.saw("p/a", `{"n":101}`), r.add("p/a", 1), r.add("s/b", 2)})
 			r.wantStock("s", "a,101;b,102")
 			r.wantStock("p", "a,102;b,100")
 			newLab(t, all["s"]).want("SELECT count(DISTINCT xmin::text) FROM stock", "1")
 		},
-		"but stops growing before an intent that only reads what it has written": func(t *testing.T, all databases) {
+		"but ends before an intent that only reads what it has written": func(t *testing.T, all databases) {
 			r := all.relay(t, 1, nil)
-			r.piece = 1
 			r.decide("accepted stale refused accepted", steps{r.add("s/a", 1), r.add("p/a", 1)}, steps{r.saw("p/a", `{"n":100}`), r.add("s/b", 9)},
 				steps{r.add("p/b", 9), r.add("s/a", 60)}, steps{r.saw("p/a", `{"n":101}`), r.add("s/b", 2)})
 			r.wantStock("s", "a,101;b,102")
@@ -105,7 +103,6 @@ func raceOutsiders(t *testing.T, all databases) {
 		})
 	}
 	for ; round.Load() < 100; round.Add(1) {
-		r.piece = rand.IntN(3)
 		services := []string{"s", "p"}[:1+rand.IntN(2)]
 		intents := make([]steps, 1+rand.IntN(4))
 		for i := range intents {

@@ -36,7 +36,6 @@ type lab struct {
 	driver      *pgdriver.Driver
 
 	grant, after uint64
-	piece        int // see inPieces
 	// stepwise makes every intent start with a statement that has min_rows, which no script can hold.
 	stepwise bool
 	// unfolded keeps the driver from folding.
@@ -114,7 +113,7 @@ func (l *lab) Fatalf(format string, args ...any) {
 // request is Decide, and notes any intent that is rationed.
 func (l *lab) request(d *pgdriver.Driver, deadline time.Time, batch *driver.Batch) ([]*wire.Verdict, driver.Answer) {
 	began := time.Now()
-	verdicts, answer := d.Decide(l.Context(), deadline, l.inPieces(new(*batch)))
+	verdicts, answer := d.Decide(l.Context(), deadline, new(*batch))
 	l.inLane.Add(int64(time.Since(began)))
 	l.requests.Add(1)
 	if slices.ContainsFunc(verdicts, isRationed) {
@@ -305,21 +304,6 @@ func (l *lab) batch(intents ...steps) *driver.Batch {
 		}
 		number := l.after + uint64(i) + 1
 		batch.Intents = append(batch.Intents, driver.Intent{Number: number, ID: idOf(number), Steps: steps})
-	}
-	return batch
-}
-
-// inPieces has a batch grow by l.piece intents at a time, unless that is 0.
-func (l *lab) inPieces(batch *driver.Batch) *driver.Batch {
-	if all := batch.Intents; l.piece > 0 {
-		batch.Intents = nil
-		batch.Grow = func() {
-			if len(batch.Intents)+l.piece > len(all) {
-				batch.Grow = nil
-			}
-			batch.Intents = all[:min(len(all), len(batch.Intents)+l.piece)]
-		}
-		batch.Grow()
 	}
 	return batch
 }

@@ -74,9 +74,10 @@ type Driver struct {
 	unscripted        bool // for the tests that compare scripts with the stepper
 	explanation       atomic.Pointer[explanation]
 
-	waiters    *waiters
-	foldLost   atomic.Uint64 // the first intent of the last fold whose session was lost. The other path looks for a suspect
-	neverFolds bool          // for tests of the other path
+	waiters      *waiters
+	foldLost     atomic.Uint64 // the first intent of the last fold whose session was lost. The other path looks for a suspect
+	shortBatches int           // for tests of the line: the most intents in a fold, or 0
+	neverFolds   bool          // for tests of the other path
 
 	absence atomic.Pointer[absence] // as a participant (part.go)
 	ability ability                 // to prepare (hindrance.go)

@@ -1,0 +1,447 @@
+//go:build integration
+
+package pgdriver_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/driver/pgdriver"
+	"sluice/internal/gateway/driver/pgdriver/pgtest"
+	inline "sluice/internal/gateway/line"
+	"sluice/internal/gateway/relay"
+	"sluice/internal/lab/seeds"
+	"sluice/internal/transport/wire"
+)
+
+// laneLog stands in for the replicas. It takes only the latest grant's verdicts.
+type laneLog struct {
+	mu       sync.Mutex
+	grant    uint64
+	intents  []*wire.Intent
+	verdicts []*wire.Verdict
+	broken   []string
+}
+
+func (l *laneLog) Do(_ context.Context, command *wire.Command) (*wire.Reply, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return &wire.Reply{Position: l.grant, Audit: &wire.AuditReply{}, Timeline: command.GetReached().GetTimeline()}, nil
+}
+
+func (l *laneLog) Send(command *wire.Command) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	report := command.GetVerdicts()
+	if report.Grant != l.grant {
+		return
+	}
+	if report.Diverged {
+		l.broken = append(l.broken, report.Trouble)
+	}
+	for _, v := range report.Verdicts {
+		if l.verdicts = append(l.verdicts, v); v.Number != uint64(len(l.verdicts)) {
+			l.broken = append(l.broken, fmt.Sprintf("verdict %d comes in place %d", v.Number, len(l.verdicts)))
+		}
+	}
+}
+
+// lineRelay is a real relay, whose batches have a few intents each.
+type lineRelay struct {
+	*jointRelay
+	log  *laneLog
+	pool *relay.Pool
+
+	// patient has each batch wait, once it has begun, until its follower has done all that it can early.
+	patient          atomic.Bool
+	waiting, ended   atomic.Uint64 // the greatest After of a follower that awaits its turn, or has ended
+	followed, gaveUp atomic.Int64  // count the followers
+}
+
+func (all databases) line(t testing.TB, log *laneLog, intents int, pass tap, config ...string) *lineRelay {
+	log.mu.Lock()
+	log.grant++
+	r := &lineRelay{log: log}
+	grant := log.grant
+	log.mu.Unlock()
+	r.jointRelay = all.relay(t, grant, pass, config...)
+	r.driver.ShortenBatches(intents)
+	drivers := map[string]driver.Driver{}
+	for name, d := range r.drivers {
+		drivers[name], r.catalog.Services[name].Postgres.Connections = d, 2*inline.MaxDepth
+	}
+	drivers["s"] = watchedDriver{r.driver, r}
+	r.pool = relay.NewPool(relay.New(relay.Config{Catalog: r.catalog, Drivers: drivers, Log: log, Cluster: "cluster"}))
+	t.Cleanup(r.pool.Close)
+	return r
+}
+
+type watchedDriver struct {
+	*pgdriver.Driver
+	relay *lineRelay
+}
+
+func (d watchedDriver) Decide(ctx context.Context, deadline time.Time, batch *driver.Batch) ([]*wire.Verdict, driver.Answer) {
+	watched := *batch
+	watched.InLine = watchedPlace{batch.InLine, d.relay, batch}
+	verdicts, answer := d.Driver.Decide(ctx, deadline, &watched)
+	if batch.InLine.Follows() {
+		d.relay.ended.Store(batch.After)
+		map[bool]*atomic.Int64{true: &d.relay.followed, false: &d.relay.gaveUp}[len(verdicts) > 0].Add(1)
+	}
+	return verdicts, answer
+}
+
+type watchedPlace struct {
+	driver.Place
+	relay *lineRelay
+	batch *driver.Batch
+}
+
+func (p watchedPlace) Reach(stage inline.Stage, intents int) {
+	p.Place.Reach(stage, intents)
+	r, last := p.relay, p.batch.After+uint64(intents)
+	if stage == inline.Begun && r.patient.Load() && !p.Follows() && intents < len(p.batch.Intents) {
+		r.await(func() bool { return r.waiting.Load() == last || r.ended.Load() == last })
+	}
+}
+
+func (p watchedPlace) Await(ctx context.Context, stage inline.Stage, most time.Duration) inline.Stage {
+	if stage == inline.Committing && most > 0 {
+		p.relay.waiting.Store(p.batch.After)
+	}
+	if p.relay.patient.Load() && most > 0 {
+		most = maxWait
+	}
+	return p.Place.Await(ctx, stage, most)
+}
+
+// push numbers some intents, and gives the relay all that have no verdict.
+func (r *lineRelay) push(intents ...steps) {
+	l := r.log
+	l.mu.Lock()
+	for _, intent := range intents {
+		var encoded wire.Steps
+		databases := []string{"s"}
+		for _, step := range intent {
+			encoded.Steps = append(encoded.Steps, &wire.Step{Resource: step.Records.Name + "/" + step.Key, Op: step.Op, Exact: step.Exact, Before: step.Before})
+			if !slices.Contains(databases, step.Service().Name) {
+				databases = append(databases, step.Service().Name)
+			}
+		}
+		number := uint64(len(l.intents) + 1)
+		text, _ := encoded.MarshalVT() // it has no field that could fail
+		l.intents = append(l.intents, &wire.Intent{Number: number, Id: idOf(number), Steps: text, Databases: databases})
+	}
+	decided := uint64(len(l.verdicts))
+	news := &wire.Intents{Service: "s", Incarnation: 1, Decided: decided, DecidedId: idOf(decided), Issued: uint64(len(l.intents)), Intents: l.intents[decided:]}
+	l.mu.Unlock()
+	r.pool.Take([]*wire.Job{{Grant: r.grant, Intents: news}})
+}
+
+// last returns the last verdicts, once every intent has one.
+func (r *lineRelay) last(count int) (verdicts []*wire.Verdict) {
+	r.Helper()
+	r.await(func() bool {
+		r.log.mu.Lock()
+		defer r.log.mu.Unlock()
+		if len(r.log.broken) > 0 {
+			r.Fatal(r.log.broken)
+		}
+		verdicts = r.log.verdicts
+		return len(verdicts) == len(r.log.intents)
+	})
+	return verdicts[len(verdicts)-count:]
+}
+
+func (r *lineRelay) run(want string, intents ...steps) {
+	r.Helper()
+	r.push(intents...)
+	r.wantVerdicts(r.last(len(intents)), want)
+}
+
+func (r *lineRelay) wantFollowers(followed, gaveUp int64) {
+	r.Helper()
+	if r.followed.Load() != followed || r.gaveUp.Load() != gaveUp {
+		r.Fatalf("%d followers have committed and %d have given way, want %d and %d", r.followed.Load(), r.gaveUp.Load(), followed, gaveUp)
+	}
+}
+
+// patientLine has batches of so many intents. Its first, which makes the lane's rows, adds 1 to b in both databases.
+func (all databases) patientLine(t *testing.T, intents int, pass tap, config ...string) *lineRelay {
+	r := all.line(t, &laneLog{}, intents, pass, config...)
+	r.run("accepted", steps{r.add("s/b", 1), r.add("p/b", 1)})
+	r.patient.Store(true)
+	return r
+}
+
+// earlyWrites counts the requests that update a table, and say nothing of a lane.
+func earlyWrites(table string, count *atomic.Int64) tap {
+	return func(_ string, data []byte, toServer bool) bool {
+		if toServer && bytes.Contains(data, []byte("public."+table)) && bytes.Contains(data, []byte("RETURNING 1")) && !bytes.Contains(data, []byte("sluice_progress")) {
+			count.Add(1)
+		}
+		return true
+	}
+}
+
+func TestALine(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	for name, check := range map[string]func(*testing.T, databases){
+		"a follower writes its own rows early, and sees what the batch ahead has left in the others": func(t *testing.T, all databases) {
+			var early atomic.Int64
+			all["p"].Run(t, "UPDATE stock SET n = 20")
+			r := all.patientLine(t, 2, earlyWrites("stock", &early))
+			r.run("accepted accepted accepted stale",
+				steps{r.add("s/a", 1), r.add("p/a", 1)}, steps{r.saw("p/b", `{"n":21}`), r.put("p/b", `{"n":7}`), r.add("s/a", 1)},
+				steps{r.add("s/b", 4), r.add("p/a", 1)}, steps{r.saw("p/b", `{"n":21}`), r.put("p/b", `{"n":8}`), r.put("s/c", `{"n":1}`)})
+			r.wantFollowers(1, 0)
+			r.wantStock("s", "a,102;b,105")
+			if r.wantStock("p", "a,22;b,7"); early.Load() != 1 {
+				t.Fatalf("there were %d early writes", early.Load())
+			}
+		},
+		"a follower that has lost its bet leaves nothing": func(t *testing.T, all databases) {
+			r := all.patientLine(t, 1, nil)
+			r.run("accepted refused", steps{r.add("p/a", 50), r.add("s/a", 1)}, steps{r.add("p/a", 1), r.add("s/b", 5), r.put("s/c", `{"n":1}`)})
+			r.wantFollowers(0, 1)
+			r.wantStock("s", "a,101;b,101")
+		},
+		"a follower does not bet on a row that is near its limit": func(t *testing.T, all databases) {
+			r := all.patientLine(t, 1, nil)
+			r.run("accepted refused", steps{r.add("p/a", 45), r.add("s/a", 1)}, steps{r.add("p/a", 10), r.add("s/b", 5)})
+			r.wantFollowers(1, 0)
+		},
+		"a unique value goes to the batch ahead": func(t *testing.T, all databases) {
+			all["s"].Run(t, "CREATE TABLE seats (k text PRIMARY KEY, seat int UNIQUE)")
+			r := all.patientLine(t, 1, nil, collection("seats", "seat"))
+			r.run("accepted refused", steps{r.put("seats/ann", `{"seat":1}`), r.add("p/a", 1)}, steps{r.put("seats/bob", `{"seat":1}`), r.add("p/b", 1)})
+			r.want("SELECT k FROM seats", "ann")
+		},
+		"a sequence, a logger and the clock show the lane's order": func(t *testing.T, all databases) {
+			all["s"].Run(t, "CREATE TABLE log (id serial, k text); CREATE TABLE calls (k text PRIMARY KEY, n int, id serial, at timestamptz DEFAULT now());"+
+				"CREATE TABLE notes (k text PRIMARY KEY, n int, id int GENERATED ALWAYS AS IDENTITY);"+trigger("log", "AFTER UPDATE ON stock", "INSERT INTO log (k) VALUES (new.k)"))
+			r := all.patientLine(t, 1, nil, collection("calls", "n"), collection("notes", "n"))
+			both := func(key string) steps {
+				return steps{r.put("calls/"+key, `{"n":1}`), r.put("notes/"+key, `{"n":1}`), r.add("s/"+key, 1), r.add("p/"+key, 1)}
+			}
+			r.run("accepted accepted", both("a"), both("b"))
+			r.wantFollowers(1, 0)
+			for _, order := range []string{"calls ORDER BY id", "calls ORDER BY at", "notes ORDER BY id", "log WHERE id > 1 ORDER BY id"} {
+				r.want("SELECT k FROM "+order, "a;b")
+			}
+		},
+		"a follower finds a row that the batch ahead has inserted": func(t *testing.T, all databases) {
+			r := all.patientLine(t, 1, nil)
+			r.run("accepted accepted", steps{r.put("p/c", `{"n":1}`), r.add("s/a", 1)}, steps{r.saw("p/c", `{"n":1}`), r.put("p/c", `{"n":2}`), r.add("s/b", 1)})
+			r.wantFollowers(1, 0)
+		},
+		"a lane goes on in one session if the server has no more": func(t *testing.T, all databases) {
+			var full atomic.Bool
+			r := all.patientLine(t, 1, func(service string, data []byte, toServer bool) bool {
+				return !full.Load() || service != "p" || !toServer || !bytes.Contains(data, []byte("user\x00"))
+			})
+			full.Store(true)
+			r.run("accepted accepted", steps{r.add("s/a", 1), r.add("p/a", 1)}, steps{r.add("s/b", 1), r.add("p/b", 1)})
+			r.wantFollowers(0, 1)
+		},
+		"a frozen relay's follower loses its rows": func(t *testing.T, all databases) {
+			var frozen atomic.Bool
+			thawed := make(chan struct{})
+			defer close(thawed)
+			old := all.patientLine(t, 1, func(_ string, data []byte, toServer bool) bool {
+				if asksForItsTurn := toServer && bytes.Contains(data, []byte("SET LOCAL lock_timeout = 200")); asksForItsTurn {
+					frozen.Store(true)
+					<-thawed
+				}
+				return true
+			})
+			old.push(steps{old.add("s/a", 1), old.add("p/a", 1)}, steps{old.add("s/b", 1), old.add("p/b", 1)})
+			old.await(func() bool { return frozen.Load() && old.all["p"].Text(t, "SELECT n FROM stock WHERE k = 'a'") == "101" })
+			r := all.line(t, old.log, 1, nil)
+			r.push()
+			r.last(2)
+			r.awaitWithin(maxWait/2, func() bool {
+				r.push(steps{r.add("s/b", 1), r.add("p/b", 1)})
+				return kinds(r.last(1)) == "accepted"
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			check(t, newDatabases(t, server, server))
+		})
+	}
+}
+
+// cutter stops a relay at one message, which may be any request or answer in either database.
+type cutter struct {
+	left         atomic.Int64
+	stopped      chan struct{}
+	resumed      chan bool // says whether that message passes
+	dead, frozen atomic.Bool
+	thawed       chan struct{}
+}
+
+func newCutter() *cutter {
+	return &cutter{stopped: make(chan struct{}, 1), resumed: make(chan bool, 1), thawed: make(chan struct{})}
+}
+
+func (c *cutter) pass(string, []byte, bool) bool {
+	passes := true
+	if c.left.Add(-1) == 0 {
+		c.stopped <- struct{}{}
+		passes = <-c.resumed
+	}
+	if c.frozen.Load() {
+		<-c.thawed
+	}
+	return passes && !c.dead.Load()
+}
+
+// Several batches are in flight, and each round cuts them at its own message. Another database applies the intents one by one.
+func TestALineAgreesWithTheStepperThroughACutAtEveryMessage(t *testing.T) {
+	t.Parallel()
+	server := pgtest.Start(t)
+	seeds.Run(t, 200, 3, func(t *testing.T, seed uint64) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		schema := lineSchema
+		if seed%3 == 0 {
+			schema += trigger("log", "AFTER UPDATE ON bins", "INSERT INTO log (line) VALUES (concat(new.k, ' ', new.n))")
+		}
+		config := collection("bins", "n") + collection("calls", "n")
+		inParticipant := collection("accounts", "n") + collection("seats", "seat", "account")
+		stepped := newLab(t, server.Another(t))
+		stepped.unrationed, stepped.stepwise = true, true
+		stepped.start(schema, config, inParticipant)
+		all := newDatabases(t, server, server)
+		config += strings.ReplaceAll(inParticipant, "'s'", "'p'")
+		for _, db := range all {
+			db.Run(t, schema)
+		}
+		log, c, followed := &laneLog{}, newCutter(), int64(0)
+		r := all.line(t, log, 3, c.pass, config)
+		for message := int64(1); message <= 48; message++ {
+			intents, rows := make([]steps, 12), map[string][]byte{}
+			for i := range intents {
+				intents[i] = drawForLine(random, stepped, rows)
+			}
+			c.left.Store(message)
+			r.push(placed(intents, r)...)
+			decided := make(chan struct{})
+			go func() {
+				defer close(decided)
+				for ; !log.isDecided() && t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+				}
+			}()
+			old, oldCutter := r, c
+			select {
+			case <-decided:
+			case <-c.stopped:
+			}
+			reached := c.left.Swap(-1) <= 0
+			if fault := (2*seed + uint64(message)) % 6; reached && fault < 2 { // the relay dies, or wakes after its successor
+				c.dead.Store(fault == 0)
+				c.frozen.Store(fault == 1)
+				c, followed = newCutter(), followed+r.followed.Load()
+				r = all.line(t, log, 3, c.pass, config)
+				r.push()
+			}
+			if reached {
+				oldCutter.resumed <- old != r // or else only that connection breaks
+			}
+			verdicts := r.last(len(intents))
+			if old != r {
+				close(oldCutter.thawed)
+				old.pool.Close()
+				old.drivers["s"].Close()
+				old.drivers["p"].Close()
+			}
+			r.await(func() bool { return r.finishIn("p").Kind == driver.Done })
+			relay.ResolvePrepared(t.Context(), r.catalog, map[string]driver.Driver{"s": r.drivers["s"], "p": r.drivers["p"]}, 0)
+			for i, got := range verdicts {
+				if got.Kind == wire.Verdict_BUSY {
+					continue
+				}
+				if want := stepped.finish(stepped.batch(intents[i]))[0]; (got.Kind == wire.Verdict_ACCEPTED) != (want.Kind == wire.Verdict_ACCEPTED) {
+					t.Fatalf("message %d, intent %d: got %v, want %v\n%s", message, i+1, got, want, describe(intents[i]))
+				}
+			}
+			for rows, service := range map[string]string{
+				"k, n FROM bins ORDER BY k": "s", "k FROM calls ORDER BY id": "s", "line FROM log ORDER BY id": "s",
+				"k, n FROM accounts ORDER BY k": "p", "k, seat, account FROM seats ORDER BY k": "p",
+			} {
+				if got, want := all[service].Text(t, "SELECT "+rows), stepped.db.Text(t, "SELECT "+rows); got != want {
+					t.Fatalf("message %d: %s gives %s, want %s", message, rows, got, want)
+				}
+			}
+		}
+		if t.Logf("%d followers have committed", followed+r.followed.Load()); followed+r.followed.Load() == 0 {
+			t.Fail()
+		}
+	})
+}
+
+func (l *laneLog) isDecided() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.verdicts) == len(l.intents) || len(l.broken) > 0
+}
+
+const lineSchema = `CREATE TABLE bins (k text PRIMARY KEY, n int NOT NULL CHECK (n <= 150)); CREATE TABLE accounts (k text PRIMARY KEY, n int NOT NULL);
+	CREATE TABLE seats (k text PRIMARY KEY, seat int UNIQUE, account text REFERENCES accounts); CREATE TABLE calls (k text PRIMARY KEY, n int, id serial);
+	CREATE TABLE log (id serial, line text); INSERT INTO bins SELECT i, 130 FROM generate_series(0, 30) i;
+	INSERT INTO accounts SELECT i, 1000 FROM generate_series(0, 30) i;`
+
+// drawForLine is drawIntent for lineSchema. Its intents nearly all fold, and a few rows are far busier than the rest.
+func drawForLine(random *rand.Rand, l *lab, rows map[string][]byte) (intent steps) {
+	busy := func(table string) string { return fmt.Sprint(table, "/", random.IntN(32)>>random.IntN(6)) }
+	fresh := func(table string) string { return fmt.Sprint(table, "/", random.IntN(500)) }
+	for range 1 + random.IntN(3) {
+		switch kind := random.IntN(100); {
+		case kind < 25:
+			intent = append(intent, l.add(busy("bins"), random.Int64N(25)-10))
+		case kind < 60:
+			intent = append(intent, l.add(busy("accounts"), random.Int64N(9)-3))
+		case kind < 64: // which no peek expects
+			intent = append(intent, l.put(busy("accounts"), fmt.Sprintf(`{"n":%d}`, 1000*random.IntN(2))))
+		case kind < 78:
+			row := busy("bins")
+			if rows[row] == nil {
+				rows[row] = l.load(row).Value
+			}
+			intent = append(intent, l.saw(row, string(rows[row])))
+			rows[row] = fmt.Appendf(nil, `{"n":%d}`, 120+random.IntN(20))
+			intent = append(intent, l.put(row, string(rows[row])))
+		case kind < 88:
+			intent = append(intent, l.put(fresh("calls"), `{"n":1}`))
+		case kind < 99:
+			intent = append(intent, l.put(fresh("seats"), fmt.Sprintf(`{"seat":%d,"account":"%d"}`, random.IntN(2000), random.IntN(32))))
+		default:
+			intent = append(intent, l.delete(fresh("seats")))
+		}
+	}
+	return intent
+}
+
+// placed gives steps the collections of a relay.
+func placed(intents []steps, r *lineRelay) (copies []steps) {
+	for _, intent := range intents {
+		intent = slices.Clone(intent)
+		for i := range intent {
+			intent[i].Records = r.catalog.Records[intent[i].Records.Name]
+		}
+		copies = append(copies, intent)
+	}
+	return copies
+}
