@@ -7,6 +7,7 @@ import (
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/line"
 	"sluice/internal/transport/wire"
 )
 
@@ -30,22 +31,22 @@ func TestARelayThatHasLostItsLaneUsesNoNewServer(t *testing.T) {
 	tools := &catalog.Catalog{Services: map[string]*catalog.Service{"db": {Name: "db"}}}
 	drivers := map[string]driver.Driver{"db": unaskedDatabase{}}
 	pool := NewPool(New(Config{Catalog: tools, Drivers: drivers, Log: log, AtLevel: func(uint32) bool { return true }}))
-	batch := pool.next(&lane{grant: 5, life: t.Context(), servers: map[string]string{}})
+	f := &flight{Place: &line.Place{}, pool: pool, lane: &lane{grant: 5, life: t.Context(), servers: map[string]string{}}}
 	for range 2 {
-		if answer := batch.Permit(t.Context(), "db", "the primary"); answer.Kind != driver.Done || log.asked != 1 {
+		if answer := f.permit(t.Context(), "db", "the primary"); answer.Kind != driver.Done || log.asked != 1 {
 			t.Fatalf("got %+v after %d questions", answer, log.asked)
 		}
 	}
 	log.grant = 6
-	if answer := batch.Permit(t.Context(), "db", "its standby"); answer.Kind != driver.Refused {
+	if answer := f.permit(t.Context(), "db", "its standby"); answer.Kind != driver.Refused {
 		t.Fatalf("got %+v", answer)
 	}
 }
 
 func TestALaneForgetsNoVerdictThatTheLogStillHolds(t *testing.T) {
-	pool := NewPool(New(Config{Catalog: &catalog.Catalog{}}))
-	pool.takeIntents(1, &wire.Intents{Service: "db", Decided: 5000, Issued: 5000, FirstHeld: 7})
-	if logged := pool.next(pool.lanes["db"]).Logged; logged != 6 {
+	db, push := newLane(0)
+	push(1, &wire.Intents{Decided: 5000, Issued: 5001, FirstHeld: 7, Intents: intents(5001)})
+	if logged := db.batches[0].Logged; logged != 6 {
 		t.Fatalf("the database may forget its verdicts up to %d", logged)
 	}
 }

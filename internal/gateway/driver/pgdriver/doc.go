@@ -9,7 +9,7 @@
 // and durable.go and standbys.go say when a commit counts.
 // joint.go decides a batch together with other databases, and prepared.go ends what such a batch has left in doubt.
 //
-// Intents that only use rows of ordinary tables take a quicker way to the same verdicts: see fold.go, and foldopen.go for a batch that grows.
+// Intents that only use rows of ordinary tables take a quicker way to the same verdicts: see fold.go, and foldbehind.go for a batch that follows others in flight.
 //
 // The driver alters none of the user's tables, and keeps three of its own beside them (schema.sql).
 // Promises (promise.go) also need pins and a guard, whose SQL it only prints.

@@ -267,7 +267,9 @@ func TestALine(t *testing.T) {
 				return true
 			})
 			old.push(steps{old.add("s/a", 1), old.add("p/a", 1)}, steps{old.add("s/b", 1), old.add("p/b", 1)})
-			old.await(func() bool { return frozen.Load() && old.all["p"].Text(t, "SELECT n FROM stock WHERE k = 'a'") == "101" })
+			old.await(func() bool {
+				return frozen.Load() && old.all["p"].Text(t, "SELECT n FROM stock WHERE k = 'a'") == "101"
+			})
 			r := all.line(t, old.log, 1, nil)
 			r.push()
 			r.last(2)

@@ -1,0 +1,21 @@
+package main
+
+// These break the rules for batches in a line.
+func init() {
+	const (
+		line     = "internal/gateway/line/line.go"
+		postgres = "internal/gateway/driver/pgdriver/"
+	)
+	one := func(name, file, from, to string) mutant {
+		return mutant{name: name, file: file, edits: []edit{{from, to}}}
+	}
+	mutants = append(mutants,
+		one("follower-reports-first", line, "return l.places[0] == p, p.dismissed", "return true, p.dismissed"),
+		one("follower-outlives-a-broken-batch", line, "behind.dismissed = true", "_ = behind"),
+		one("follower-shares-no-row", postgres+"foldbehind.go", "row.shared = r.place.Shares(", "row.shared = false && r.place.Shares("),
+		one("bet-is-not-checked", postgres+"foldearly.go", "if isEarly(r) && !slices.Equal(", "if false && !slices.Equal("),
+		one("numbered-row-is-early", postgres+"foldearly.go", "(r.start != nil || !t.Numbered)", "true"),
+		one("logged-row-is-early", postgres+"foldearly.go", "!t.InOrder && ", ""),
+		one("frozen-follower-keeps-its-rows", postgres+"lane.go", "d.evictFollowers(batch)", "_ = d.evictFollowers"),
+	)
+}
