@@ -24,6 +24,14 @@ func (d *Driver) LaneTraffic() (roundTrips, statements int) {
 	return p.roundTrips, p.executed
 }
 
+// HasLocalSubordinate reports whether a subordinate of the lane's last batch has waited for no standby in its server.
+func (d *Driver) HasLocalSubordinate() (local bool) {
+	for _, s := range d.idleSessions.stack[len(d.idleSessions.stack)-1].subordinates {
+		local = local || preparedOn(s.conn).isLocal
+	}
+	return local
+}
+
 // WaitingKeys counts the keys of a collection's next load.
 func (d *Driver) WaitingKeys(records *catalog.Records) int {
 	found, _ := d.loaders.Load(records)

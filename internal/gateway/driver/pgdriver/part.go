@@ -172,8 +172,10 @@ func (p *part) awaitPrepared(ctx context.Context) error {
 		return nil
 	}
 	err := p.within(ctx, 1, func(ctx context.Context) error { return p.driver.primary.awaitStandbys(ctx, p.session.conn) })
-	if err != nil {
+	if err != nil && !errors.Is(err, errWasLocal) {
 		p.driver.noteAbsence(p.driver.reason(err))
+	}
+	if err != nil {
 		return errRedo
 	}
 	return nil
@@ -193,8 +195,8 @@ func (p *part) ending() []query {
 	if !p.hasWritten() {
 		return []query{{sql: "ROLLBACK"}}
 	}
-	return append(p.listWritten(), p.joint.mark(p.voteName()), query{sql: durableSessionSQL},
-		query{sql: "PREPARE TRANSACTION " + subordinateLiteral(p.voteName(), p.joint.token), parseAgain: true})
+	prepare := query{sql: "PREPARE TRANSACTION " + subordinateLiteral(p.voteName(), p.joint.token), parseAgain: true}
+	return slices.Concat(p.listWritten(), p.durability(), []query{p.joint.mark(p.voteName()), prepare})
 }
 
 // unprepared returns the verdict on an intent whose subordinate the server would not prepare.

@@ -59,6 +59,7 @@ type primary struct {
 	startWatch  func()
 	hosts       []*host                     // if the url has several (hosts.go)
 	waits       atomic.Pointer[func() bool] // whether commits wait for standbys
+	askedAll    atomic.Pointer[askedAll]    // or nil (localcommits.go)
 	sharedMarks sync.Map                    // a server's start to the name of the mark that it shares with other starts (marks.go)
 
 	mu        sync.Mutex

@@ -83,12 +83,10 @@ func (s *senders) checkUnlisted(listed int) error {
 		return nil
 	}
 	awaited, names := parseStandbyNames(s.standbyNames)
-	isPassedOver := func(client string) bool {
-		return !slices.Contains(names, "*") && !slices.Contains(names, strings.ToLower(client))
-	}
-	candidates := max(len(names), len(slices.DeleteFunc(slices.Clone(s.all), isPassedOver)))
+	isLeftOut := func(client string) bool { return isPassedOver(names, client) }
+	candidates := max(len(names), len(slices.DeleteFunc(slices.Clone(s.all), isLeftOut)))
 	refusal := unlistedStandby{mayBeBackup: s.guessed}
-	switch i := slices.IndexFunc(s.standbys, isPassedOver); {
+	switch i := slices.IndexFunc(s.standbys, isLeftOut); {
 	case len(names) == 0:
 		refusal.why = "synchronous_standby_names is empty"
 	case i >= 0:
@@ -101,6 +99,11 @@ func (s *senders) checkUnlisted(listed int) error {
 		return nil
 	}
 	return refusal
+}
+
+// isPassedOver reports whether a client is none of those that parseStandbyNames has returned.
+func isPassedOver(names []string, client string) bool {
+	return !slices.Contains(names, "*") && !slices.Contains(names, strings.ToLower(client))
 }
 
 // The server has checked the setting's syntax: [[FIRST | ANY] count (] name, ... [)].

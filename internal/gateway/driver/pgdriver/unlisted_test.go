@@ -92,6 +92,33 @@ func TestNoPhaseOfAJointBatchPassesAStandbyThatIsNotListed(t *testing.T) {
 	})
 }
 
+func TestASubordinateIsLocalOnlyWhileEveryAwaitedStandbyIsAsked(t *testing.T) {
+	p := startPair(t)
+	p.follow(p.standby, p.db, "east")
+	p.requireStandby("east")
+	all := newDatabases(t, pgtest.Start(t), p.db)
+	all["p"].URL = strings.Replace(all["p"].URL, p.db.Address, p.db.Address+","+p.standby.Address, 1)
+	r := all.relay(t, 1, nil).awaitingStandbys()
+	both := func() steps { return steps{r.add("s/a", 1), r.add("p/a", 1)} }
+	for range 2 {
+		r.decide("accepted", both())
+	}
+	if !r.driver.HasLocalSubordinate() {
+		t.Fatal("the server waits for the standby, which the driver asks too")
+	}
+	p.db.Run(t, "ALTER SYSTEM SET synchronous_standby_names = 'FIRST 2 (east, west)'")
+	p.db.Run(t, "SELECT pg_reload_conf()")
+	p.await(func() bool { return strings.HasPrefix(all["p"].Text(t, "SHOW synchronous_standby_names"), "FIRST") })
+	answer := r.inBackground(r.batch(both()))
+	p.await(func() bool {
+		return p.db.Text(t, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND starts_with(query, 'PREPARE')") == "1"
+	})
+	r.wantStock("s", "a,102;b,100")
+	p.requireStandby("east")
+	verdicts, _ := answer()
+	r.wantVerdicts(verdicts, "accepted")
+}
+
 // BenchmarkStandbys decides joint batches of one intent, with and without a delay on the gateway's links.
 func BenchmarkStandbys(b *testing.B) {
 	for _, c := range []struct {
