@@ -35,6 +35,17 @@ func Apply(value []byte, op *wire.Op) (after []byte, refused bool) {
 	}
 }
 
+// ApplyToNumber is Apply for a check or an add whose field holds n.
+func ApplyToNumber(n int64, op *wire.Op) (after int64, refused bool) {
+	switch {
+	case op.Kind == wire.Op_CHECK:
+		return n, !within(n, op)
+	case mayAdd(n, op):
+		return n + op.Delta, false
+	}
+	return n, true
+}
+
 // Writes reports whether op changed the record, going by what its run was told.
 func Writes(op *wire.Op) bool {
 	return !op.Refused && op.Kind != wire.Op_GET && op.Kind != wire.Op_CHECK

@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -38,6 +40,7 @@ type fold struct {
 	reported int
 	inserts  int
 	doubts   []doubt
+	before   []version // of the present intent's distinct rows
 	logged   []loggedWrite
 	children map[*reference]map[string]bool // what the inserted rows refer to, by foldedRow.identity
 }
@@ -53,6 +56,7 @@ type foldedIntent struct {
 type foldedRow struct {
 	row
 	in         *foldedTable
+	probed     bool // with a version of the forecast's
 	listed     bool // in its table's rows
 	writes     bool // some intent means to
 	putBlindly bool // its first step is a put
@@ -115,7 +119,7 @@ type doubt struct {
 func (f *fold) judge() { f.judgeBy(f.apply) }
 
 func (f *fold) judgeBy(apply stepFunc) {
-	f.verdicts, f.reported, f.inserts, f.doubts, f.logged, f.children = nil, 0, 0, nil, nil, nil
+	f.verdicts, f.reported, f.inserts, f.doubts, f.logged, f.children = make([]*wire.Verdict, 0, len(f.intents)), 0, 0, nil, nil, nil
 	f.forgetPasses()
 	for _, r := range f.rows {
 		r.startAt(r.start)
@@ -137,10 +141,11 @@ func (r *foldedRow) startAt(start value) {
 
 // judgeIntent appends the intent's verdict, unless it does not fold. Only an accepted intent changes any row.
 func (f *fold) judgeIntent(in *foldedIntent, apply func(*driver.Step, *usage, *foldedRow) error) (folds bool) {
-	before := make([]version, len(in.distinct))
-	for i, u := range in.distinct {
-		before[i] = in.rows[u.firstStep].now
+	before := f.before[:0]
+	for _, u := range in.distinct {
+		before = append(before, in.rows[u.firstStep].now)
 	}
+	f.before = before
 	logged := f.logged
 	step, err := f.applyPass(in, apply, before)
 	if err != nil {
@@ -234,6 +239,9 @@ func (f *fold) apply(step *driver.Step, u *usage, r *foldedRow) error {
 			return errStale
 		}
 	}
+	if column, n, ok := r.integerFor(step.Op); ok {
+		return f.count(r, step.Op, column, n)
+	}
 	text, refused := record.Apply(r.now.json, step.Op)
 	if refused != step.Op.Refused {
 		return errStale
@@ -241,7 +249,7 @@ func (f *fold) apply(step *driver.Step, u *usage, r *foldedRow) error {
 	if err := r.in.promising.checkHeld(step.Op, text, r.held); err != nil || !record.Writes(step.Op) {
 		return err
 	}
-	after, err := u.parseValue(text)
+	after, err := u.parse(text)
 	switch {
 	case err != nil, r.in.promising.mayTakeRoom(step.Op, text):
 		return errUnfoldable
@@ -254,6 +262,34 @@ func (f *fold) apply(step *driver.Step, u *usage, r *foldedRow) error {
 	}
 	after = u.keepRespelled(r.now.value, u.keepOmitted(r.now.value, after))
 	return f.update(r, after, u.changes(r.now.value, after))
+}
+
+// integerFor finds what a check or an add is about, if that is all of an integer column, and no promise holds any of it.
+func (r *foldedRow) integerFor(op *wire.Op) (column int, n int64, ok bool) {
+	if op.Kind != wire.Op_ADD && op.Kind != wire.Op_CHECK || r.now.value == nil || r.now.guessed || r.in.promising != nil {
+		return 0, 0, false
+	}
+	column = slices.Index(r.records.Table.Columns, op.Field)
+	if column < 0 || r.columns[column].integerBits() == 0 || strings.ContainsFunc(op.Field, isSpecialInAField) {
+		return 0, 0, false
+	}
+	n, err := strconv.ParseInt(r.now.value[column], 10, 64)
+	return column, n, err == nil
+}
+
+func isSpecialInAField(c rune) bool { return c != '_' && !unicode.IsLetter(c) && !unicode.IsDigit(c) }
+
+// count is the rest of apply for such a step. It spares most steps the JSON of their rows.
+func (f *fold) count(r *foldedRow, op *wire.Op, column int, n int64) error {
+	sum, refused := record.ApplyToNumber(n, op)
+	if refused != op.Refused {
+		return errStale
+	} else if sum == n {
+		return nil
+	}
+	after := slices.Clone(r.now.value)
+	after[column] = strconv.FormatInt(sum, 10)
+	return f.update(r, after, []int{column})
 }
 
 // delete does not cancel an insert, whose keys only the real statement can check.
@@ -333,7 +369,8 @@ func (r *foldedRow) identity(columns []string) (identity string) {
 
 // assign makes the row's next version, and fails as the server would.
 func (f *fold) assign(r *foldedRow, after value, columns []int) (err error) {
-	next := version{value: make(value, len(after)), given: make(value, len(after)), inserted: r.now.inserted, guessed: r.now.guessed}
+	both := make(value, 2*len(after))
+	next := version{value: both[:len(after)], given: both[len(after):], inserted: r.now.inserted, guessed: r.now.guessed}
 	copy(next.value, r.now.value)
 	copy(next.given, r.now.given)
 	for _, i := range columns {
@@ -369,18 +406,18 @@ func (r *foldedRow) flawOf(v version) (flaw int, known bool) {
 		return flawless, true
 	}
 	if len(r.flaws) > 0 {
-		flaw, known = r.flaws[r.nameOf(v.given)]
+		flaw, known = r.flaws[string(r.nameOf(make([]byte, 0, 128), v.given))]
 	}
 	return flaw, known
 }
 
-// nameOf identifies a version by what it was given. A scalar that is given the value which it had is as good as left alone.
-func (r *foldedRow) nameOf(given value) string {
-	members := slices.Clone(given)
-	for i, member := range r.start {
-		if members[i] == member && r.columns[i].scalar() {
-			members[i] = ""
+// nameOf appends what identifies a version: all that it was given. A scalar that is given the value which it had is as good as left alone.
+func (r *foldedRow) nameOf(name []byte, given value) []byte {
+	for i, member := range given {
+		if r.start == nil || member != r.start[i] || !r.columns[i].scalar() {
+			name = append(name, member...)
 		}
+		name = append(name, 0)
 	}
-	return strings.Join(members, "\x00")
+	return name
 }

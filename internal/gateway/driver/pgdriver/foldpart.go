@@ -101,11 +101,10 @@ func (t *foldedTable) storedAs(column int, member string) (stored string, known 
 
 // lockAndRead returns the queries that probe some rows, with the versions of the forecast.
 func (p *foldPart) lockAndRead(f *fold, takes func(*foldedRow) bool) []query {
-	probed := make(map[*foldedRow]bool, len(f.doubts))
-	probes := make([]doubt, 0, len(f.doubts))
+	var probes []doubt
 	for _, d := range f.doubts {
 		if d.row.in.part == p && takes(d.row) {
-			probed[d.row], probes = true, append(probes, d)
+			d.row.probed, probes = true, append(probes, d)
 		}
 	}
 	for _, t := range p.tables {
@@ -113,9 +112,9 @@ func (p *foldPart) lockAndRead(f *fold, takes func(*foldedRow) bool) []query {
 			if !takes(r) {
 				continue
 			}
-			if r.unread = r.unread && !probed[r]; r.unread {
+			if r.unread = r.unread && !r.probed; r.unread {
 				r.state = rowAbsent
-			} else if !probed[r] {
+			} else if !r.probed {
 				probes = append(probes, doubt{row: r})
 			}
 		}
@@ -195,7 +194,7 @@ func (d *doubt) learn(result [][]byte) {
 	if r.flaws == nil {
 		r.flaws = map[string]int{}
 	}
-	r.flaws[r.nameOf(given)], r.flawed = flaw, r.flawed || flaw != flawless
+	r.flaws[string(r.nameOf(make([]byte, 0, 128), given))], r.flawed = flaw, r.flawed || flaw != flawless
 }
 
 // write returns the queries that leave some rows as the fold has them. They fail if a doubt was

@@ -46,7 +46,13 @@ var anyValue = []byte("any value")
 func (u *usage) addsUnread() bool { return u.writes && !u.overwrites && !u.readFirst }
 
 func digestOfRecord(u *usage, value []byte) uint64 {
-	return xxhash.Sum64(slices.Concat([]byte(u.resource()), []byte{0}, value))
+	var digest xxhash.Digest
+	digest.Reset()
+	for _, part := range []string{u.records.Name, "/", u.id, "\x00"} {
+		_, _ = digest.WriteString(part) // it never fails
+	}
+	_, _ = digest.Write(value)
+	return digest.Sum64()
 }
 
 func inexact(format string, args ...any) error {

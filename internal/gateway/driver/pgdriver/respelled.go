@@ -17,10 +17,11 @@ func (u *usage) keepRespelled(from, to value) value {
 	if from == nil || to == nil {
 		return to
 	}
-	kept := slices.Clone(to)
+	kept := to
 	for i, c := range u.columns {
 		keeps := c.Category == "A" || c.Category == "C" || u.wasRead && !u.records.Documents
-		if keeps && from[i] != to[i] && from[i] != "" && to[i] != "" && jsonvalue.EqualFunc(from[i], to[i], sameWithSign) {
+		if keeps && from[i] != to[i] && from[i] != "" && to[i] != "" && !c.spellsOneWay(from[i], to[i]) && jsonvalue.EqualFunc(from[i], to[i], sameWithSign) {
+			kept = slices.Clone(kept)
 			kept[i] = from[i]
 		}
 	}
@@ -28,6 +29,11 @@ func (u *usage) keepRespelled(from, to value) value {
 }
 
 // sameWithSign tells 0 from -0, as a column of floats does.
+// spellsOneWay reports whether two members are integers as their column stores them.
+func (c *column) spellsOneWay(a, b string) bool {
+	return c.integerBits() > 0 && c.storesAsWritten(a) && c.storesAsWritten(b)
+}
+
 func sameWithSign(a, b string) bool {
 	return jsonvalue.SameNumber(a, b) && (a[0] == '-') == (b[0] == '-')
 }

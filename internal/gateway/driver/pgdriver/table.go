@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -347,7 +348,7 @@ func (c *column) integerBits() int {
 
 // scalar reports whether the column's JSON is just its text, quoted or not.
 func (c *column) scalar() bool {
-	return c.OID == pgtype.UUIDOID || slices.Contains([]string{"B", "D", "E", "N", "S", "T"}, c.Category)
+	return c.OID == pgtype.UUIDOID || len(c.Category) == 1 && strings.Contains("BDENST", c.Category)
 }
 
 func (c *column) holdsJSON() bool { return c.OID == pgtype.JSONOID || c.OID == pgtype.JSONBOID }

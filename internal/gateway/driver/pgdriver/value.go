@@ -20,7 +20,7 @@ type value []string
 // parseValue fails with errMisfit if the JSON has a member that is not one of the columns, or of a column's attributes.
 func (t *table) parseValue(text []byte) (value, error) {
 	v, err := t.splitValue(text)
-	for i := 0; err == nil && i < len(v); i++ {
+	for i := 0; err == nil && i < len(v) && len(t.TypeParts[0]) > 0; i++ {
 		err = t.checkColumn(i, v[i])
 	}
 	return v, err
@@ -72,7 +72,11 @@ func (t *table) encode(v value) ([]byte, error) {
 	if v == nil {
 		return nil, nil
 	}
-	text := append(make([]byte, 0, 64), '{')
+	size := 1
+	for i, c := range t.columns {
+		size += len(`"":,`) + len(c.Name) + len(v[i])
+	}
+	text := append(make([]byte, 0, size), '{')
 	for i, c := range t.columns {
 		text = append(template.AppendString(text, c.Name), ':')
 		text = append(append(text, v[i]...), ',')
@@ -97,6 +101,27 @@ type usage struct {
 	// unknown marks the columns that were added to the configuration after the run had read the record.
 	// The run neither saw them nor meant to reset them. It is nil if there are none.
 	unknown []bool
+
+	parsed [2]parsedValue // the latest, which are commonly what a get has seen and what a put writes
+}
+
+type parsedValue struct {
+	text []byte
+	value
+}
+
+// parse is parseValue for a text that is never changed, as a step's is not. Nor may its result be. A fold passes over each step several times.
+func (u *usage) parse(text []byte) (value, error) {
+	for _, p := range u.parsed {
+		if len(text) > 0 && len(p.text) == len(text) && &p.text[0] == &text[0] {
+			return p.value, nil
+		}
+	}
+	v, err := u.parseValue(text)
+	if err == nil {
+		u.parsed = [2]parsedValue{{text, v}, u.parsed[0]}
+	}
+	return v, err
 }
 
 func (u *usage) knows(column int) bool { return u.unknown == nil || !u.unknown[column] }
@@ -115,7 +140,7 @@ func (u *usage) saw(before value) {
 // expected returns the value that an exact step needs to find. It is not ok if no row could match,
 // as when the run read back a put that left a column to its default.
 func (u *usage) expected(step *driver.Step) (v value, ok bool) {
-	v, err := u.parseValue(step.Before)
+	v, err := u.parse(step.Before)
 	for i, member := range v {
 		if member == "" && u.knows(i) {
 			return nil, false
@@ -194,7 +219,7 @@ func (t *table) generated(v value) (columns []int) {
 // usages returns the usage of each step's record, which is nil for a call, and the distinct usages.
 // With an error it returns the step that is at fault.
 func usages(steps []driver.Step, tableOf func(*driver.Step) (*table, error)) (ofStep, distinct []*usage, at int, err error) {
-	ofStep = make([]*usage, len(steps))
+	ofStep, distinct = make([]*usage, len(steps)), make([]*usage, 0, len(steps))
 	byName := map[lockName]*usage{}
 	for i := range steps {
 		step := &steps[i]
@@ -223,7 +248,7 @@ func usages(steps []driver.Step, tableOf func(*driver.Step) (*table, error)) (of
 			byName[nameOf(step)], distinct = u, append(distinct, u)
 		}
 		if step.Exact && !u.writes {
-			before, _ := t.parseValue(step.Before) // a value that does not parse makes the step stale
+			before, _ := u.parse(step.Before) // a value that does not parse makes the step stale
 			u.saw(before)
 		}
 		u.wasRead = u.wasRead || step.Exact && !u.overwrites
