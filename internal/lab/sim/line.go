@@ -63,6 +63,7 @@ func (c caller) inLine(ctx context.Context, deadline time.Time, batch *driver.Ba
 		return decide(0)
 	}
 	c.reach(batch, line.Begun, taken)
+	_ = w.sleep(ctx, w.upTo(c.Latency)) // it judges; decide notices the end of ctx
 	verdicts, answer := decide(taken)
 	if place.Follows() && len(verdicts) > 0 {
 		w.count("line: a follower committed")
