@@ -76,7 +76,8 @@ type Service struct {
 	// Decides says that a workflow which uses its records commits only if the service accepts it.
 	Decides bool
 	// HasLane says that it decides on its bufferable calls and its reads too, all in one order. Only PostgreSQL does.
-	HasLane bool
+	HasLane   bool
+	asDecider string // see Tool.Decider
 	// Joins says that it has a lane and so has another service, so that a workflow may use both.
 	Joins bool
 	// readByPromises says that a workflow with a deciding call could read something here that other programs write.

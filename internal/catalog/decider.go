@@ -12,6 +12,9 @@ func (t *Tool) Decider() string {
 	case t.Decides:
 		return "tool " + t.Name
 	case t.Records != nil && !t.Records.Account && t.Service.Decides, t.InLane(), t.Rechecked:
+		if t.Service.asDecider != "" { // which spares a string for each pair of a run's calls
+			return t.Service.asDecider
+		}
 		return "service " + t.Service.Name
 	}
 	return ""

@@ -119,6 +119,7 @@ func parseService(name string, t *table) *Service {
 		concurrency = 16384
 	}
 	service := &Service{
+		asDecider:        "service " + name,
 		Name:             name,
 		Driver:           driver,
 		Concurrency:      t.integer("concurrency", concurrency, 1, 1_000_000),

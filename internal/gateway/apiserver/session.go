@@ -16,6 +16,7 @@ import (
 	"sluice/internal/gateway/scheduler"
 	"sluice/internal/gateway/telemetry"
 	"sluice/internal/gateway/valid"
+	"sluice/internal/gotune/timers"
 )
 
 // session holds the open attempts of one stream, or those that one caller began by unary calls.
@@ -39,7 +40,7 @@ type openAttempt struct {
 	*run.Attempt
 	incarnation uint32
 	grant       uint64
-	refresh     *time.Timer
+	refresh     *timers.Timer
 	seen        telemetry.Attempt
 	details     *history.Attempt   // nil unless they are recorded
 	liveness    *liveness          // nil on a stream
@@ -191,7 +192,7 @@ func (d *session) add(key attemptKey, open *openAttempt) error {
 		return nil
 	}
 	d.removeLocked(key)
-	open.refresh = time.AfterFunc(d.gateway.Runner.RefreshEvery(), func() { d.tend(key, open) })
+	d.tendLater(key, open)
 	if d == d.caller.unary {
 		open.liveness = newLiveness(open.Attempt, d.gateway.Catalog().Runtime.Idle)
 	}
@@ -217,8 +218,13 @@ func (d *session) tend(key attemptKey, t *openAttempt) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.attempts[key] == t {
-		t.refresh.Reset(d.gateway.Runner.RefreshEvery())
+		d.tendLater(key, t)
 	}
+}
+
+// tendLater is called with d.mu held.
+func (d *session) tendLater(key attemptKey, t *openAttempt) {
+	t.refresh = d.gateway.Runner.Timers.AfterFunc(d.gateway.Runner.RefreshEvery(), func() { d.tend(key, t) })
 }
 
 func (d *session) find(key attemptKey) *openAttempt {

@@ -242,11 +242,17 @@ func (e *retryLoop) readRecord(ctx context.Context, view driver.View, records *c
 	return &wire.Base{Resource: resource, Value: answer.Value, Version: answer.Version}, e.waits, nil
 }
 
+// newRead is small enough to be inlined, so a caller that makes no request allocates nothing.
 func (c *Relay) newRead(service *catalog.Service) *retryLoop {
-	now := c.config.Clock.Now()
-	e := &retryLoop{Relay: c.latest.Load(), seed: uint64(now.UnixNano()), giveUp: now.Add(service.RetryTimeout), urgent: true}
-	e.aim(service)
+	e := new(retryLoop)
+	e.startRead(c.latest.Load(), service)
 	return e
+}
+
+func (e *retryLoop) startRead(relay *Relay, service *catalog.Service) {
+	now := relay.config.Clock.Now()
+	e.Relay, e.seed, e.giveUp, e.urgent = relay, uint64(now.UnixNano()), now.Add(service.RetryTimeout), true
+	e.aim(service)
 }
 
 // read asks until there is an answer, or the service's retry timeout runs out.

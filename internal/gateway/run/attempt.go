@@ -40,7 +40,7 @@ type Attempt struct {
 	// mu is held except while waiting for the leader, a service or another call.
 	mu              sync.Mutex
 	run             uint32
-	calls           []*Call // by index
+	calls           []*Call // by index. It is copied before one is replaced, so a loop over it may wait
 	previous        []*Call // those of the run before
 	bases           map[string]*base
 	mustLoad        []string // the records on which the log has refused to defer blind writes
@@ -72,16 +72,17 @@ type Attempt struct {
 	adopted         bool           // it has waited for a person with no worker, and this gateway has none of its earlier facts
 	repair          *api.Repair    // set from the end of a stale run to the start of the next
 	outcome         *api.Outcome
-	lookup          *wire.Lookup // the homes' latest word that it has not ended: see package router
-	logsReads       bool         // an opaque read has been stale, so the log hears of each new one before it is made (P13)
-	logged          bool         // txn knows of it
-	unheard         bool         // it has made calls since txn last heard of it
-	heardUs         int64        // when that was, by the log's clock
-	absent          bool         // its caller is
-	null            tag          // see nullTag
-	prefix          string       // of its placeholders, once that has been needed
-	submittedAs     string       // its name, if it has one
-	describedRuns   uint32       // DescribeRun has returned the runs below this
+	lookup          *wire.Lookup        // the homes' latest word that it has not ended: see package router
+	logsReads       bool                // an opaque read has been stale, so the log hears of each new one before it is made (P13)
+	logged          bool                // txn knows of it
+	unheard         bool                // it has made calls since txn last heard of it
+	heardUs         int64               // when that was, by the log's clock
+	absent          bool                // its caller is
+	apart           [2]*catalog.Service // the last two that were found to be different databases
+	null            tag                 // see nullTag
+	prefix          string              // of its placeholders, once that has been needed
+	submittedAs     string              // its name, if it has one
+	describedRuns   uint32              // DescribeRun has returned the runs below this
 
 	latch         latch
 	inLog         int // how many of its commands await their replies

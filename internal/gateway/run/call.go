@@ -368,7 +368,7 @@ func (t *Attempt) hasCalled(service *catalog.Service) bool {
 // taken effect. A client may have answered one from its transcript just after
 // undoConflicting undid it, and a service would then answer c without it.
 func (t *Attempt) makeGood(ctx context.Context, c *Call) error {
-	for _, earlier := range slices.Clone(t.calls[:c.index]) {
+	for _, earlier := range t.calls[:c.index] {
 		if earlier.reversible == nil || !earlier.stands() || !c.overlaps(earlier) || t.pendingCall(earlier).GetResult() != nil {
 			continue
 		}
@@ -391,7 +391,7 @@ func (t *Attempt) makeGood(ctx context.Context, c *Call) error {
 
 // awaitEarlierCalls waits for the earlier calls on which c's answer may depend. An invalid one may yet turn out to be valid.
 func (t *Attempt) awaitEarlierCalls(c *Call) {
-	for _, earlier := range slices.Clone(t.calls[:c.index]) {
+	for _, earlier := range t.calls[:c.index] {
 		if earlier.done != nil && (earlier.invalid != nil || c.overlaps(earlier) || c.mayShowIn(earlier)) {
 			t.awaitOtherCall(earlier.done)
 		}

@@ -75,10 +75,10 @@ func (t *Attempt) reachedByHolds(ctx context.Context, seal *wire.Seal, calls []*
 // writtenWithoutName is all that the log needs where there are no promises: the databases in which a write may reach any row (P32).
 func (t *Attempt) writtenWithoutName(ctx context.Context, calls []*Call) (written []string) {
 	for _, c := range calls {
-		if c.Op == nil || !record.Writes(c.opAsTold()) {
+		if c.Op == nil || !record.Writes(c.opAsTold()) || !slices.Contains(t.reachOf(ctx, c.Tool), allTables) {
 			continue
 		}
-		if everything := wire.TableResource(c.Tool.Service.Name, allTables); !slices.Contains(written, everything) && slices.Contains(t.tablesReachedBy(ctx, c.Tool), everything) {
+		if everything := wire.TableResource(c.Tool.Service.Name, allTables); !slices.Contains(written, everything) {
 			written = append(written, everything)
 		}
 	}
@@ -94,13 +94,17 @@ func reservationOf(seal *wire.Seal, c *Call) wire.Reservation {
 	return wire.Reservation_UNRESERVED
 }
 
-func (t *Attempt) tablesReachedBy(ctx context.Context, tool *catalog.Tool) (resources []string) {
+func (t *Attempt) reachOf(ctx context.Context, tool *catalog.Tool) (tables []string) {
 	var reach driver.Reach
 	t.unlocked(func() { reach = t.runner.Relay.Reach(ctx, tool) })
 	if !reach.Known {
-		reach.Tables = []string{allTables}
+		return []string{allTables}
 	}
-	for _, table := range reach.Tables {
+	return reach.Tables
+}
+
+func (t *Attempt) tablesReachedBy(ctx context.Context, tool *catalog.Tool) (resources []string) {
+	for _, table := range t.reachOf(ctx, tool) {
 		resources = append(resources, wire.TableResource(tool.Service.Name, table))
 	}
 	return resources

@@ -33,6 +33,7 @@ func (t *Attempt) rebindCall(c *Call, tools *catalog.Catalog) *Call {
 	rebound := *c // whoever answers c may be reading it
 	t.bind(&rebound, tools)
 	rebound.named = false
+	t.calls = slices.Clone(t.calls)
 	t.calls[c.index] = &rebound
 	t.forgetNamesAfter(c.index)
 	return &rebound

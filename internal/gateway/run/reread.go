@@ -73,7 +73,7 @@ func (t *Attempt) ReadsToKeepOverPause(ctx context.Context) []*wire.BuriedRead {
 
 // bury repeats each of the run's buried reads that fits in a number of bytes, and returns those that it has repeated.
 func (t *Attempt) bury(ctx context.Context, room int) (reads []*wire.BuriedRead, err error) {
-	for _, c := range slices.Clone(t.calls[:t.placed()]) {
+	for _, c := range t.calls[:t.placed()] {
 		if c.done != nil || !c.opaqueRead() || !t.buried(c) {
 			continue
 		}

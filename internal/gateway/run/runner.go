@@ -10,6 +10,7 @@ import (
 	"sluice/internal/gateway/relay"
 	"sluice/internal/gateway/valid"
 	"sluice/internal/gateway/view"
+	"sluice/internal/gotune/timers"
 	"sluice/internal/transport/wire"
 )
 
@@ -49,6 +50,7 @@ type Config struct {
 type Runner struct {
 	Config
 	drain
+	Timers timers.Shared // for whatever each attempt needs
 
 	// life ends when the gateway stops. A reversible call is seen through to its
 	// answer under it, whatever becomes of the worker that made the call.

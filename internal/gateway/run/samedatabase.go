@@ -2,9 +2,9 @@ package run
 
 import (
 	"context"
-	"slices"
 
 	"sluice/api"
+	"sluice/internal/catalog"
 )
 
 // checkDatabasesDiffer fails a call that would have its run write to a database through one service, and use it through another.
@@ -15,9 +15,13 @@ func (t *Attempt) checkDatabasesDiffer(ctx context.Context, c *Call) (*api.Answe
 	if c.invalid != nil || !c.Tool.DecidedInLane() || !c.Tool.Service.Joins {
 		return nil, nil
 	}
-	for _, earlier := range slices.Clone(t.calls[:c.index]) {
+	for _, earlier := range t.calls[:c.index] {
 		joins := earlier.counts() && c.Tool.Joins(earlier.Tool) && c.Tool.Service.Name != earlier.Tool.Service.Name
 		if !joins || !c.Tool.InLane() && !earlier.Tool.InLane() {
+			continue
+		}
+		pair := [2]*catalog.Service{c.Tool.Service, earlier.Tool.Service}
+		if pair == t.apart || pair == [2]*catalog.Service{t.apart[1], t.apart[0]} {
 			continue
 		}
 		var same bool
@@ -31,6 +35,7 @@ func (t *Attempt) checkDatabasesDiffer(ctx context.Context, c *Call) (*api.Answe
 			return t.tagAnswer(c, failed(api.Errorf(api.Error_INVALID, "%s and call %d, %s, would not see each other's writes, because services %s and %s "+
 				"are the same database: give both tools one service", c.Tool.Name, earlier.index, earlier.Tool.Name, c.Tool.Service.Name, earlier.Tool.Service.Name)), nil), nil
 		}
+		t.apart = pair
 	}
 	return nil, nil
 }

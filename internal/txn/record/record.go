@@ -221,6 +221,12 @@ func add(value []byte, op *wire.Op) (after []byte, refused bool) {
 	if op.Field == "" {
 		return Integer(sum), false
 	}
+	if _, leads := leadingNumber(value, op.Field); leads {
+		start := len(`{"":`) + len(op.Field)
+		rest := value[start+bytes.IndexAny(value[start:], ",}"):]
+		after = append(make([]byte, 0, len(value)+2), value[:start]...)
+		return append(strconv.AppendInt(after, sum, 10), rest...), false
+	}
 	after, err := sjson.SetRawBytes(value, op.Field, Integer(sum))
 	if err != nil {
 		return value, true

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidwall/gjson"
+	"github.com/tidwall/sjson"
 	"pgregory.net/rapid"
 
 	"sluice/internal/transport/wire"
@@ -36,6 +37,10 @@ func TestALeadingNumberIsWhatTheParserFinds(t *testing.T) {
 			if got, ok := leadingNumber([]byte(value), field); ok {
 				if want, err := strconv.ParseInt(gjson.Get(value, field).Raw, 10, 64); err != nil || got != want {
 					t.Fatalf("%s of %s is taken for %d", field, value, got)
+				}
+				after, refused := add([]byte(value), &wire.Op{Kind: wire.Op_ADD, Field: field, Delta: 7})
+				if want, _ := sjson.Set(value, field, got+7); refused || string(after) != want {
+					t.Fatalf("an add to %s of %s leaves %s, and not %s", field, value, after, want)
 				}
 			}
 		}

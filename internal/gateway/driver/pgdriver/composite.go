@@ -3,6 +3,7 @@ package pgdriver
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/gjson"
 )
@@ -22,6 +23,9 @@ const typePartsSQL = `(WITH RECURSIVE parts (whole, name, type) AS (
 
 // checkColumn is checkMembers for the JSON of one of the configured columns.
 func (t *table) checkColumn(i int, member string) error {
+	if !strings.ContainsAny(member, "{[") {
+		return nil
+	}
 	name := t.records.Table.Columns[i]
 	return t.checkMembers(t.TypeParts[0][name], name, gjson.Parse(member))
 }

@@ -8,6 +8,7 @@ import (
 
 	"sluice/internal/gateway/driver"
 	"sluice/internal/jsonvalue"
+	"sluice/internal/transport/wire"
 	"sluice/internal/txn/record"
 )
 
@@ -24,6 +25,9 @@ func (c *column) isResetBy(member string) bool { return member == "" && !c.Gener
 
 // omitted returns the row before a write, and the columns that the write may change by leaving them out.
 func (t *table) omitted(step *driver.Step) (before value, columns []int) {
+	if len(step.Before) == 0 || step.Op.Kind == wire.Op_ADD {
+		return nil, nil
+	}
 	text, _ := record.Apply(step.Before, step.Op)
 	after, _ := t.splitValue(text) // examine reports an error
 	before, _ = t.splitValue(step.Before)

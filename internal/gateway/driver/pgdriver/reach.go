@@ -3,9 +3,10 @@ package pgdriver
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -49,7 +50,10 @@ var _ driver.Surveyor = (*Driver)(nil)
 // Reach implements driver.Surveyor.
 func (d *Driver) Reach(ctx context.Context, deadline time.Time, tool *catalog.Tool) driver.Reach {
 	if tool.Records != nil {
-		subject := fmt.Sprint(tool.Records.Table.Name, tool.Deletes())
+		subject := strings.Join(tool.Records.Table.Name, "\x00")
+		if tool.Deletes() {
+			subject += "\x00\x00"
+		}
 		return d.reaches.get(ctx, deadline, d, subject, func(ctx context.Context, conn *pgconn.PgConn) (driver.Reach, error) {
 			return d.reachOfWrite(ctx, conn, tool)
 		})
@@ -99,6 +103,9 @@ const partitionTriggersSQL = `SELECT EXISTS (SELECT FROM pg_trigger WHERE tgreli
 // surveyLasts is how long a gateway goes by what the catalog has said.
 const surveyLasts = time.Second
 
+// surveyLead is how long before its end an answer that is in use is asked for again. Otherwise every commit would wait for that, once a second.
+const surveyLead = surveyLasts / 8
+
 // surveys remembers one kind of answer about tables and statements. The zero value of T must assume the worst.
 type surveys[T any] struct {
 	asking singleflight.Group
@@ -106,16 +113,34 @@ type surveys[T any] struct {
 }
 
 type survey[T any] struct {
-	answer T
-	made   time.Time
+	answer  T
+	made    time.Time
+	renewed atomic.Bool
 }
 
 // get returns a recent answer, or else waits for one. It returns the zero value if there is none in time.
 func (s *surveys[T]) get(ctx context.Context, deadline time.Time, d *Driver, subject string, ask func(context.Context, *pgconn.PgConn) (T, error)) (worst T) {
-	if last, ok := s.known.Load(subject); ok && time.Since(last.(survey[T]).made) < surveyLasts {
-		return last.(survey[T]).answer
+	if last, ok := s.known.Load(subject); ok {
+		last := last.(*survey[T])
+		if age := time.Since(last.made); age < surveyLasts {
+			if age > surveyLasts-surveyLead && !last.renewed.Swap(true) {
+				s.start(d, subject, ask)
+			}
+			return last.answer
+		}
 	}
-	asked := s.asking.DoChan(subject, func() (any, error) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	select {
+	case result := <-s.start(d, subject, ask):
+		return result.Val.(T)
+	case <-ctx.Done():
+		return worst
+	}
+}
+
+func (s *surveys[T]) start(d *Driver, subject string, ask func(context.Context, *pgconn.PgConn) (T, error)) <-chan singleflight.Result {
+	return s.asking.DoChan(subject, func() (any, error) {
 		ctx, cancel := context.WithTimeout(d.background, d.longLimit())
 		defer cancel()
 		var answer T
@@ -126,15 +151,7 @@ func (s *surveys[T]) get(ctx context.Context, deadline time.Time, d *Driver, sub
 		if err != nil {
 			answer = *new(T)
 		}
-		s.known.Store(subject, survey[T]{answer, time.Now()})
+		s.known.Store(subject, &survey[T]{answer: answer, made: time.Now()})
 		return answer, nil
 	})
-	ctx, cancel := context.WithDeadline(ctx, deadline)
-	defer cancel()
-	select {
-	case result := <-asked:
-		return result.Val.(T)
-	case <-ctx.Done():
-		return worst
-	}
 }
