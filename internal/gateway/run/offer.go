@@ -79,7 +79,7 @@ func (t *Attempt) offer(c *Call) *api.Shortcut {
 
 // tagOfOffer returns the tag that a client means by 0. It cannot know that of an add, which is not blind.
 func (t *Attempt) tagOfOffer(c *Call) tag {
-	if c.invalid != nil || c.Op.GetKind() != wire.Op_ADD || !c.Tool.InLane() {
+	if c.invalid != nil || c.Op.GetKind() != wire.Op_ADD || !c.Tool.InLane() || c.Blind() {
 		return 0
 	}
 	return t.nullTag()
