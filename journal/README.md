@@ -74,6 +74,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [lean-submissions](lean-submissions.md) | what submissions, steps, outcomes and checkpoints cost the applying thread; why a live leader is slower than a replay; why none of it moved to another thread |
 | [websocket](websocket.md) | one stream for all SDKs: gRPC, plain frames or a WebSocket |
 | [threads](threads.md), [reads](reads.md) | as many threads as the load needs; a read that did not wait for the leader, since deleted |
+| [gateway-calls](gateway-calls.md) | writes to tables that an SDK answers itself; what else a call costs, and which savings would delay it |
 | [cold-caches](cold-caches.md), [interfaces](interfaces.md) | why a gateway and a Go worker cost what they do; each SDK, HTTP and MCP on large records |
 | [less-cpu](less-cpu.md) | what a workflow costs since 70e1150, in Go and in Python, and what is left |
 | [tuning](tuning.md) | which tuning pays, what was deleted, and memory limits |
