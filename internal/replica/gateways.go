@@ -34,6 +34,7 @@ type session struct {
 type proposal struct {
 	from     *session
 	commands []byte
+	hurried  bool
 }
 
 // questions is the queries that arrived together on a connection.
@@ -117,9 +118,9 @@ func (s *server) serveGateway(conn *link.Conn, key sessionKey, greeting link.Gre
 		case err != nil:
 			return
 		case conn.Finished(): // it could not be answered, and the gateway will send it again
-		case kind == link.Commands:
+		case kind == link.Commands, kind == link.Hurried:
 			asked.withCommands = true
-			ok = len(payload) <= link.MaxCommands && s.submit(proposal{from, payload}, &asked)
+			ok = len(payload) <= link.MaxCommands && s.submit(proposal{from, payload, kind == link.Hurried}, &asked)
 		default:
 			q := new(wire.Query)
 			if kind != link.Query || q.UnmarshalVT(payload) != nil {
@@ -177,6 +178,7 @@ func (s *server) gather() {
 			return
 		}
 		s.gathered, s.gatheredBytes = append(s.gathered, p), s.gatheredBytes+uint64(len(p.commands))
+		s.groupCommit.hurried = s.groupCommit.hurried || p.hurried
 	}
 }
 

@@ -8,6 +8,8 @@ const (
 	// entryEvery is the least mean time between entries that are not full, and
 	// entryBurst how many may come sooner after a lull.
 	entryEvery, entryBurst = time.Millisecond, 16
+	// maxAdvance is how much too soon an entry with a hurried command may come. Later entries make up for it.
+	maxAdvance = 2 * entryEvery
 	// alarmSlack leaves it to some other event, as a rule, to end a wait.
 	alarmSlack = 300 * time.Microsecond
 )
@@ -19,6 +21,7 @@ type groupCommit struct {
 	last, next time.Duration
 	alarm      *time.Timer // causes a step, in case nothing else does
 	armed      bool
+	hurried    bool // a command that waits is
 }
 
 func newGroupCommit() groupCommit {
@@ -29,6 +32,9 @@ func newGroupCommit() groupCommit {
 
 // delays reports whether the commands that are waiting should wait for a later step.
 func (s *groupCommit) delays(now time.Duration, replicating bool) bool {
+	if s.hurried && now >= s.next-maxAdvance {
+		return false
+	}
 	if replicating && now-s.last < pipelineAfter {
 		return true
 	}
@@ -45,5 +51,9 @@ func (s *groupCommit) spend(now time.Duration) {
 		s.armed = false
 		s.alarm.Stop()
 	}
-	s.last, s.next = now, min(max(s.next, now-entryBurst*entryEvery), now)+entryEvery
+	earliest, latest := now-entryBurst*entryEvery, now // a full entry is not made up for
+	if s.hurried {
+		latest += maxAdvance
+	}
+	s.last, s.next, s.hurried = now, min(max(s.next, earliest), latest)+entryEvery, false
 }

@@ -29,6 +29,7 @@ type call struct {
 	kind    link.Kind
 	payload []byte
 	patient bool              // as in wire.Query, or a command that only waits
+	hurried bool              // a command that is not to wait for company in the leader
 	reply   chan *wire.Reply  // nil if nobody waits; closed if the link is
 	heard   func(*wire.Reply) // gets the reply first, on the reader's goroutine
 

@@ -163,12 +163,17 @@ func (l *Link) command(ctx context.Context, c *wire.Command) (*channel, *call, e
 		c.Id |= link.UrgentID
 	}
 	payload, err := core.EncodeCommand(c)
-	return channel, &call{ctx: ctx, id: c.Id, kind: link.Commands, payload: payload, patient: onlyWaits(c)}, errors.Join(err, checkSize(payload))
+	return channel, &call{ctx: ctx, id: c.Id, kind: link.Commands, payload: payload, patient: onlyWaits(c), hurried: holdsOthersUp(c)}, errors.Join(err, checkSize(payload))
 }
 
 // onlyWaits reports whether a command asks to be told of something that is usually yet to happen: a workflow's end, or a worker's next one.
 func onlyWaits(c *wire.Command) bool {
 	return c.GetWatch().GetWaitMs() != 0 || c.GetTake().GetRequest().GetSlots() != 0
+}
+
+// holdsOthersUp reports whether many workflows may wait for a command: a lane's verdicts, or the seal of a repair, which has claims.
+func holdsOthersUp(c *wire.Command) bool {
+	return c.GetVerdicts() != nil || c.GetSeal().GetNumber() > 1
 }
 
 func checkSize(payload []byte) error {

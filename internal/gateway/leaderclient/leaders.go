@@ -112,7 +112,7 @@ func (l *Link) connect(ctx context.Context, channel *channel, leader, cluster ui
 	var writer sync.WaitGroup
 	if status.Cluster == cluster && l.verify(conn, status) {
 		channel.rewind()
-		writer.Go(func() { channel.write(conn) })
+		writer.Go(func() { channel.write(conn, knowsHurried(status)) })
 		if channel == l.ordered && l.cfg.OnConnect != nil {
 			go l.cfg.OnConnect()
 		}

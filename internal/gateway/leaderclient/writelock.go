@@ -1,6 +1,7 @@
 package leaderclient
 
 import (
+	"slices"
 	"sync"
 
 	"sluice/internal/replica/link"
@@ -11,6 +12,7 @@ import (
 type writeLock struct {
 	sync.Mutex
 	conn              *link.Conn // nil while there is none, or while it is left to the writer
+	mayHurry          bool       // its leader knows link.Hurried
 	commands, queries []*call
 }
 
@@ -42,7 +44,11 @@ func (l *channel) put(conn *link.Conn) (more bool) {
 		conn.Put(link.Query, link.Bytes(q.payload))
 	}
 	if len(p.commands) > 0 {
-		conn.Put(link.Commands, func(b []byte) []byte {
+		kind := link.Commands
+		if p.mayHurry && slices.ContainsFunc(p.commands, func(c *call) bool { return c.hurried }) {
+			kind = link.Hurried
+		}
+		conn.Put(kind, func(b []byte) []byte {
 			for _, c := range p.commands {
 				b = append(b, c.payload...)
 			}
@@ -54,7 +60,10 @@ func (l *channel) put(conn *link.Conn) (more bool) {
 
 // write sends what callers could not, until the connection ends. Whatever is
 // submitted during one write becomes the next batch.
-func (l *channel) write(conn *link.Conn) {
+func (l *channel) write(conn *link.Conn, mayHurry bool) {
+	l.writeLock.Lock()
+	l.writeLock.conn, l.writeLock.mayHurry = nil, mayHurry
+	l.writeLock.Unlock()
 	for l.catchUp(conn) {
 		select {
 		case <-l.wake:

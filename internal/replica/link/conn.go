@@ -36,6 +36,7 @@ const (
 	Part           // the start of a Chunk that is too large for one frame, or more of it
 	Ping           // a health.Ping, as JSON
 	Reach          // a health.Reach, as JSON, which answers that
+	Hurried        // Commands that are not to wait for company
 )
 
 const (
