@@ -133,3 +133,15 @@ func TestALaneThatHasOverflowedStaysFullUntilItsQueueIsShort(t *testing.T) {
 		t.Errorf("with the same queue and a workflow that waits for room, its state is %d at %+v", state, pace)
 	}
 }
+
+func TestALateLogDoesNotMakeALaneSeemSlow(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	for i := range 10 {
+		sealMany(w, 4*i, 4+4*i)
+		w.playSeam("tick 2s", "verdicts busy=2ms")
+	}
+	if _, turnUs := w.machine.intents.Pace("db"); turnUs > 1000 {
+		t.Errorf("a lane that needs 2 ms for four intents has a turn of %d µs", turnUs)
+	}
+}

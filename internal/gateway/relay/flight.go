@@ -21,12 +21,13 @@ type flight struct {
 	pool *Pool
 	lane *lane
 
-	batch   driver.Batch
-	intents []*laneIntent
-	floors  []*wire.Floor
-	lost    []*wire.LostPromises
-	relay   *Relay    // with the configuration of the batches ahead, if it follows any
-	started time.Time // or zero once its successors are expected
+	batch    driver.Batch
+	intents  []*laneIntent
+	floors   []*wire.Floor
+	lost     []*wire.LostPromises
+	relay    *Relay // with the configuration of the batches ahead, if it follows any
+	launched time.Time
+	started  time.Time // or zero once its successors are expected
 }
 
 // launch starts the next batch, if that is due. It follows every change to a lane. The pool is locked.
@@ -43,7 +44,7 @@ func (p *Pool) launch(l *lane) {
 		p.launchAfter(l, now, pause)
 		return
 	}
-	f := &flight{pool: p, lane: l, intents: l.intentsAfter(after), lost: l.lost, started: now}
+	f := &flight{pool: p, lane: l, intents: l.intentsAfter(after), lost: l.lost, launched: now, started: now}
 	if len(f.intents) == 0 {
 		return
 	}
@@ -141,7 +142,7 @@ func (f *flight) fly() {
 func (f *flight) conclude(e *retryLoop, verdicts []*wire.Verdict, answer driver.Answer) {
 	p, l := f.pool, f.lane
 	if l.life.Err() == nil || len(verdicts) > 0 {
-		p.report(l, verdicts, answer)
+		p.report(l, f.launched, verdicts, answer)
 	}
 	if len(verdicts) == 0 && answer.Kind != driver.Mismatch && answer.Kind != driver.Refused {
 		// Every commit on the database waits for this one request, so it never backs off further.

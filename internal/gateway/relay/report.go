@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"time"
+
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
 )
@@ -9,14 +11,18 @@ import (
 // A stale verdict may carry a whole row, and all of a lane's intents may be stale together.
 const maxReport = 1 << 20
 
-// report tells the log what came of a request, in as many commands as that takes. Only the first batch of a line reports, or changes l.servers.
-func (p *Pool) report(l *lane, verdicts []*wire.Verdict, answer driver.Answer) {
+// report tells the log what came of a request, in as many commands as that takes. Only the first batch of a line reports, or changes l.servers and l.reported.
+func (p *Pool) report(l *lane, sent time.Time, verdicts []*wire.Verdict, answer driver.Answer) {
+	now := p.relay.config.Clock.Now()
+	busy := min(now.Sub(sent), now.Sub(l.reported))
+	l.reported = now
 	for more := true; more; more = len(verdicts) > 0 {
 		report := &wire.Verdicts{
 			Service: l.service, Incarnation: l.incarnation, Grant: l.grant, Server: l.servers[l.service],
 			Verdicts: wire.Cut(verdicts, maxReport), Trouble: answer.Reason, Diverged: answer.Kind == driver.Mismatch,
+			BusyUs: max(1, busy.Microseconds()),
 		}
-		verdicts = verdicts[len(report.Verdicts):]
+		verdicts, busy = verdicts[len(report.Verdicts):], 0
 		p.relay.config.Log.Send(&wire.Command{Body: &wire.Command_Verdicts{Verdicts: report}})
 	}
 	for database, server := range l.servers {

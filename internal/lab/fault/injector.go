@@ -85,6 +85,9 @@ func (in *Injector) play(ctx context.Context, index int, event Event) error {
 	if event.Do == workload.Outage {
 		return in.playOutage(ctx, event)
 	}
+	if event.Do == workload.Halve {
+		return in.playOnCores(ctx, event)
+	}
 	aim := in.aim
 	if event.Do == workload.Rollback && onReplicas(event) {
 		aim = in.aimRollback

@@ -122,3 +122,31 @@ func (t *tally) settledWait(f history.Fault) Millis {
 	}
 	return summarize(waits).P99
 }
+
+// normalAfter is the time from the end of the last fault until the waits of new arrivals were normal: until their p99, both over keptFor
+// and over the rest of the load, was within twice that of the workflows which arrived more than calmAfter before the first fault.
+func (t *tally) normalAfter() Millis {
+	first, last := t.manifest.Faults[0].At, history.Time(0)
+	for _, f := range t.manifest.Faults {
+		first, last = min(first, f.At), max(last, f.Undone)
+	}
+	p99 := func(from, until history.Time) Millis {
+		var waits []Millis
+		for _, a := range t.arrivals {
+			if a.at >= from && a.at < until {
+				waits = append(waits, a.wait)
+			}
+		}
+		return summarize(waits).P99
+	}
+	normal := 2 * p99(t.warm, first.Add(-calmAfter))
+	if normal == 0 {
+		return 0
+	}
+	for at := last; at.Add(keptFor) <= t.loadEnd; at = at.Add(time.Second) {
+		if p99(at, at.Add(keptFor)) <= normal && p99(at, t.loadEnd) <= normal {
+			return max(1, millis(at.Sub(last)))
+		}
+	}
+	return infinite
+}

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"sluice/internal/lab/history"
 )
@@ -82,5 +83,20 @@ func TestTheReturnOfAllReplicasIsListedButIsNotTheSlowestRecovery(t *testing.T) 
 	}
 	if want := []Recovery{{"kill", "all replicas", 10, 4600, 0}}; !slices.Equal(run.Recoveries, want) || run.SlowestRecovery != 0 {
 		t.Errorf("got %v, of which the slowest is %v", run.Recoveries, run.SlowestRecovery)
+	}
+}
+
+func TestWaitsAreNormalOnceTheyStayWithinTwiceTheEarlierP99(t *testing.T) {
+	at := func(seconds int) history.Time { return history.Time(0).Add(time.Duration(seconds) * time.Second) }
+	run := &tally{Report: &Report{manifest: history.Manifest{Faults: []history.Fault{{At: at(20), Undone: at(30)}}}}, loadEnd: at(60)}
+	for second := range 60 {
+		wait := Millis(10)
+		if second >= 20 && second < 34 || second == 41 {
+			wait = 21
+		}
+		run.arrivals = append(run.arrivals, arrival{at(second), wait})
+	}
+	if got := run.normalAfter(); got != 12_000 {
+		t.Errorf("the waits were normal after %v ms", got)
 	}
 }

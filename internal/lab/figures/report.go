@@ -50,7 +50,13 @@ type Report struct {
 	WaitedForDatabase int        `json:"waited_for_database"`
 	SlowestRecovery   Millis     `json:"slowest_recovery_ms"`
 	Recoveries        []Recovery `json:"recoveries,omitempty"`
-	DrainSeconds      float64    `json:"drain_s"`
+	// NormalAfter is how long after the last fault the waits were normal again, or 0 if too little came before the first.
+	NormalAfter Millis `json:"normal_after_ms,omitempty"`
+	// BacklogRate is the commits a second from the end of the load's highest rate until a quarter of that backlog was left, or 0.
+	BacklogRate float64 `json:"backlog_commits_per_s,omitempty"`
+	// Unanswered counts the seconds in which the cluster took over 900 ms to give its status.
+	Unanswered   int     `json:"unanswered_status"`
+	DrainSeconds float64 `json:"drain_s"`
 	// CalmAddedWait is of the workflows that were not open during a fault, or in the 10 s after it.
 	CalmAddedWait    Waits  `json:"calm_added_wait_ms"`
 	WorstSettledWait Millis `json:"worst_settled_wait_ms"` // of the Recoveries

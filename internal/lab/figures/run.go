@@ -20,7 +20,14 @@ func (t *tally) finishRun() {
 	t.PeakOpen = peak(t.opened, t.closed)
 	t.DrainSeconds = max(t.lastEffect.Sub(t.lastOutcome), 0).Seconds()
 	t.CPU, t.PerCommit = t.cpu(), t.perCommit()
-	for _, s := range t.manifest.Samples {
+	t.BacklogRate = t.backlogRate()
+	if len(t.manifest.Faults) > 0 {
+		t.NormalAfter = t.normalAfter()
+	}
+	for i, s := range t.manifest.Samples {
+		if s.Commands == 0 && i < len(t.manifest.Samples)-1 { // the last is taken as the run stops
+			t.Unanswered++
+		}
 		t.PeakHeldEffects = max(t.PeakHeldEffects, s.HeldEffects)
 		t.PeakRSSMB = max(t.PeakRSSMB, float64(s.RSSBytes)/(1<<20))
 	}
@@ -155,4 +162,21 @@ func (t *tally) leaseExpiry(stall history.Fault) Millis {
 		return 0
 	}
 	return millis(to.Sub(from))
+}
+
+// backlogRate takes the sorted times at which workflows opened and closed.
+func (t *tally) backlogRate() float64 {
+	if len(t.Phases) < 2 {
+		return 0
+	}
+	peak := slices.MaxFunc(t.Phases, func(a, b Phase) int { return cmp.Compare(a.Rate, b.Rate) })
+	open := func(at history.Time) int { return countBefore(t.opened, at) - countBefore(t.closed, at) }
+	if peak.end >= t.loadEnd || open(peak.end) == 0 {
+		return 0
+	}
+	end := peak.end
+	for 4*open(end) > open(peak.end) && end < t.lastOutcome {
+		end = end.Add(time.Second)
+	}
+	return rate(t.commits, peak.end, end)
 }

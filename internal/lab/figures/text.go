@@ -82,6 +82,15 @@ func (r *Report) writeRun(w io.Writer) {
 	if r.RSSRiseMB > 0 {
 		fmt.Fprintf(w, "memory\tno process rose by more than %.0f MB after the first fault\n", r.RSSRiseMB)
 	}
+	if r.NormalAfter > 0 {
+		fmt.Fprintf(w, "normal waits\t%v ms after the last fault\n", r.NormalAfter)
+	}
+	if r.BacklogRate > 0 {
+		fmt.Fprintf(w, "backlog\t%.0f commits a second after the peak\n", r.BacklogRate)
+	}
+	if r.Unanswered > 0 {
+		fmt.Fprintf(w, "status\tunanswered for 900 ms, %d times\n", r.Unanswered)
+	}
 	fmt.Fprintf(w, "drain\t%.1f s\n", r.DrainSeconds)
 	for _, service := range slices.Sorted(maps.Keys(r.Throttled)) {
 		if share := r.Throttled[service]; share > 0 {

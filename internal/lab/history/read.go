@@ -350,7 +350,7 @@ func (f Fault) Hits(log string) bool {
 // EndsProcess says whether the process that was hit lost its memory.
 func (f Fault) EndsProcess() bool {
 	switch workload.Action(f.Do) {
-	case workload.Pause, workload.Isolate, workload.Starve, workload.Delay, workload.Hide:
+	case workload.Pause, workload.Isolate, workload.Starve, workload.Delay, workload.Hide, workload.Halve:
 		return false
 	}
 	return true

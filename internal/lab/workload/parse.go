@@ -278,8 +278,10 @@ func (p *parser) service(key string, s Service, t serviceTable) Service {
 
 func (p *parser) fault(key string, t faultTable) Fault {
 	f := Fault{At: p.duration(key+".at", t.At), Do: t.Do, Target: t.Target, For: p.duration(key+".for", t.For), Count: orDefault(t.Count, 1)}
-	oneOf(p, key+".do", f.Do, Kill, Pause, Isolate, Wipe, Rollback, Outage, Restart, Starve, Delay, Hide, Failover)
+	oneOf(p, key+".do", f.Do, Kill, Pause, Isolate, Wipe, Rollback, Outage, Restart, Starve, Delay, Hide, Failover, Halve)
 	switch {
+	case f.Do == Halve:
+		oneOf(p, key+".target", f.Target, Cores)
 	case f.Do == Outage:
 		oneOf(p, key+".target", string(f.Target), ServiceNames...)
 	case f.Do == Failover, f.Do == Kill && (f.Target == Inventory || f.Target == Ledger):

@@ -1540,6 +1540,10 @@ func (d *Decoder) lendVerdicts(b []byte) *Verdicts {
 			v, rest := d.cutBytes(b[2:])
 			m.Server, b = asString(v), rest
 		}
+		if len(b) > 3 && string(b[:3]) == "\xc0\xfa\x05" {
+			v, rest := d.cutVarint(b[3:])
+			m.BusyUs, b = int64(v), rest
+		}
 		if len(b) == left {
 			b = d.leaveField(m, b)
 		}

@@ -3,6 +3,7 @@ package intents
 import (
 	"cmp"
 
+	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
 )
 
@@ -30,9 +31,13 @@ func (l *lane) window() int {
 	return int(min(max(max(windowUs, windowTrips*l.QuickestUs)/l.TurnUs, minWindow), maxWindow))
 }
 
-// measure comes before a report's verdicts are applied. A turn is the time in which the lane had intents, over its verdicts.
-func (in *Table) measure(l *lane, verdicts int) {
-	if verdicts = min(verdicts, len(l.intents)); verdicts == 0 {
+// measure comes before a report's verdicts are applied. A turn is the time for which the relay waited for the database, over its verdicts.
+// The log's own time would include its lag:
+//
+//	the log is late, so the lane seems slow and its window shrinks     each window takes as long, so the lane seems slower still
+func (in *Table) measure(l *lane, report *wire.Verdicts) {
+	verdicts := min(len(report.Verdicts), len(l.intents))
+	if verdicts == 0 {
 		return
 	}
 	tookUs, sinceLastUs := in.oldestAgeUs(l), in.log.ClockUs-l.ReportedUs
@@ -44,7 +49,7 @@ func (in *Table) measure(l *lane, verdicts int) {
 	if !l.hasRoom() {
 		l.FilledUs = in.log.ClockUs
 	}
-	l.MeasuredUs += min(tookUs, sinceLastUs)
+	l.MeasuredUs += min(tookUs, sinceLastUs, in.relaysTimeUs(report))
 	l.MeasuredVerdicts += int64(verdicts)
 	if l.MeasuredUs >= 2*windowUs {
 		// A lane that keeps up is busy with small batches at any load, so its rate shows only what it can do at least.

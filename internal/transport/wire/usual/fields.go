@@ -15,7 +15,7 @@ var lent = map[string]string{
 	"Result":     "kind value balance version status",
 	"Seal":       "number configuration_version records opaque_reads pending_calls held result budget_ms tools lists_dropped decider",
 	"Decider":    "kind service steps databases coordinators",
-	"Verdicts":   "service incarnation grant verdicts server",
+	"Verdicts":   "service incarnation grant verdicts server busy_us",
 	"Verdict":    "kind number rows written overwritten",
 	"Row":        "resource value",
 	"Access":     "base ops account service decided refusable",
