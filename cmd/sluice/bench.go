@@ -45,6 +45,7 @@ func benchCommand() *cobra.Command {
 	// Each of the next two puts a feature under load. They are off because they add work to what is measured, so turn one on to test it
 	// or to find its cost. They gain no speed. See journal/durable-workflows.md and journal/history.md.
 	durableFlag(cmd, &options.Setup)
+	chainsFlag(cmd, &options.Setup)
 	flags.BoolVar(&options.Details, "details", false, "record every workflow's details in the history")
 	// It is off because a rate that is named draws no 429s. Turn it on to see what learning one costs. See journal/rate-limits.md.
 	flags.BoolVar(&options.LearnRates, "learn-rates", false, "leave the services' rates out of the configuration")

@@ -46,6 +46,7 @@ func collectCommand() *cobra.Command {
 	stubsFlag(cmd, &c.Stubs)
 	databasesFlag(cmd, &c.Databases)
 	durableFlag(cmd, &c.Setup)
+	chainsFlag(cmd, &c.Setup)
 	claimsFlag(cmd, &c.Claims)
 	reportFlags(cmd, &c.Options)
 	flags := cmd.Flags()
@@ -287,6 +288,7 @@ func stubConfigCommand() *cobra.Command {
 	stubsFlag(cmd, &stubs)
 	databasesFlag(cmd, &databases)
 	claimsFlag(cmd, &claims)
+	chainsFlag(cmd, &setup)
 	requireFlags(cmd, "workload")
 	return cmd
 }
@@ -318,6 +320,10 @@ func durableFlag(cmd *cobra.Command, setup *bench.Setup) {
 		setup.Durable = &durable
 		return err
 	})
+}
+
+func chainsFlag(cmd *cobra.Command, setup *bench.Setup) {
+	cmd.Flags().BoolVar(&setup.Chains, "chains", false, "set chains = true on the records, which must be in PostgreSQL")
 }
 
 func rttFlag(cmd *cobra.Command, setup *bench.Setup) {

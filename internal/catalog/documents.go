@@ -98,7 +98,7 @@ func (c *Catalog) parseDocuments(name string, t *table) *Records {
 	}
 	records.Service = c.Services[c.Runtime.Records]
 	records.Table = &SQLTable{Name: []string{"records_" + records.Name}, Key: []string{"key"}, Columns: []string{documentColumn}}
-	records.Promising.SoleWriter = t.flag("sole_writer")
+	records.Promising.SoleWriter, records.Chains = t.flag("sole_writer"), parseChains(t)
 	if len(records.Table.Name[0]) > 63 { // PostgreSQL would cut it short, and two collections might then share a table
 		t.failf("", "the name of a collection in PostgreSQL may have at most 55 characters")
 	}

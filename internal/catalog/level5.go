@@ -25,6 +25,11 @@ func (c *Catalog) findKeysOfLevel6(file *table) {
 			c.noteKeyOf(6, t.field("approval_above"))
 		}
 	})
+	file.each("records", func(_ string, t *table) {
+		if t.has("chains") {
+			c.noteKeyOf(6, t.field("chains"))
+		}
+	})
 }
 
 // CheckStatedAt is CheckStated for a cluster at a level. At level 5 it asks for nothing that only a key of level 6 could say.

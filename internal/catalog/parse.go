@@ -200,6 +200,11 @@ func parseQueueReads(t *table) *bool {
 	return new(t.flag("queue_reads"))
 }
 
+// parseChains reads a switch that let one row take CHAINS_GAIN. It is off because
+// a repair is then given a write that may yet abort. Turn it on for a collection with rows that code overwrites more than about
+// twenty times a second, if that code touches the world only through its tx. See journal/chains.md.
+func parseChains(t *table) bool { return t.flag("chains") }
+
 func (c *Catalog) parseRecords(name string, t *table) *Records {
 	defer t.finish()
 	if t.read["service"] = true; !t.has("service") {
@@ -209,7 +214,7 @@ func (c *Catalog) parseRecords(name string, t *table) *Records {
 	switch records.Service.Driver {
 	case DriverPostgres:
 		records.Table = parseSQLTable(t)
-		records.Promising = parsePromising(t, records.Table)
+		records.Promising, records.Chains = parsePromising(t, records.Table), parseChains(t)
 		records.joinDatabase()
 		return records
 	case DriverSMTP, DriverMCP, DriverWorker:

@@ -49,6 +49,7 @@ func (c *Catalog) digestTermsOf(file *table, withStatements bool) {
 		terms := maps.Clone(t.values)
 		delete(terms, "gather")             // which only says how long a write waits
 		delete(terms, "queue_reads")        // and this how long a read does
+		delete(terms, "chains")             // or a repair
 		delete(terms, "never_refuses_undo") // and these whether an entry does
 		delete(terms, "may_refuse")
 		delete(terms, "exact_bounds")

@@ -28,7 +28,7 @@ const (
 func newManifest(setup Setup, w *workload.Workload, claims string, start time.Time) history.Manifest {
 	m := history.Manifest{
 		Workload: w.Name, Seed: setup.Seed, Scale: setup.Scale, For: setup.For, Ramp: setup.Ramp, Inventory: w.Store,
-		Cores: runtime.NumCPU(), Claims: claims, SDK: string(setup.SDK), Durable: w.Durable, RTT: w.RTT, Start: history.At(start),
+		Cores: runtime.NumCPU(), Claims: claims, SDK: string(setup.SDK), Durable: w.Durable, Chains: w.Chains, RTT: w.RTT, Start: history.At(start),
 	}
 	if setup.For > 0 {
 		m.Notes = append(m.Notes, fmt.Sprintf("the load was cut short after %v, and its first %v are the warm-up", setup.For, w.Warmup))

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -20,6 +21,8 @@ type Setup struct {
 	For   time.Duration // if not 0, the load is cut short after this long
 	Ramp  workload.Ramp
 	SDK   load.SDK
+	// Chains sets chains = true on the records.
+	Chains bool
 
 	// Each of these, unless it is empty or nil, replaces the file's choice.
 	Inventory workload.Store
@@ -50,6 +53,9 @@ func (s Setup) Load() (*workload.Workload, []byte, error) {
 		return nil, nil, err
 	}
 	w.Durable, w.RTT = *cmp.Or(s.Durable, &w.Durable), *cmp.Or(s.RTT, &w.RTT)
+	if w.Chains = s.Chains; w.Chains && !w.InPostgres(workload.Inventory) {
+		return nil, nil, errors.New("--chains needs the records in PostgreSQL: add --inventory postgres")
+	}
 	return w.Scale(s.Scale).Ramped(s.Ramp).Cut(s.For), content, nil
 }
 

@@ -128,6 +128,7 @@ func (c *checker) readWorkflows() {
 	}
 	for number := range c.history.Len() {
 		c.history.Read(number, &c.w)
+		c.checkFences()
 		if !c.checkShape() {
 			continue
 		}

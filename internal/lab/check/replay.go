@@ -172,6 +172,9 @@ func (c *checker) checkUncommittedRuns() {
 				continue
 			}
 			run := &c.w.Runs[r]
+			if c.isFenced(run) && !c.takeAcceptedDecline(r) {
+				continue
+			}
 			c.checkReads(run)
 			if refusedByValue(run) {
 				c.checkRefusal(run)

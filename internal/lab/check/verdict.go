@@ -36,8 +36,10 @@ const (
 	// NotSerial: a committed workflow was told something other than what the replay
 	// in epoch order gives.
 	NotSerial Kind = "not serial"
-	// DirtyRead: a run that did not commit read a value that no commit had written.
+	// DirtyRead: a run that did not commit read a value that no commit had written. Only a fenced run that was discarded may.
 	DirtyRead Kind = "dirty read"
+	// BrokenFence: a fenced run paid for a model step or waited for a service, or no collection chains.
+	BrokenFence Kind = "broken fence"
 	// FalseRefusal: a refusal that ended an attempt, the database's included, was never true
 	// while the attempt ran, or a carrier's refusal did not come from the carrier.
 	FalseRefusal Kind = "false refusal"

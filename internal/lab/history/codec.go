@@ -128,6 +128,8 @@ func (r *Run) code(c *coder) {
 	c.time(&r.BeginAcked)
 	list(c, &r.Declared, func(key *string, c *coder) { c.text(key) })
 	list(c, &r.Steps, (*Step).code)
+	c.flag(&r.Fenced)
+	c.flag(&r.Outward)
 }
 
 func (s *Step) code(c *coder) {

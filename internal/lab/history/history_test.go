@@ -25,7 +25,7 @@ var sample = Workflow{
 	Arrival: Arrival{Workflow: 7, Shape: "ship", Scheduled: 1000},
 	Log:     "worker",
 	Runs: []Run{{
-		Workflow: 7, RunID: RunID{2, 1, 3}, Qty: 4, BeginSent: 1001, BeginAcked: 1002, Declared: []string{"a/1", "b/2"},
+		Workflow: 7, RunID: RunID{2, 1, 3}, Qty: 4, BeginSent: 1001, BeginAcked: 1002, Fenced: true, Outward: true, Declared: []string{"a/1", "b/2"},
 		Steps:  []Step{{Verb: Get, Key: "a/1", Value: -5, Sent: 1003, Answered: 1004}, {Verb: Charge, Key: "b/2", Amount: 1 << 40, Refused: true}},
 		Ending: Sealed, At: 1005,
 	}},

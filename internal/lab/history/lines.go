@@ -38,6 +38,8 @@ type line struct {
 	BeginAcked Time `json:"begin_acked"`
 	Declared   []string
 	Steps      []stepLine
+	Fenced     bool
+	Outward    bool
 
 	Attempt, Branch uint32      // that was told an outcome. An end has the number of its last attempt.
 	State           string      // as the API spells it
@@ -105,7 +107,7 @@ func (l *line) run() (Run, error) {
 	ending, unknown := numberOf[Ending](l.Ending, "", "sealed", "refused", "withdrawn")
 	run := Run{
 		Workflow: l.Workflow, RunID: id, Qty: l.Qty, BeginSent: l.BeginSent, BeginAcked: l.BeginAcked,
-		Declared: l.Declared, Ending: ending, At: l.At,
+		Declared: l.Declared, Ending: ending, At: l.At, Fenced: l.Fenced, Outward: l.Outward,
 	}
 	for _, s := range l.Steps {
 		run.Steps = append(run.Steps, Step{ParseVerb(s.Verb), s.Key, s.Amount, s.Value, s.Refused, s.Sent, s.Answered})

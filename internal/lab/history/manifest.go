@@ -31,6 +31,8 @@ type Manifest struct {
 	SDK string `json:"sdk"`
 	// Durable says that the workflows were submitted by name.
 	Durable bool `json:"durable,omitempty"`
+	// Chains says that the records had chains = true, so a fenced run may have seen a value that never committed.
+	Chains bool `json:"chains,omitempty"`
 	// RTT is the round trip that was added to every link between two processes.
 	RTT time.Duration `json:"rtt_ns"`
 	// For is how soon the load was cut short, or 0.

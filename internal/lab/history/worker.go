@@ -138,6 +138,8 @@ type Run struct {
 	Steps                 []Step   // Steps[i] is the shape's i-th step
 	Ending                Ending
 	At                    Time // after the last answer, before asking to commit or abort
+	// Fenced is the SDK's word that the run may have had pending values. Outward says that it paid for a model step, or waited for a service.
+	Fenced, Outward bool
 }
 
 // Memo is what the step at that index puts in its effect.

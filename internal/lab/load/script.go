@@ -55,7 +55,8 @@ type Script struct {
 	workflow history.ID
 	plan     workload.Plan
 	steps    []stepState
-	last     history.Run // the run before the present one
+	last     history.Run    // the present run, or else the one before it
+	seen     []history.Step // what the attempt's last run that was not fenced has been told
 }
 
 type stepState struct {
@@ -72,13 +73,16 @@ func NewScript(workflow history.ID, plan workload.Plan) *Script {
 // Run makes one pass over the steps. Unless there is an error, the run's Ending
 // says whether to commit. The caller fills in what it knows of the attempt's begin.
 func (s *Script) Run(ctx context.Context, session Session, id history.RunID) (history.Run, error) {
-	var seen []history.Step
-	if s.last.Attempt == id.Attempt {
-		s.Repairs++
-		seen = s.last.Steps
+	if s.last.Attempt != id.Attempt {
+		s.seen = nil
+	} else if s.Repairs++; !s.last.Fenced {
+		s.seen = s.last.Steps
 	}
 	s.last = history.Run{Workflow: s.workflow, RunID: id, Qty: s.plan.Qty, Steps: make([]history.Step, 0, len(s.steps))}
-	ending, err := s.pass(ctx, session, seen)
+	if f, hasFence := session.(interface{ Fenced() bool }); hasFence {
+		s.last.Fenced = f.Fenced()
+	}
+	ending, err := s.pass(ctx, session, s.seen)
 	s.last.Ending, s.last.At = ending, history.Now()
 	return s.last, err
 }
@@ -117,6 +121,7 @@ func (s *Script) think(ctx context.Context, session Session, index int) error {
 	}
 	attempt, state := s.last.Attempt, &s.steps[index]
 	return session.Model(ctx, strconv.Itoa(index), func(ctx context.Context) error {
+		s.last.Outward = true
 		pause := s.plan.Think(int(attempt), index)
 		if err := sleep(ctx, pause); err != nil {
 			return err
@@ -138,6 +143,7 @@ func (s *Script) think(ctx context.Context, session Session, index int) error {
 func (s *Script) rethink(ctx context.Context, session Session) error {
 	return session.Model(ctx, fmt.Sprint("rethink ", s.last.Run), func(ctx context.Context) error {
 		s.Rethinks++
+		s.last.Outward = true
 		return sleep(ctx, s.plan.Rethink(int(s.last.Attempt), int(s.last.Run)))
 	})
 }
@@ -150,7 +156,7 @@ func (s *Script) call(ctx context.Context, session Session, index int) (history.
 	if err == nil && !answer.Refused && (made.Verb == history.Charge || made.Verb == history.Credit) && s.inDatabase(made.Verb) {
 		err = s.enter(ctx, session, made, index)
 	}
-	made.Answered = history.Now()
+	made.Answered, s.last.Outward = history.Now(), s.last.Outward || len(answer.Waits) > 0
 	if state := &s.steps[index]; !state.called {
 		state.called = true
 		s.noteWait(index, made, answer.Waits)

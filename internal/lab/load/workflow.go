@@ -236,6 +236,8 @@ func (s session) Call(ctx context.Context, tool string, arguments []byte) (Answe
 	return answer, err
 }
 
+func (s session) Fenced() bool { return s.tx.Fenced() }
+
 func (s session) Model(ctx context.Context, name string, think func(context.Context) error) error {
 	_, err := client.PureStep(ctx, s.tx, name, nil, func(ctx context.Context) (bool, error) { return true, think(ctx) })
 	return err

@@ -74,6 +74,9 @@ func configure(w *workload.Workload, urls map[string]string, claims string, fron
 	if w.InPostgres(workload.Inventory) {
 		useInventoryTable(config, urls[workload.Inventory])
 	}
+	if w.Chains {
+		section(config, "records", workload.Inventory)["chains"] = true
+	}
 	if w.InPostgres(workload.Ledger) {
 		useLedgerTables(config, urls[workload.Ledger])
 	}

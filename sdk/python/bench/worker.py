@@ -70,13 +70,16 @@ class Branch:
         self.called = set()
         self.placeholders = {}
         self.attempt, self.steps = 0, []  # of the latest run
+        self.seen = []  # the steps of the attempt's last run that was not fenced
+        self.fenced = self.outward = False  # as in history.Run
 
     async def run(self, tx):
-        seen = []
         if self.attempt == self.workflow.attempt:
-            self.repairs, seen = self.repairs + 1, self.steps
-        self.attempt, self.steps = self.workflow.attempt, []
-        ending = await self.make_steps(tx, seen)
+            self.repairs, self.seen = self.repairs + 1, self.seen if self.fenced else self.steps
+        else:
+            self.seen = []
+        self.attempt, self.steps, self.fenced, self.outward = self.workflow.attempt, [], tx.fenced, False
+        ending = await self.make_steps(tx, self.seen)
         name = f"t{self.attempt}.b{self.number}.r{tx.run}"
         self.workflow.log(
             "run",
@@ -86,6 +89,8 @@ class Branch:
             at=now(),
             declared=self.workflow.plan.get("declared"),
             steps=self.steps,
+            fenced=self.fenced,
+            outward=self.outward,
             **self.begin,
         )
         if ending == "refused":  # the caller of a submitted workflow goes by these words
@@ -109,6 +114,7 @@ class Branch:
         return "withdrawn" if self.plan["abort"] else "sealed"
 
     async def pause(self, index):
+        self.outward = True
         await asyncio.sleep(self.plan["think"][index] / 1e6)
         if "until" in self.workflow.setup:
             self.workflow.log("pause", attempt=self.attempt, step=index, think=self.plan["think"][index])
@@ -119,7 +125,7 @@ class Branch:
         self.thought_in[index] = self.attempt
 
     async def rethink(self, run):
-        self.rethinks += 1
+        self.rethinks, self.outward = self.rethinks + 1, True
         await asyncio.sleep(self.plan["rethink"][run % len(self.plan["rethink"])] / 1e6)
 
     async def call(self, tx, index, verb):
@@ -146,6 +152,7 @@ class Branch:
         return made
 
     def note_wait(self, index, made, waits):
+        self.outward |= bool(waits)
         if waits and index not in self.called and self.shape["steps"][index]["stub"]:
             requests = [[int(w.answered), round(w.elapsed * 1e6), round(w.service * 1e6)] for w in waits]
             self.waits.append({**made, "requests": requests})

@@ -120,6 +120,9 @@ class Branch {
   readonly #placeholders: Placeholder[] = [];
   #attempt = 0;
   #steps: Step[] = []; // of the latest run
+  #seen: Step[] = []; // the steps of the attempt's last run that was not fenced
+  #fenced = false; // as in history.Run, as is the next
+  #outward = false;
 
   constructor(
     readonly workflow: Workflow,
@@ -129,13 +132,13 @@ class Branch {
 
   async run(tx: Tx): Promise<string> {
     const repair = this.#attempt === this.workflow.attempt;
-    const seen = repair ? this.#steps : [];
+    if (!repair || !this.#fenced) this.#seen = repair ? this.#steps : [];
     if (repair) this.repairs++;
-    [this.#attempt, this.#steps] = [this.workflow.attempt, []];
-    const ending = await this.#makeSteps(tx, seen);
+    [this.#attempt, this.#steps, this.#fenced, this.#outward] = [this.workflow.attempt, [], tx.fenced, false];
+    const ending = await this.#makeSteps(tx, this.#seen);
     const name = `t${this.#attempt}.b${this.number}.r${tx.run}`;
     const begin = { ...this.begin, declared: this.workflow.plan.declared };
-    this.workflow.log("run", { name, ending, qty: this.plan.qty, at: now(), steps: this.#steps, ...begin });
+    this.workflow.log("run", { name, ending, qty: this.plan.qty, at: now(), steps: this.#steps, fenced: this.#fenced, outward: this.#outward, ...begin });
     if (ending !== "sealed") throw ending === "refused" ? declined : withdrawn;
     return name;
   }
@@ -157,6 +160,7 @@ class Branch {
 
   async #pause(index: number, signal: AbortSignal): Promise<void> {
     const pause = this.plan.think![index];
+    this.#outward = true;
     await sleepUntil(now() + pause, signal);
     if (this.workflow.setup.until) this.workflow.log("pause", { attempt: this.#attempt, step: index, think: pause });
     if (!this.#thoughtIn[index]) this.think += pause;
@@ -166,6 +170,7 @@ class Branch {
 
   async #rethink(run: number, signal: AbortSignal): Promise<void> {
     this.rethinks++;
+    this.#outward = true;
     await sleepUntil(now() + this.plan.rethink[run % this.plan.rethink.length], signal);
   }
 
@@ -178,6 +183,7 @@ class Branch {
     const sent = now();
     const answer = await tx.tryCall(verb === "rewrite" ? "put" : verb, args, { repeat: true });
     const made = { verb, key, amount, value: 0, refused: answer.kind === "REFUSED", sent, answered: now() };
+    this.#outward ||= answer.waits.length > 0;
     if (first && this.workflow.shape.steps[index].stub) this.#noteWait(made, answer);
     if (made.refused) return made;
     if (answer.error) throw answer.error;

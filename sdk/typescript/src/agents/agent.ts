@@ -21,6 +21,8 @@ export class Agent {
   #end?: { finish: () => void; fail: (error: unknown) => void };
 
   private constructor(private readonly caller: TxHandle) {
+    caller.state.leaveFence();
+    caller.state.hasAgent = true;
     this.conversations = Conversations.of(caller.state);
     this.tx = new Promise((begin, refuse) => {
       const body = (tx: TxHandle) =>

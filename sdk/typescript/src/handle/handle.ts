@@ -106,6 +106,10 @@ export class TxHandle implements Tx {
     return this.state.changes;
   }
 
+  get fenced(): boolean {
+    return !!this.state.unfenced;
+  }
+
   get signal(): AbortSignal {
     return this.state.owner.life.signal;
   }
@@ -239,7 +243,7 @@ export class TxHandle implements Tx {
     const [{ preparations }, path] = [this.state, `the arguments of ${tool}`];
     const argumentsJson = "prepare" in args ? encode(await preparations.take(args.prepare), path) : encode(args.given ?? {}, path);
     if (!("prepare" in args) && !preparations.isFree) await preparations.take(() => {});
-    const abandon = () => this.state.owner.life.cancel(new Error(`a call of ${tool} was abandoned`, { cause: signal?.reason }));
+    const abandon = () => this.state.giveUp(new Error(`a call of ${tool} was abandoned`, { cause: signal?.reason }));
     if (signal?.aborted) abandon();
     signal?.addEventListener("abort", abandon);
     try {
@@ -304,6 +308,7 @@ export class TxHandle implements Tx {
     const answer = assignment.recorded.get(key);
     this.state.questions++;
     if (answer === undefined) {
+      this.state.leaveFence();
       assignment.pause ??= { attempt: this.attempt.id, question: { key: Buffer.from(key, "hex"), valueJson }, questionNumber: this.state.questions };
       this.state.abort(new SluiceError("SUSPENDED", "it is paused until its question is answered"));
     }

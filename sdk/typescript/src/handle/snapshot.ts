@@ -19,7 +19,9 @@ interface Taken {
   value: unknown;
 }
 
-async function takeAnew({ owner }: Run, place: Place, fn: Body): Promise<Taken> {
+async function takeAnew(run: Run, place: Place, fn: Body): Promise<Taken> {
+  const { owner } = run;
+  run.leaveFence();
   const [value, covered, reads] = await owner.job.snapshot!(owner.info.id, owner.life.signal, fn);
   place.store(JSON.stringify([covered, reads]));
   return { covered, value };

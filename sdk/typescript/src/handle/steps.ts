@@ -185,6 +185,7 @@ export function refuseInSnapshot(run: Run, what: string): void {
 
 /** Calls a step's function, and returns its record: [events, result], or [events] if the result is undefined. */
 async function produce(run: Run, place: Place, { name, fn, emit }: Step): Promise<string> {
+  run.leaveFence();
   const events: string[] = [];
   let ended = false;
   const context: StepContext = {

@@ -114,7 +114,7 @@ export class OpenAttempt {
   }
 
   mayCommit(): boolean {
-    return this.#idUndecided || (!!this.commit && !this.commit.decline);
+    return this.#idUndecided || (!!this.commit && !this.commit.decline && this.run.fence() !== pb.Fence.LEFT);
   }
 
   isOn(stream: Stream): boolean {
@@ -250,10 +250,9 @@ export class OpenAttempt {
 
   #sendCommit(stream: Stream, commit: Commit): void {
     commit.stream = stream;
-    const value = {
-      workflow: this.job.id,
-      attempt: this.info.id,
-      run: this.run.run,
+    const head = { workflow: this.job.id, attempt: this.info.id, run: this.run.run, fence: this.run.fence() };
+    const value = head.fence === pb.Fence.LEFT ? head : {
+      ...head,
       calls: this.run.calls.length,
       made: this.run.unseenBy(stream),
       resultJson: commit.resultJson,

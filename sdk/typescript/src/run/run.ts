@@ -62,6 +62,10 @@ export class Run {
   runningSteps = 0;
   sawRefusal = false; // as in CommitRequest
   questions = 0;
+  hasAgent = false;
+  /** The last run that was not fenced, if this one is: see Fence in api/sluice.proto. */
+  unfenced?: Run;
+  #leftFence = false;
   readonly #declining = new Latch();
   readonly #tools = new Map<string, pb.Tool | undefined>();
   readonly #transcript?: Transcript;
@@ -134,6 +138,7 @@ export class Run {
     const fromTranscript = !!call.answer && !!this.#transcript;
     if (!call.answer) await Promise.race([call.answered.promise, this.owner.life.done]);
     if (!call.answer) throw asStop(this.owner.aborted());
+    if (call.answer.kind === pb.Answer_Kind.FAILED) this.leaveFence();
     if (call.answer.lost) this.refuse(`${call.tool} has taken effect, but ${call.answer.lost}`);
     return present(call.tool, call.index, call.answer, fromTranscript);
   }
@@ -152,12 +157,33 @@ export class Run {
   }
 
   #invalidate(message: string): void {
-    this.owner.life.cancel(new SluiceError("INVALID", message));
+    this.giveUp(new SluiceError("INVALID", message));
+  }
+
+  /** Ends the attempt for a cause that the run has brought about. A fenced run is only run again. */
+  giveUp(cause: unknown): void {
+    if (!this.unfenced) return this.owner.life.cancel(cause);
+    this.#leftFence = true;
+    this.decline(new SluiceError("INVALID", "this run has a value that is not committed yet, so it is run again"));
+  }
+
+  /** Precedes all that a fenced run may not do, and ends such a run. */
+  leaveFence(): void {
+    if (!this.unfenced) return;
+    this.giveUp(undefined);
+    this.check();
+  }
+
+  /** Returns what its commit says. An agent or a stream would leave any fence. */
+  fence(): pb.Fence {
+    if (this.unfenced) return this.#leftFence ? pb.Fence.LEFT : pb.Fence.KEPT;
+    return this.calls.some((call) => call.answer?.chains) && !this.hasAgent && this.streams.size === 0 ? pb.Fence.OFFERED : pb.Fence.UNSPECIFIED;
   }
 
   /** Ends the attempt at once, whoever catches the error. */
   abort(cause: unknown): never {
     if (this.sealed) this.check();
+    this.leaveFence();
     this.owner.life.cancel(cause);
     throw asStop(this.owner.aborted());
   }
@@ -224,6 +250,7 @@ export class Run {
 
   /** Is Tx.provisional. */
   openStream<T>(send: (event: T | Retraction) => void): (event: T) => void {
+    this.leaveFence();
     const shown = (this.owner.job.shown ??= new Map());
     this.streams.add(send);
     if (!shown.has(send)) {
@@ -256,8 +283,11 @@ export class Run {
   next(repair: pb.Repair): Run {
     this.withdraw();
     for (const tool of repair.tools) this.owner.job.tools.set(tool.name, tool);
-    const misguessed = this.#transcript?.misguessed || repair.changes.some((change) => this.calls[change.index]?.guessed);
-    return new Run(this.owner, this.run + 1, repair.changes, new Transcript(this.calls, repair.answers, repair.placeholderPrefix, misguessed));
+    const last = this.unfenced ?? this; // a fenced run is forgotten
+    const misguessed = last.#transcript?.misguessed || repair.changes.some((change) => last.calls[change.index]?.guessed);
+    const next = new Run(this.owner, this.run + 1, repair.changes, new Transcript(last.calls, repair.answers, repair.placeholderPrefix, misguessed));
+    if (repair.pending) next.unfenced = last;
+    return next;
   }
 
   /** Lists the answered calls that a stream has not carried, which it is about to. */

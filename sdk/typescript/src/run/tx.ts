@@ -47,6 +47,11 @@ export interface Tx {
   readonly branch: number;
   /** Why there is another run. Empty in the first. */
   readonly changes: readonly Change[];
+  /**
+   * Whether the run may have a value that is not committed yet, from a collection with chains = true.
+   * Such a run commits only if that value does. Show nothing of it outside the tx, as in a log.
+   */
+  readonly fenced: boolean;
   /** Fires when the attempt is over. Pass it to whatever the function waits for. */
   readonly signal: AbortSignal;
 

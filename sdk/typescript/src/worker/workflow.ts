@@ -214,7 +214,7 @@ async function runUntilDecided(t: OpenAttempt, fn: Body, context: Context): Prom
         continue;
       }
       await begun;
-      if (inputChanged(t.job)) t.life.cancel(new SluiceError("INVALID", "the workflow's input was changed, and a repair would start from that: change a copy"));
+      if (inputChanged(t.job)) t.life.cancel(changedInput());
       if (!t.life.over) t.job.observe?.committing?.(t.info, t.run.run);
       const repair = await commit(t, context, { resultJson });
       if (!repair) break;
@@ -233,13 +233,21 @@ async function awaitBegun(t: OpenAttempt): Promise<void> {
   if (t.begun.isSet) t.job.observe?.begun?.(t.info);
 }
 
+function changedInput(): SluiceError {
+  return new SluiceError("INVALID", "the workflow's input was changed, and a repair would start from that: change a copy");
+}
+
 function inputChanged({ input, inputJson }: Job): boolean {
   return input !== undefined && encode(input, "input") !== inputJson;
 }
 
 /** Has a run that threw validated, so that an error which follows from a stale answer gets a repair. It rethrows if there is no need. */
 async function decline(t: OpenAttempt, context: Context, error: unknown): Promise<pb.Repair | void> {
-  if (t.life.over || t.run.calls.length === 0 || causeOf(error)?.retryable || inputChanged(t.job)) throw error;
+  const isNoDecline = t.run.calls.length === 0 || causeOf(error)?.retryable;
+  if (t.run.unfenced) { // whose error counts only if a lane validates it
+    if (inputChanged(t.job)) t.life.cancel(changedInput());
+    if (isNoDecline) t.run.giveUp(error);
+  } else if (t.life.over || isNoDecline || inputChanged(t.job)) throw error;
   await t.run.sealToDecline();
   return commit(t, context, { resultJson: "", decline: reasonOf(error) || "declined" });
 }

@@ -46,6 +46,7 @@ def lend(tx: object, style: Style, plain_line: str, async_line: str) -> Abstract
     if not isinstance(tx, kind_of(style)):
         kind, line = ("a plain", plain_line) if isinstance(tx, Tx) else ("an async", async_line)
         raise TypeError(f"this is the tx of {kind} function. Write `{line}`")
+    tx._frame.leave_fence()
     return _lent(tx._open("the agent"))
 
 

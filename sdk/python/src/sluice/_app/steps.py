@@ -87,6 +87,7 @@ class _RecordedFunction:
                         show(event)
                     step.close(reused[0])
                     return reused[0]
+                tx._frame.leave_fence()
                 step.forget()
                 record = self._dump(await self._produce(tx, step, self._signature.load(text, unset), show))
                 value = self._load(record)

@@ -132,7 +132,7 @@ class AttemptState:
         return answer is not None
 
     def may_commit(self) -> bool:
-        return self._id_undecided or (self.commit is not None and not self.commit.decline)
+        return self._id_undecided or (self.commit is not None and not self.commit.decline and not self.run.left_fence)
 
     def input_accepted(self) -> bool:
         """Whether a commit under this id is of this input. An abort does not compare inputs, so it may not be."""
@@ -289,9 +289,13 @@ class AttemptState:
                 needs_worker=bool(self.assignment and (self.run.after_commit or self.run.streams)),
                 steps=describe_steps(self.run.noted_steps) if self.details else (),
                 slowest_step_ms=_milliseconds(self.slowest_step),
+                fence=self.run.fence(),
             )
+            if self.run.left_fence:
+                commit = dict(workflow=self.workflow, attempt=self.info.id, run=self.run.number, fence=pb.FENCE_LEFT)
             request = pb.Request(commit=commit)
-            self._address(request.commit)
+            if not self.run.left_fence:
+                self._address(request.commit)
             self._send(request, self._handle_commit)
 
     def _send_call(self, entry: Entry) -> None:

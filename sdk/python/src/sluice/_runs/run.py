@@ -123,6 +123,8 @@ class Run:
         self.on_withdrawal: list[Callable[[], None]] = []
         self.after_commit: list[Callable[[Any], Awaitable[None]]] = []
         self.cleanups: list[Callable[[Any], Awaitable[None]]] = []  # for when the attempt's outcome is known
+        self.unfenced: Run | None = None  # the last run that was not fenced, if this one is: see Fence in sluice.proto
+        self.left_fence = False
         self._guessing = guessing
         self._unmatched = {i: entry.made.identity() for i, entry in enumerate(last)}
         self._diverged = False  # some call so far differs from the last run's at its index
@@ -132,10 +134,18 @@ class Run:
 
         An invalid `put` that holds a timestamp is a new call in every run, and would be guessed to succeed for ever.
         """
-        wrong = any(self.calls[change.index].guessed for change in repair.changes)
-        run = Run(self.number + 1, self.calls, repair, self._guessing and not wrong)
-        run.cleanups = self.cleanups
+        last = self.unfenced or self  # a fenced run is forgotten
+        wrong = any(last.calls[change.index].guessed for change in repair.changes)
+        run = Run(self.number + 1, last.calls, repair, last._guessing and not wrong)
+        run.cleanups, run.unfenced = self.cleanups, last if repair.pending else None
         return run
+
+    def fence(self) -> pb.Fence:
+        """Returns what its commit says. An agent or a stream would leave any fence."""
+        if self.unfenced:
+            return pb.FENCE_LEFT if self.left_fence else pb.FENCE_KEPT
+        chains = any(entry.answer is not None and entry.answer.chains for entry in self.calls)
+        return pb.FENCE_OFFERED if chains and not self.agents and not self.streams else pb.FENCE_UNSPECIFIED
 
     def withdraw(self) -> None:
         """Tells those who have been shown its output that it is not known to commit."""

@@ -33,6 +33,7 @@ from .run import Run
 DEFAULT_MAX_ATTEMPTS = 5
 FIRST_BACKOFF_SECONDS = 0.05
 MAX_BACKOFF_SECONDS = 5
+INPUT_CHANGED = "the workflow's input was changed, and a repair would start from that: change a copy"
 
 
 @dataclass
@@ -250,7 +251,11 @@ class Workflow:
             run.sealed = True
         await self._style.wait(state.started)  # if the id has committed, the function's error does not count
         with self._link.lock:
-            if run.abandoned is not None and error is not run.declined and not _follows_refusal(error):
+            if run.unfenced and input_changed:
+                state.cancel(SluiceError(INPUT_CHANGED, Code.INVALID))
+            elif run.unfenced:  # whose error counts only if a lane validates it
+                run.left_fence |= run.abandoned is not None or not run.calls or retry_after(error) is not None
+            elif run.abandoned is not None and error is not run.declined and not _follows_refusal(error):
                 state.cancel(run.abandoned)  # such as a time-out, which must not wait for the call
             elif not run.calls or input_changed or retry_after(error) is not None:
                 state.cancel(error)
@@ -260,11 +265,12 @@ class Workflow:
         input_changed = self._input_changed()
         with self._link.lock:
             state.run.sealed = True
-            if state.run.abandoned is not None:
+            if state.run.abandoned is not None and not state.run.unfenced:
                 state.cancel(state.run.abandoned)
             elif input_changed:
-                message = "the workflow's input was changed, and a repair would start from that: change a copy"
-                state.cancel(SluiceError(message, Code.INVALID))
+                state.cancel(SluiceError(INPUT_CHANGED, Code.INVALID))
+            elif state.run.abandoned is not None:
+                state.run.left_fence = True
         await self._style.wait(state.started)
         if state.cause is None:
             self._observer.committing(state.info, state.run.number)

@@ -151,6 +151,8 @@ async def answer_to(frame: Frame, entry: Entry, style: Style) -> pb.Answer:
         raise
     if entry.answer is None:
         raise frame.state.aborted()
+    if entry.answer.kind == pb.Answer.FAILED:
+        frame.leave_fence()
     if entry.answer.lost:
         frame.refuse(f"{entry.made.tool} has taken effect, but {entry.answer.lost}")
     return entry.answer

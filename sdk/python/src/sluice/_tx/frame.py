@@ -155,7 +155,14 @@ class Frame:
                 f"{what} was called in a snapshot, which may only read: return what it needs, and call it after"
             )
 
+    def leave_fence(self) -> None:
+        """Precedes all that a fenced run may not do, and ends such a run. Its function then runs again."""
+        if self.run.unfenced:
+            self.run.left_fence = True
+            self.decline(SluiceError("this run has a value that is not committed yet, so it is run again"))
+
     def abort(self, cause: SluiceError) -> NoReturn:
+        self.leave_fence()
         with self.lock:
             self.state.cancel(cause)
         raise self.state.aborted()

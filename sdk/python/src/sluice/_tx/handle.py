@@ -75,6 +75,14 @@ class BaseTx:
         return [Change(c.index, c.tool, decode(c.arguments_json), c.description) for c in self._run.repair.changes]
 
     @property
+    def fenced(self) -> bool:
+        """Whether the run may have a value that is not committed yet, from a collection with `chains = true`.
+
+        Such a run commits only if that value does. Show nothing of it outside the tx, as in a log.
+        """
+        return self._run.unfenced is not None
+
+    @property
     def submitted(self) -> bool:
         """Whether the workflow was submitted by name. Only then does it outlive its worker, and may pause."""
         return self._state.assignment is not None
@@ -116,6 +124,7 @@ class BaseTx:
         `send` must not block. Use, for example, a queue's `put_nowait`. Give the result to a step as its `emit`.
         """
         self.check()
+        self._frame.leave_fence()
         return stream_to(self._state, self._run, send)
 
     def after_commit(self, function: Callable[P, Any], /, *args: P.args, **kwargs: P.kwargs) -> None:
@@ -267,6 +276,7 @@ class BaseTx:
                 counts[text + place] += 1
                 asked.key = digest("question", text + place, str(counts[text + place]))
                 if asked.key not in assignment.recorded:
+                    self._frame.leave_fence()
                     assignment.pause(self.attempt.id, asked, counts.total())
                     self._frame.abort(SluiceError("it is paused until its question is answered", Code.SUSPENDED))
             self._frame.hear(f"question {text}", assignment.recorded[asked.key])

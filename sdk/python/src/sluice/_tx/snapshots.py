@@ -32,6 +32,7 @@ async def take_snapshot(
             if reads and (replayed := await _replay(state, reads, style, enter)):
                 (value,) = replayed
             else:
+                frame.leave_fence()
                 step.forget()
                 value, covered, calls = await Snapshot(state, style, enter).take()
                 reads = pack_reads(calls)

@@ -49,6 +49,8 @@ class Step:
         if record := state.steps.get(self._key) or (state.assignment and state.assignment.recall(self._key)):
             _, end = _scan(record, 1)
             self.result, self.events = record[1:end], decode(f"[0{record[end:]}")[1:]
+        else:
+            frame.leave_fence()
 
     def forget(self) -> None:
         """Sets a recorded result aside, because it no longer fits the step's type."""
