@@ -64,7 +64,13 @@ func testContract(t *testing.T, command ...string) {
 			p.play(clause)
 		})
 	}
+	if testFence != nil {
+		t.Run("the fence", func(t *testing.T) { testFence(t, command) })
+	}
 }
+
+// testFence is nil without a build tag that allows for a database.
+var testFence func(t *testing.T, command []string)
 
 // A performance is one clause being played. Its client stands for other programs, and for the person who is asked.
 type performance struct {
@@ -133,7 +139,7 @@ func (p *performance) perform(c clause) event {
 		case "waiting":
 			if c.meanwhile != nil {
 				c.meanwhile(p)
-				c.meanwhile = nil
+				c.meanwhile, c.inRepair = c.inRepair, nil
 			}
 			p.send(object{"op": "go"})
 		default:

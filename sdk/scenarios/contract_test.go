@@ -19,6 +19,7 @@ type clause struct {
 	branches     int
 	before       func(*performance)
 	meanwhile    func(*performance) // at the script's first wait
+	inRepair     func(*performance) // at its second
 	slowCharges  bool               // the shop makes charges, but does not answer until the workflow is decided
 	answers      []string           // a person's, in JSON
 

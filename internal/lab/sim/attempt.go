@@ -63,6 +63,9 @@ type run struct {
 	last     *transcript // nil in the first
 	repaired bool
 
+	unfenced  *run // the last that was not fenced, if this one is
+	leftFence bool
+
 	committedUnder *catalog.Catalog // the configuration that was in force at its commit
 
 }
@@ -149,27 +152,34 @@ func (t *attempt) runOnce() (r response, final bool) {
 		if i == t.hangAt {
 			return response{err: errHung}, false
 		}
+		thinks := steps[i].think > 0 && (t.run.number == 1 || steps[i].derived) // other model steps are remembered
+		if t.run.unfenced != nil && (thinks || t.hasQuestion(i)) {
+			return t.leaveFence(), false
+		}
 		if t.pauses(i) {
 			return response{err: errPaused}, false
 		}
-		if s := steps[i]; s.think > 0 && (t.run.number == 1 || s.derived) { // other model steps are remembered
-			t.thinkOrRecall(s)
+		if thinks {
+			t.thinkOrRecall(steps[i])
 		}
 		if r, answered := t.callAll(t.turn(steps, i)); !answered {
 			return r, false
+		}
+		if t.mustLeaveFence(t.run.calls[i:]) {
+			return t.leaveFence(), false
 		}
 		if t.run.last != nil && t.run.last.sloppy {
 			continue // only its commit is promised anything
 		}
 		for j := i; j < len(t.run.calls); j++ {
-			if t.run.calls[j].answer.Kind == api.Answer_REFUSED {
+			if t.run.calls[j].answer.Kind == api.Answer_REFUSED && t.run.unfenced == nil {
 				w.promises.refused(t.run, j)
 			}
 		}
 		for j, m := range t.run.calls[i:] {
 			if vital := steps[i+j].vital; vital && m.answer.Kind == api.Answer_REFUSED {
 				return t.decline(m.answer.Error)
-			} else if vital && !m.stands() {
+			} else if vital && !m.stands() && t.run.unfenced == nil {
 				code := m.answer.Error.GetCode()
 				return response{err: m.answer.Error}, code == api.Error_INVALID || code == api.Error_TOO_LARGE
 			}
@@ -249,6 +259,7 @@ func (t *attempt) call(m *made) (r response) {
 func (t *attempt) noteAnswer(m *made) {
 	t.world.trace(t.host, "run %d: %s %s = %v %s %v", t.run.number, m.tool.name, m.arguments, m.answer.Kind, m.answer.ValueJson, m.answer.Error.GetMessage())
 	t.world.promises.checkSnapshotCall(t, m)
+	t.world.promises.checkFence(t.run, m)
 	if m.answer.Kind == api.Answer_FAILED {
 		t.world.count("call failed: " + m.answer.Error.GetCode().String())
 	}
@@ -275,7 +286,7 @@ func (t *attempt) commit(decline string) response {
 			Workflow: t.flow.id, Attempt: t.number, Run: t.run.number, Calls: new(uint32(len(t.run.calls))), Made: unseen,
 			ResultJson: result, Decline: decline, SlowestStepMs: uint32(t.slowest.Milliseconds()), Submissions: t.flow.submissions(),
 		}
-		request.SawRefusal = t.flow.readsRefusals()
+		request.SawRefusal, request.Fence = t.flow.readsRefusals(), t.fence()
 		if t.flow.snapshot {
 			request.ResultJson = ""
 		}
@@ -288,13 +299,23 @@ func (t *attempt) startRepair(repair *api.Repair) {
 	for _, answer := range repair.Answers {
 		t.keepReceipt(answer)
 	}
-	last := &transcript{calls: t.run.calls, answers: repair.Answers, prefix: repair.PlaceholderPrefix, matched: make([]bool, len(t.run.calls))}
+	if repair.Pending && t.fence() == api.Fence_FENCE_UNSPECIFIED {
+		t.world.fail("%v has offered no fence, and is given a pending value", t.run)
+	}
+	before := cmp.Or(t.run.unfenced, t.run)
+	if before != t.run {
+		t.world.count("chain: a fenced run was discarded")
+	}
+	last := &transcript{calls: before.calls, answers: repair.Answers, prefix: repair.PlaceholderPrefix, matched: make([]bool, len(before.calls))}
 	last.sloppy = t.flow.sloppy && t.run.number == 1
 	if t.world.plan.Parallel.Fresh > 0 {
-		wasGuessed := func(c *api.Change) bool { return t.run.calls[c.Index].guessed }
-		last.misguessed = t.run.last != nil && t.run.last.misguessed || slices.ContainsFunc(repair.Changes, wasGuessed)
+		wasGuessed := func(c *api.Change) bool { return before.calls[c.Index].guessed }
+		last.misguessed = before.last != nil && before.last.misguessed || slices.ContainsFunc(repair.Changes, wasGuessed)
 	}
 	t.run = &run{attempt: t, number: t.run.number + 1, last: last}
+	if repair.Pending {
+		t.run.unfenced = before
+	}
 }
 
 func (t *attempt) keepReceipt(answer *api.Answer) {
@@ -336,6 +357,9 @@ func (t *attempt) begin(s *stream) *response {
 	}
 	if t.incarnations++; len(t.run.calls) > 0 {
 		w.count("worker: resumed an attempt on another stream")
+	}
+	if t.run.unfenced != nil {
+		w.count("chain: a fenced run moved")
 	}
 	w.trace(t.host, "%s.%d begins on %s, incarnation %d, scope %v", t.flow.id, t.number, s.session.name, request.Incarnation, request.Scope)
 	r := t.ask(t.ctx, s, func(d *session) response { return d.begin(request) })

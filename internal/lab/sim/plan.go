@@ -44,6 +44,7 @@ type plan struct {
 	Reports reportsPlan
 
 	Crowd        bool // see crowd.go
+	Chains       bool // see chains.go
 	Failovers    bool // see failover.go
 	LockedReplay bool // another program has locked the rows when the first replay comes. Only a scenario sets it
 	OldPrimaries bool // see oldprimary.go
@@ -82,6 +83,9 @@ func FreshSeed() uint64 {
 	}
 	if rand.IntN(16) == 0 {
 		return FirstSeedWithOldPrimaries + rand.Uint64N(1e12)
+	}
+	if rand.IntN(12) == 0 {
+		return FirstSeedWithChains + rand.Uint64N(1e12)
 	}
 	if rand.IntN(16) == 0 {
 		return FirstSeedWithACrowd + rand.Uint64N(1e12)

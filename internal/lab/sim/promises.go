@@ -277,6 +277,7 @@ func (p *promises) repaired(r *run) {
 func (p *promises) told(t *attempt, outcome *api.Outcome) {
 	w, winner := p.world, t.flow.committed
 	w.traceMessage("%s.%d is told %s", t.flow.id, t.number, outcome)
+	p.checkFencedEnd(t.run, outcome)
 	if outcome.State == api.Outcome_COMMITTED {
 		if winner == nil || winner.attempt.number != outcome.Attempt {
 			w.fail("%s.%d is told of a commit that the log does not have", t.flow.id, t.number)

@@ -378,12 +378,16 @@ func (t *attempt) recorded(name any) bool {
 
 // pauses reports whether the run stops before a step, to wait for an answer.
 func (t *attempt) pauses(index int) bool {
-	if t.assignment == nil || index != t.flow.submitted.pauseAt || t.recorded("question") {
+	if !t.hasQuestion(index) {
 		return false
 	}
 	t.world.count("submission: paused")
 	t.question = &api.Question{Key: stepKey("question")}
 	return true
+}
+
+func (t *attempt) hasQuestion(index int) bool {
+	return t.assignment != nil && index == t.flow.submitted.pauseAt && !t.recorded("question")
 }
 
 // thinkOrRecall takes a model step, unless an earlier worker has recorded it. Nobody waits for the record.

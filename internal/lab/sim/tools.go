@@ -261,6 +261,7 @@ func (p *plan) catalog() *catalog.Catalog {
 // complete sets what the simulator's configuration cannot say in its text.
 func (p *plan) complete(c *catalog.Catalog) {
 	p.Deciding.configure(c)
+	c.Records["stock"].Chains = p.Chains
 	p.Approval.configure(c)
 	p.Hosted.configure(c)
 	p.Traces.configure(c)

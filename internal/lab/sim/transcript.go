@@ -31,7 +31,7 @@ func (t *transcript) answer(m *made, index int, tool *catalog.Tool) *api.Answer 
 	switch {
 	case same >= 0 && t.sloppy:
 		answer = proto.CloneOf(t.calls[same].answer)
-	case same >= 0 && t.answers[same].Kind == api.Answer_KIND_UNSPECIFIED:
+	case same >= len(t.answers), same >= 0 && t.answers[same].Kind == api.Answer_KIND_UNSPECIFIED:
 		return nil
 	case same >= 0 && (!t.diverged || t.answers[same].OrderIndependent):
 		answer = proto.CloneOf(t.answers[same])

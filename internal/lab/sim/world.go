@@ -148,6 +148,7 @@ func (w *world) build() {
 	w.plan.drawReports(w.result.Seed)
 	w.plan.drawMix(w.result.Seed)
 	w.plan.drawLine(w.result.Seed)
+	w.plan.drawChains(w.result.Seed)
 	if w.scenario != nil {
 		w.scenario(w.plan)
 	}

@@ -31,7 +31,7 @@ func (in *Table) Pending(seal *wire.Seal, row string) (value []byte, known bool)
 			value, known, overwritten = a.Base.Value, true, true
 		}
 		if after, same := record.Replay(value, a.Ops); same {
-			value = after
+			value, known = after, known || !record.Commutes(a.Ops)
 		}
 	}
 	return value, known
