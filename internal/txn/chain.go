@@ -67,8 +67,7 @@ func (m *Machine) makeWayForChain(t *attempts.Attempt) {
 	}
 }
 
-// missedInChain reports whether a verdict shows another value in a chained row than its seal has read. The seal is then decided
-// again, which repairs it in its turn. So its gateway counts no stale verdict, and those that missed together are not all given one value.
+// missedInChain reports whether a verdict shows another value in a chained row than its seal has read.
 func missedInChain(t *attempts.Attempt, seal *wire.Seal, v *wire.Verdict) bool {
 	if v.Kind != wire.Verdict_STALE || !mayChain(t, seal) && !restsOnPending(seal) {
 		return false
@@ -78,4 +77,13 @@ func missedInChain(t *attempts.Attempt, seal *wire.Seal, v *wire.Verdict) bool {
 		row := rows.Find(a.Base.Resource)
 		return a.Chains && row != nil && !bytes.Equal(row.Value, a.Base.Value)
 	})
+}
+
+// returnToChain has such a seal repaired in its turn. So its gateway counts no stale verdict, and those that have missed together
+// are not all given one value. It must not follow another intent as it is. Otherwise:
+//
+//	A has read what B would leave, and B what A would     each misses, and follows the other again, for ever
+func (m *Machine) returnToChain(t *attempts.Attempt, seal *wire.Seal) {
+	seal.NeedsRepair = true
+	m.claims.Wake(t)
 }

@@ -315,6 +315,7 @@ func (t *attempt) startRepair(repair *api.Repair) {
 	t.run = &run{attempt: t, number: t.run.number + 1, last: last}
 	if repair.Pending {
 		t.run.unfenced = before
+		t.mayMoveInTheFence()
 	}
 }
 

@@ -21,7 +21,7 @@ func (p *plan) drawChains(seed uint64) {
 		p.drawMix(seed - FirstSeedWithChains + FirstMixedSeed)
 	}
 	p.Chains = p.Deciding.InLane() && !p.SellOut && !p.Holds.Crowded
-	p.Crowd = p.Crowd || p.Chains
+	p.Crowd = p.Crowd || p.Chains && len(p.Approval.Guarded) == 0 // as in a crowd, since each commit would spoil every yes
 }
 
 // fence is what the present run's commit says. Every eighth attempt stands for a worker that knows no fence.
@@ -35,6 +35,13 @@ func (t *attempt) fence() api.Fence {
 		return api.Fence_FENCE_OFFERED
 	}
 	return api.Fence_FENCE_UNSPECIFIED
+}
+
+// mayMoveInTheFence has the worker leave its gateway about then, since a fenced run is too short for the faults to meet it.
+func (t *attempt) mayMoveInTheFence() {
+	if w := t.world; w.now < w.plan.Storm && w.chance(0.05) {
+		w.after(t.process, w.upTo(4*w.plan.Latency), t.move)
+	}
 }
 
 func (t *attempt) leaveFence() response {

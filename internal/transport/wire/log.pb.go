@@ -4809,7 +4809,7 @@ type Seal struct {
 	Covered        []string `protobuf:"bytes,7001,rep,name=covered,proto3" json:"covered,omitempty"`                          // in order: by this snapshot, or else by those of the run's that its gateway knows of
 	// The covered resources that its opaque calls change, and that it has not read. `since` is 0 unless the gateway knows when they were covered.
 	UnreadWrites  []*OpaqueRead `protobuf:"bytes,7002,rep,name=unread_writes,json=unreadWrites,proto3" json:"unread_writes,omitempty"`
-	NeedsRepair   bool          `protobuf:"varint,12700,opt,name=needs_repair,json=needsRepair,proto3" json:"needs_repair,omitempty"` // it is sent back even if it is valid: see gateway/run/fence.go
+	NeedsRepair   bool          `protobuf:"varint,12700,opt,name=needs_repair,json=needsRepair,proto3" json:"needs_repair,omitempty"` // it is sent back even if it is valid: see txn/chain.go and gateway/run/fence.go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
