@@ -8666,11 +8666,14 @@ func (x *Workflow) GetDetached() bool {
 }
 
 type Wait struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Resource      string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
-	Holder        string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"` // a workflow id, or empty when waiting for a service or a person
-	ForMs         int64                  `protobuf:"varint,3,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
-	Frontier      string                 `protobuf:"bytes,4,opt,name=frontier,proto3" json:"frontier,omitempty"` // the workflow with the oldest claim on the resource, if any has one
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Resource string                 `protobuf:"bytes,1,opt,name=resource,proto3" json:"resource,omitempty"`
+	Holder   string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"` // a workflow id, or empty when waiting for a service or a person
+	ForMs    int64                  `protobuf:"varint,3,opt,name=for_ms,json=forMs,proto3" json:"for_ms,omitempty"`
+	Frontier string                 `protobuf:"bytes,4,opt,name=frontier,proto3" json:"frontier,omitempty"` // the workflow with the oldest claim on the resource, if any has one
+	// If it waits to overwrite a row of PostgreSQL that does not chain for it: how long that row's queue takes, and one turn there.
+	QueueMs       int64 `protobuf:"varint,12700,opt,name=queue_ms,json=queueMs,proto3" json:"queue_ms,omitempty"`
+	TurnMs        int64 `protobuf:"varint,12701,opt,name=turn_ms,json=turnMs,proto3" json:"turn_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -8731,6 +8734,20 @@ func (x *Wait) GetFrontier() string {
 		return x.Frontier
 	}
 	return ""
+}
+
+func (x *Wait) GetQueueMs() int64 {
+	if x != nil {
+		return x.QueueMs
+	}
+	return 0
+}
+
+func (x *Wait) GetTurnMs() int64 {
+	if x != nil {
+		return x.TurnMs
+	}
+	return 0
 }
 
 type ListOwedRequest struct {
@@ -12076,12 +12093,14 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x05waits\x18\t \x03(\v2\x0f.sluice.v1.WaitR\x05waits\x12/\n" +
 	"\bapproval\x18\n" +
 	" \x01(\v2\x13.sluice.v1.ApprovalR\bapproval\x12\x1b\n" +
-	"\bdetached\x18\x90\x03 \x01(\bR\bdetached\"m\n" +
+	"\bdetached\x18\x90\x03 \x01(\bR\bdetached\"\xa3\x01\n" +
 	"\x04Wait\x12\x1a\n" +
 	"\bresource\x18\x01 \x01(\tR\bresource\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x15\n" +
 	"\x06for_ms\x18\x03 \x01(\x03R\x05forMs\x12\x1a\n" +
-	"\bfrontier\x18\x04 \x01(\tR\bfrontier\"-\n" +
+	"\bfrontier\x18\x04 \x01(\tR\bfrontier\x12\x1a\n" +
+	"\bqueue_ms\x18\x9cc \x01(\x03R\aqueueMs\x12\x18\n" +
+	"\aturn_ms\x18\x9dc \x01(\x03R\x06turnMs\"-\n" +
 	"\x0fListOwedRequest\x12\x1a\n" +
 	"\bworkflow\x18\x01 \x01(\tR\bworkflow\"\x87\x01\n" +
 	"\x10ListOwedResponse\x12#\n" +

@@ -7322,6 +7322,24 @@ func (m *Wait) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TurnMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x99
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.QueueMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x99
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Frontier) > 0 {
 		i -= len(m.Frontier)
 		copy(dAtA[i:], m.Frontier)
@@ -12597,6 +12615,12 @@ func (m *Wait) SizeVT() (n int) {
 	l = len(m.Frontier)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.QueueMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.QueueMs))
+	}
+	if m.TurnMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.TurnMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -31270,6 +31294,44 @@ func (m *Wait) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Frontier = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueMs", wireType)
+			}
+			m.QueueMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12701:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnMs", wireType)
+			}
+			m.TurnMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

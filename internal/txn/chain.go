@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/claims"
@@ -86,4 +87,13 @@ func missedInChain(t *attempts.Attempt, seal *wire.Seal, v *wire.Verdict) bool {
 func (m *Machine) returnToChain(t *attempts.Attempt, seal *wire.Seal) {
 	seal.NeedsRepair = true
 	m.claims.Wake(t)
+}
+
+// describeUnchainedQueue tells an operator of a queue that a chain would shorten.
+func (m *Machine) describeUnchainedQueue(w *wire.Wait, shown *api.Wait) {
+	seal := w.Command.GetSeal()
+	if a := claims.Overwrite(seal, w.Resource); a.GetDecided() && !a.Chains && seal.Decider.GetKind() == wire.Decider_LANE {
+		queueUs, turnUs := m.claims.Pace(w.Resource)
+		shown.QueueMs, shown.TurnMs = queueUs/1000, turnUs/1000
+	}
 }

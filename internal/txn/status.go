@@ -207,6 +207,7 @@ func (m *Machine) describe(t *attempts.Attempt) *api.Workflow {
 		if wait.Holder != t.Born && wait.Resource != approvals.Person {
 			shown.Frontier = m.frontierOf(wait.Resource)
 		}
+		m.describeUnchainedQueue(wait, shown)
 		w.Waits = append(w.Waits, shown)
 	}
 	return w

@@ -157,7 +157,7 @@ func (t *Attempt) review(ctx context.Context, reliedOn []*api.Tool) (repair *api
 	if len(repair.Changes) == 0 && !t.ending.mustRepair {
 		return nil, nil
 	}
-	repair.PlaceholderPrefix, repair.Pending = t.placeholderPrefix(), t.hasOriginal()
+	repair.PlaceholderPrefix, repair.Pending = t.placeholderPrefix(), t.keepFenceIfPending()
 	var unsure []*Call
 	size := 0
 	for i, c := range t.calls {

@@ -10,7 +10,7 @@ import (
 	"sluice/internal/txn/record"
 )
 
-// A repair in a chain has a pending value (txn/chain.go), which may never commit. The run that it starts is **fenced**. Otherwise:
+// A repair in a chain has a pending value (txn/chain.go), which may never commit. The run that it starts is **fenced** (I55). Otherwise:
 //
 //	A puts 5, and B's repair is told 5     B charges for 5, or asks a model about it     the database refuses A
 //
@@ -87,6 +87,20 @@ func (t *Attempt) takePending(e *ending) {
 		t.fence.bases[b.Resource] = t.bases[b.Resource]
 		e.mustRepair, t.futileRepairs.disturbed = true, true
 	}
+}
+
+// keepFenceIfPending ends a review, which may have loaded the rows anew. It reports whether the next run is fenced.
+func (t *Attempt) keepFenceIfPending() bool {
+	if !t.hasOriginal() {
+		return false
+	}
+	for resource := range t.fence.bases {
+		if b := t.bases[resource]; b != nil && b.Pending {
+			return true
+		}
+	}
+	t.fence = nil
+	return false
 }
 
 func cloneCalls(calls []*Call) []*Call {

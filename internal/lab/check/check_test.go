@@ -105,6 +105,17 @@ func (s *story) overtake(name string) {
 	beginAt(w, s.committed(name, earlier(w), sharing(w, 0)).Runs[0].BeginSent-ms)
 }
 
+// discardFencedRun has an earlier run of an attempt read what nobody has committed.
+func (s *story) discardFencedRun() *history.Run {
+	w := s.last(shape("buy"), ended(history.Aborted))
+	fenced := w.Runs[0]
+	fenced.Steps, fenced.Fenced, fenced.At = slices.Clone(fenced.Steps), true, fenced.At-1
+	fenced.Steps[0].Value += 10_000_000
+	w.Runs[0].Run++
+	w.Runs, s.manifest.Chains = []history.Run{fenced, w.Runs[0]}, true
+	return &w.Runs[0]
+}
+
 // declineFalsely has a workflow refused by an account that was never short.
 func (s *story) declineFalsely() {
 	w := s.last(shape("buy"), ended(history.Declined), func(w *flow) bool { return len(w.Runs[0].Steps) == 3 })
@@ -202,6 +213,17 @@ var planted = []struct {
 	}},
 	{"a read of an uncommitted write", []Kind{DirtyRead}, func(s *story) {
 		s.last(shape("buy"), ended(history.Aborted)).Runs[0].Steps[0].Value += 10_000_000
+	}},
+	{"a fenced run where nothing chains", []Kind{DirtyRead, BrokenFence}, func(s *story) {
+		run := &s.last(shape("buy"), ended(history.Aborted)).Runs[0]
+		run.Steps[0].Value, run.Fenced = run.Steps[0].Value+10_000_000, true
+	}},
+	{"a fenced run that has asked a model", []Kind{DirtyRead, BrokenFence}, func(s *story) { s.discardFencedRun().Outward = true }},
+	{"a run that is not fenced, where records chain", []Kind{DirtyRead}, func(s *story) { s.discardFencedRun().Fenced = false }},
+	{"a fenced decline that was told to its caller", []Kind{DirtyRead}, func(s *story) {
+		w := s.last(shape("buy"), ended(history.Aborted))
+		w.Runs[0].Steps[0].Value, w.Runs[0].Fenced, w.Outcomes[0].Code = w.Runs[0].Steps[0].Value+10_000_000, true, "REQUESTED"
+		s.manifest.Chains = true
 	}},
 	{"a refusal that was never true", []Kind{FalseRefusal}, (*story).declineFalsely},
 	{"a refusal that was true only before its attempt began", []Kind{FalseRefusal}, func(s *story) {
@@ -353,6 +375,7 @@ var allowed = map[string]func(s *story) int{
 	"as generated":                      func(*story) int { return 0 },
 	"as generated, claiming at begin":   func(s *story) int { s.manifest.Claims = "begin"; return 0 },
 	"an undeclared attempt overtaken":   func(s *story) int { s.overtake("reprice"); return 0 },
+	"a fenced run that was discarded":   func(s *story) int { s.discardFencedRun(); return 0 },
 	"a commit after its worker gave up": func(s *story) int { s.committed("buy").End.Status = history.Failed; return 0 },
 	"an effect early by less than the clock error": func(s *story) int {
 		s.manifest.ClockError = time.Millisecond

@@ -54,6 +54,8 @@ var suites = []suite{
 	{"simulator with parallel calls", withBinary(simulator(sim.FirstSeedWithParallelCalls))},
 	{"simulator with two databases", withBinary(simulator(sim.FirstSeedWithTwoDatabases))},
 	{"simulator with snapshots", withBinary(simulator(sim.FirstSeedWithReports))},
+	{"simulator with chains", withBinary(simulator(sim.FirstSeedWithChains))},
+	{"fence", goTest("./sdk/scenarios", "-tags=integration", "-run=^TestGoContract$/the_fence")},
 	{"node", goTest("./internal/node")},
 	{"snapshots", goTest("./internal/node", "-tags=integration", "-run=TestSnapshotsOfADatabase")},
 	{"pgdriver", goTest("./internal/gateway/driver/pgdriver", "-tags=integration")},

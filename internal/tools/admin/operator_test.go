@@ -139,6 +139,13 @@ The approval committed that run, with no worker.
 No such workflow was found.
 A transactional function is not a tool of the cluster. Search for a call that it makes, such as COLLECTION.put.
 [] <nil>`},
+		{"why names chains", map[string]string{"ListWorkflows": `workflows{workflow:"w" sealed:true waits{resource:"manifests/1" queue_ms:2400 turn_ms:40}}`},
+			false, func(o op) error { return o.Why(ctx, "w") }, `
+w (attempt 0, worker -) is sealed, and 0s old.
+WAITS FOR    HELD BY      FRONTIER  SINCE
+manifests/1  (a service)  -         0s ago
+The overwrites of manifests/1 take turns of 40ms, and their queue is 2.4s long. If that keeps growing, and code makes them, set chains = true in [records.manifests].
+[] <nil>`},
 		{"why, once it is decided", map[string]string{"GetOutcome": `state:COMMITTED epoch:8 result_json:"3"`},
 			false, func(o op) error { return o.Why(ctx, "w") }, `
 w committed at epoch 8, with the result 3

@@ -170,7 +170,16 @@ func (p *page) why(w *api.Workflow) {
 	for _, wait := range w.Waits {
 		p.row(wait.Resource, cmp.Or(wait.Holder, "(a service)"), cmp.Or(wait.Frontier, "-"), fmt.Sprint(duration(wait.ForMs), " ago"))
 	}
+	for _, wait := range w.Waits {
+		if collection, _, _ := strings.Cut(wait.Resource, "/"); wait.QueueMs >= longQueueMs {
+			p.line("The overwrites of %s take turns of %v, and their queue is %v long. If that keeps growing, and code makes them, set chains = true in [records.%s].",
+				wait.Resource, duration(wait.TurnMs), duration(wait.QueueMs), collection)
+		}
+	}
 }
+
+// longQueueMs is more than a row's queue reaches by chance while it keeps up.
+const longQueueMs = 500
 
 func (p *page) outcome(id string, o *api.Outcome) {
 	switch o.State {

@@ -1,0 +1,198 @@
+//go:build integration
+
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"sluice/api"
+	"sluice/client"
+	"sluice/internal/gateway/driver/pgdriver/pgtest"
+	"sluice/internal/replica"
+)
+
+// pending is in no id or time, so that it can be looked for in any text.
+const pending = "77077"
+
+// refusedLate keeps each write of that value in its lane until the row's key is in the table releases, and then refuses it.
+const refusedLate = `; CREATE TABLE releases (k text); CREATE SEQUENCE arrivals;
+CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+	PERFORM nextval('arrivals');
+	WHILE NOT EXISTS (SELECT FROM releases WHERE k = NEW.k) LOOP PERFORM pg_sleep(0.005); END LOOP;
+	RAISE 'it is refused';
+END $$;
+CREATE TRIGGER hold BEFORE UPDATE ON counts FOR EACH ROW WHEN (NEW.n = ` + pending + `) EXECUTE FUNCTION hold()`
+
+// unruly is a worker that offers the fence, and then ignores it. Its workflow and its row have one name.
+type unruly struct {
+	*cluster
+	db       *pgtest.Database
+	name     string
+	on       line
+	lease    uint64
+	receipts [][]byte
+}
+
+func (u *unruly) begin(gateway int, incarnation uint32) {
+	u.on = u.lineTo(u.t.Context(), u.gateways[gateway])
+	u.lease = u.on.ask(heartbeat(u.lease)).GetLease().GetId()
+	u.on.ask(&api.Request{Body: &api.Request_Begin{Begin: &api.BeginRequest{Workflow: u.name, Attempt: 1, Lease: u.lease, Incarnation: incarnation, Receipts: u.receipts}}})
+}
+
+func (u *unruly) call(run, index uint32, tool, arguments string) *api.Answer {
+	call := &api.CallRequest{Workflow: u.name, Attempt: 1, Run: run, Index: index, Tool: tool, ArgumentsJson: doubleQuotes(arguments)}
+	return u.on.ask(&api.Request{Body: &api.Request_Call{Call: call}}).GetCall().GetAnswer()
+}
+
+func (u *unruly) overwrite(run uint32, value string) (read string) {
+	read = u.call(run, 0, "db_get", "{'key':'"+u.name+"'}").GetValueJson()
+	u.call(run, 1, "db_put", "{'key':'"+u.name+"','value':{'n':"+value+"}}")
+	return read
+}
+
+func (u *unruly) commit(run, calls uint32, fence api.Fence) *api.CommitResponse {
+	commit := &api.CommitRequest{Workflow: u.name, Attempt: 1, Run: run, Calls: &calls, Fence: fence}
+	return u.on.ask(&api.Request{Body: &api.Request_Commit{Commit: commit}}).GetCommit()
+}
+
+// holdWrite returns once the pending value is in the lane. release has it refused.
+func (u *unruly) holdWrite() (release func()) {
+	arrivals := func() string { return u.db.Text(u.t, "SELECT last_value + is_called::int FROM arrivals") }
+	before, ahead, ended := arrivals(), u.cluster.begin("ahead of "+u.name), make(chan response)
+	ahead.call("db_put", "{'key':'"+u.name+"','value':{'n':"+pending+"}}")
+	go func() { ended <- ahead.commit() }()
+	u.await("the write is in its lane", func() bool { return arrivals() != before })
+	return func() {
+		u.db.Run(u.t, "INSERT INTO releases VALUES ($1)", u.name)
+		(<-ended).has("outcome.error.code", "REFUSED_AT_COMMIT")
+	}
+}
+
+// enterFence ends with the repair that starts run 2.
+func (u *unruly) enterFence() {
+	u.begin(0, 0)
+	u.overwrite(1, "1")
+	defer u.holdWrite()()
+	repair := u.commit(1, 2, api.Fence_FENCE_OFFERED).GetRepair()
+	if !repair.GetPending() || !strings.Contains(repair.Answers[0].ValueJson, pending) {
+		u.t.Fatalf("the repair is %v", repair)
+	}
+	u.receipts = append(u.receipts, repair.Answers[0].Receipt)
+}
+
+func (u *unruly) wantNoTrace(what string, shown any) {
+	if text := fmt.Sprint(shown); strings.Contains(text, pending) {
+		u.t.Errorf("%s has the pending value: %s", what, text)
+	}
+}
+
+func (u *unruly) wantNoCall(index uint32) {
+	if answer := u.call(2, index, "db_hold", "{'key':'"+pending+"'}"); answer.GetKind() != api.Answer_FAILED {
+		u.t.Errorf("a new call is answered %v", answer)
+	}
+}
+
+// finish is given the end of run 2.
+func (u *unruly) finish(ended *api.CommitResponse) {
+	if u.wantNoTrace("the next repair", ended); ended.GetRepair() == nil || ended.Repair.Pending {
+		u.t.Fatalf("the fenced run ends with %v", ended)
+	}
+	u.wantNoTrace("the next run", u.overwrite(3, "1"))
+	if ended = u.commit(3, 2, api.Fence_FENCE_OFFERED); ended.GetOutcome().GetState() != api.Outcome_COMMITTED {
+		u.t.Errorf("the next run ends with %v", ended)
+	}
+}
+
+// onceQueued has the pending value refused when the workflow waits behind it.
+func (u *unruly) onceQueued(release func()) (done chan struct{}) {
+	done = make(chan struct{})
+	go func() {
+		defer close(done)
+		u.await("it waits for the row", func() bool {
+			return u.curl("ListWorkflows", "{'workflow':'"+u.name+"'}").Get("workflows.0.waits.0.resource").Str == "db/"+u.name
+		})
+		release()
+	}()
+	return done
+}
+
+func TestAGatewayKeepsTheFenceByItself(t *testing.T) {
+	t.Parallel()
+	c, db := prepare(t), pgtest.Start(t)
+	db.Run(t, lossySchema+refusedLate)
+	c.text += "\n[history]\ndetails = ['*']\n" + strings.NewReplacer("DB", "db", "URL", db.URL, "table =", "chains = true\ntable =").Replace(lossyConfig)
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	for name, play := range map[string]func(u *unruly){
+		"calls": func(u *unruly) {
+			u.enterFence()
+			u.overwrite(2, pending+"1")
+			u.wantNoCall(2)
+			u.finish(u.commit(2, 3, api.Fence_FENCE_KEPT))
+		},
+		"forgets": func(u *unruly) {
+			u.enterFence()
+			u.overwrite(2, pending+"1")
+			u.finish(u.commit(2, 2, api.Fence_FENCE_UNSPECIFIED))
+		},
+		"writes-without-reading": func(u *unruly) {
+			u.enterFence()
+			u.finish(u.commit(2, 0, api.Fence_FENCE_KEPT))
+		},
+		"moves": func(u *unruly) {
+			u.enterFence()
+			u.begin(1, 1)
+			u.wantNoCall(0)
+			u.finish(u.commit(2, 1, api.Fence_FENCE_UNSPECIFIED))
+		},
+		"aborts": func(u *unruly) {
+			u.enterFence()
+			snapshot := &api.BeginRequest{Workflow: "snapshot/1", Attempt: 1, Lease: u.lease, Snapshot: true, Caller: u.name, CallerAttempt: 1}
+			if begun := u.on.ask(&api.Request{Body: &api.Request_Begin{Begin: snapshot}}); begun.GetError() == nil {
+				t.Errorf("a snapshot is answered %v", begun)
+			}
+			u.overwrite(2, pending+"1")
+			u.wantNoTrace("the outcome", u.on.ask(&api.Request{Body: &api.Request_Abort{Abort: &api.AbortRequest{Workflow: u.name, Attempt: 1, Reason: pending}}}))
+		},
+		"over-http": func(u *unruly) {
+			w := c.begin(u.name)
+			w.call("db_get", "{'key':'"+u.name+"'}")
+			w.call("db_put", "{'key':'"+u.name+"','value':{'n':1}}")
+			released := u.onceQueued(u.holdWrite())
+			w.send("Commit", w.count()+",'fence':'FENCE_OFFERED'").has("outcome.state", "COMMITTED")
+			<-released
+		},
+		"thinks-outside-a-step": func(u *unruly) { // as the MCP server's callers do
+			var released chan struct{}
+			result, err := client.Run(t.Context(), c.dial(c.gateways[0]), client.Workflow{ID: u.name}, func(ctx context.Context, tx *client.Tx) (any, error) {
+				_, err := client.Call[any](ctx, tx, "db_get", client.Args{"key": u.name})
+				if tx.ThoughtFor(time.Millisecond); released == nil {
+					released = u.onceQueued(u.holdWrite())
+				}
+				return nil, err
+			})
+			if <-released; err != nil || result.Repairs > 0 {
+				t.Errorf("it ends with %v after %d repairs", err, result.Repairs)
+			}
+		},
+	} {
+		db.Run(t, "INSERT INTO counts VALUES ($1, 0)", name)
+		u := &unruly{cluster: c, db: db, name: name}
+		play(u)
+		var history response
+		c.await("the history of "+name, func() bool {
+			history = c.curl("GetHistory", "{'workflow':'"+name+"'}")
+			return history.Get("runs.#.outcome.state").String() != "[]" && history.Get("runs").Exists()
+		})
+		u.wantNoTrace("the history of "+name, history.Get("runs.#.{calls,changes,outcome.error}").Raw)
+	}
+	if notes := db.Text(t, "SELECT count(*) FROM notes"); notes != "0" {
+		t.Errorf("%s calls have reached the database", notes)
+	}
+}
