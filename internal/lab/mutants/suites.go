@@ -56,6 +56,7 @@ var suites = []suite{
 	{"simulator with snapshots", withBinary(simulator(sim.FirstSeedWithReports))},
 	{"simulator with chains", withBinary(simulator(sim.FirstSeedWithChains))},
 	{"fence", goTest("./sdk/scenarios", "-tags=integration", "-run=^TestGoContract$/the_fence")},
+	{"gateway's fence", goTest("./internal/node", "-tags=integration", "-run=TestAGatewayKeepsTheFence")},
 	{"node", goTest("./internal/node")},
 	{"snapshots", goTest("./internal/node", "-tags=integration", "-run=TestSnapshotsOfADatabase")},
 	{"pgdriver", goTest("./internal/gateway/driver/pgdriver", "-tags=integration")},
