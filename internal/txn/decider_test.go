@@ -141,6 +141,9 @@ func (w *world) stepDatabase(verb string, a arguments) bool {
 				v.Awaited = []string{otherDatabase}
 			}
 		}
+		if only, ok := a.named["only"]; ok {
+			verdicts = verdicts[:w.number(only)]
+		}
 		w.reportVerdicts(lane, gateway, &wire.Verdicts{Verdicts: verdicts[min(len(verdicts), int(w.number(a.named["skip"]))):], BusyUs: w.duration(cmp.Or(a.named["busy"], "0s")).Microseconds()})
 	case "forget-verdicts": // after which the database takes each of those intents for accepted
 		for _, v := range w.db.verdicts {

@@ -20,6 +20,7 @@ import (
 // flow is one attempt as a gateway keeps it. "a" is attempt 1 of workflow a, and "a.2"
 // attempt 2. "a'" is attempt 1 again, resumed on gateway 2.
 type flow struct {
+	fences bool // its rows chain
 	firm bool // its clock does not stop for a rest
 	*world
 	name    string
@@ -61,6 +62,8 @@ func (f *flow) step(verb string, a arguments) {
 		f.runOn(a.words[0])
 	case "submits":
 		f.run.Submissions = append(f.run.Submissions, f.lookedUp(f.submission(a.words[0], a)))
+	case "fences":
+		f.fences = true
 	case "reads-refusal":
 		f.run.SawRefusal = true
 	case "begin":
@@ -451,6 +454,9 @@ func (f *flow) seal(budget time.Duration) {
 	f.seals++
 	f.run, seal.Number, seal.BudgetMs = &wire.Seal{}, f.seals, uint32(budget.Milliseconds())
 	seal.Decider = f.decider(seal)
+	for _, a := range seal.Records {
+		a.Chains = f.fences && a.Decided && record.Exact(a.Ops)
+	}
 	seal.Result = fmt.Appendf(nil, "%s#%d", f.name, f.commands)
 	command := &wire.Command{Body: &wire.Command_Seal{Seal: seal}}
 	command.StopsClock = !f.firm && command.MayClaimWidely()
@@ -462,7 +468,9 @@ func (f *flow) seal(budget time.Duration) {
 		}
 		news := map[string]bool{}
 		for _, b := range r.Bases {
-			if delete(f.bases, b.Resource); b.State == wire.Base_KNOWN {
+			if delete(f.bases, b.Resource); b.Pending {
+				f.bases[b.Resource], news[b.Resource+"="+shown(b.Value)+" (pending)"] = b, true
+			} else if b.State == wire.Base_KNOWN {
 				f.bases[b.Resource], news[b.Resource+"="+shown(b.Value)] = b, true
 			} else {
 				news[b.Resource+" must be read again"] = true
