@@ -155,6 +155,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [restoring-at-the-newest-level](restoring-at-the-newest-level.md) | why a restore of an old backup raises the protocol level first |
 | [proving-a-history](proving-a-history.md) | floors, exact replays and the wait for standbys, in place of guesses from counts and start times |
 | [what-a-database-has](what-a-database-has.md) | dropped tables and lost commits; naming a loss beyond the tail |
+| [chains](chains.md) | overwrites of a popular row that do not wait for its database, and why a fenced run is dropped and never waits |
 | [asking-standbys](asking-standbys.md) | why PostgreSQL's synchronous replication cannot stand in for asking each host, and what the asking costs |
 | [renamed-databases](renamed-databases.md) | which service answers for a history whose name has left the configuration |
 | [one-path-to-a-table](one-path-to-a-table.md) | why a statement outside the lane may not use a collection's table |

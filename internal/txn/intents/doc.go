@@ -6,7 +6,8 @@
 // decider's verdict is logged later, and ends the intent. The contract:
 //
 //   - An intent stays valid until its verdict, because Blocker holds back every seal that conflicts with it. No seal is
-//     validated against a value that an intent has yet to write, so aborts never cascade (locks.go).
+//     validated against a value that an intent has yet to write, so aborts never cascade (locks.go). A seal that has read such a value
+//     may follow the intent in its lane, where the database judges it (ahead.go, pending.go).
 //   - Only the decider can end an intent, since it may have applied it already. A lease's expiry, a deadline or an
 //     operator merely revokes it.
 //   - A database gets its intents through a lane, and the Owner gets their verdicts in that order (lane.go). For any
