@@ -107,7 +107,7 @@ func statusOfOutcome(outcome *api.Outcome) history.Status {
 	switch reason := outcome.GetError().GetMessage(); {
 	case outcome.GetState() == api.Outcome_COMMITTED:
 		return history.Committed
-	case strings.Contains(reason, errDeclined.Error()), strings.Contains(reason, "its commit is refused"):
+	case strings.Contains(reason, errDeclined.Error()), strings.Contains(reason, "CommitRefusedError"), strings.Contains(reason, "its commit is refused"):
 		return history.Declined
 	case strings.Contains(reason, errWithdrawn.Error()):
 		return history.Aborted
