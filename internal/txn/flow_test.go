@@ -21,7 +21,7 @@ import (
 // attempt 2. "a'" is attempt 1 again, resumed on gateway 2.
 type flow struct {
 	fences bool // its rows chain
-	firm bool // its clock does not stop for a rest
+	firm   bool // its clock does not stop for a rest
 	*world
 	name    string
 	gateway uint64
