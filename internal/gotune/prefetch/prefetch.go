@@ -31,3 +31,13 @@ func Of[T any](q *Queue, value *T) { q.add(unsafe.Pointer(value), unsafe.Sizeof(
 
 // Front queues the first bytes of a value, or more than it has.
 func Front[T any](q *Queue, value *T, bytes uintptr) { q.add(unsafe.Pointer(value), bytes) }
+
+// Slice queues some bytes.
+func Slice(q *Queue, b []byte) {
+	if len(b) > 0 {
+		q.add(unsafe.Pointer(&b[0]), uintptr(len(b)))
+	}
+}
+
+// Spare queues the first bytes that will be appended to a slice. A store that misses the cache holds up all later ones.
+func Spare(q *Queue, b []byte, bytes int) { Slice(q, b[len(b):min(len(b)+bytes, cap(b))]) }

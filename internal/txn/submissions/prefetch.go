@@ -5,6 +5,7 @@ import (
 	"unsafe"
 
 	"sluice/api"
+	"sluice/internal/gotune/prefetch"
 )
 
 // Expect starts to load a submission that is about to be used. It changes nothing. Call it for many, and then FetchExpected.
@@ -17,12 +18,20 @@ func (s *Table) Expect(workflow string) {
 // FetchExpected follows Expect.
 func (s *Table) FetchExpected() { s.rows.inMemory.FetchExpected() }
 
-// fetchForSteps has as much of some submissions' rows come from memory together as it takes to record a step.
-func (s *Table) fetchForSteps(records []*api.RecordSteps) {
+const prefetchedRecords = 32
+
+// findHolders is Holds for some records. As much of their rows as it takes to record a step comes from memory together.
+func (s *Table) findHolders(records []*api.RecordSteps, rows *[prefetchedRecords]*Row) {
 	for _, r := range records {
 		s.rows.inMemory.Expect(r.GetWorkflow())
 	}
 	s.rows.inMemory.FetchNow(unsafe.Offsetof(Row{}.Input))
+	trips := &s.shelf.set.Trips
+	for i, r := range records {
+		rows[i] = s.Holds(r.GetWorkflow(), r.GetGrant())
+		prefetch.Spare(trips, rows[i].GetStepsInRow(), 48)
+	}
+	trips.Start()
 }
 
 // prefetchedSteps is as many as surely stay in the processor's cache.

@@ -35,11 +35,12 @@ func blobKey(row *Row, step []byte) string {
 
 // RecordAll keeps the steps that were made under their submissions' present grants.
 func (s *Table) RecordAll(records []*api.RecordSteps) {
-	for some := range slices.Chunk(records, prefetchedSteps) {
-		s.fetchForSteps(some)
-		for _, r := range some {
-			if row := s.Holds(r.GetWorkflow(), r.GetGrant()); row != nil {
-				s.Record(row, r.GetSteps())
+	var rows [prefetchedRecords]*Row
+	for some := range slices.Chunk(records, len(rows)) {
+		s.findHolders(some, &rows)
+		for i, r := range some {
+			if rows[i] != nil {
+				s.Record(rows[i], r.Steps)
 			}
 		}
 	}
