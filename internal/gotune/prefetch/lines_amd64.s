@@ -1,5 +1,7 @@
 #include "textflag.h"
 
+// It uses loads, since AMD's processors seem to drop most prefetches of a long burst: see journal/lean-submissions.md.
+//
 // func lines(spans *span, n int)
 TEXT ·lines(SB), NOSPLIT, $0-16
 	MOVQ spans+0(FP), SI
@@ -9,11 +11,11 @@ TEXT ·lines(SB), NOSPLIT, $0-16
 	MOVQ SI, CX
 
 first:
-	MOVQ       (CX), AX
-	PREFETCHT0 (AX)
-	ADDQ       $16, CX
-	CMPQ       CX, DI
-	JCS        first
+	MOVQ    (CX), AX
+	MOVBLZX (AX), DX
+	ADDQ    $16, CX
+	CMPQ    CX, DI
+	JCS     first
 
 span:
 	MOVQ (SI), AX
@@ -21,7 +23,7 @@ span:
 	JMP  test
 
 line:
-	PREFETCHT0 (AX)
+	MOVBLZX (AX), DX
 
 test:
 	ADDQ $64, AX
