@@ -26,8 +26,18 @@ const (
 
 // checkID also says why the id cannot be submitted as it is, not even as a repeat that changes nothing.
 func (m *Machine) checkID(submit *wire.Submit, lookup *wire.Lookup) (idState, *api.Error) {
+	return m.stateOfID(submit, lookup, m.findSubmitted(submit))
+}
+
+// findSubmitted is find for the id of a submission. It returns the reply.
+func (m *Machine) findSubmitted(submit *wire.Submit) *wire.Reply {
+	m.scratch.id = wire.Attempt{Workflow: submit.Request.Workflow, Digest: submit.Digest, ExactDigest: submit.ExactDigest}
+	_, ended := m.find(&m.scratch.id)
+	return ended
+}
+
+func (m *Machine) stateOfID(submit *wire.Submit, lookup *wire.Lookup, ended *wire.Reply) (idState, *api.Error) {
 	r := submit.Request
-	_, ended := m.find(submit.ID())
 	switch {
 	case m.submissions.Get(r.Workflow) != nil:
 		return idSubmitted, ended.GetError()
@@ -81,8 +91,8 @@ func (m *Machine) submitWorkflow(submit *wire.Submit, lookup *wire.Lookup) *wire
 	if parent := m.withheldParent(r.Workflow); parent != "" {
 		return cluster.Failure(api.Error_UNAVAILABLE, inDoubt, parent)
 	}
-	if state, err := m.checkID(submit, lookup); state != idSubmitted {
-		_, ended := m.find(submit.ID())
+	ended := m.findSubmitted(submit)
+	if state, err := m.stateOfID(submit, lookup, ended); state != idSubmitted {
 		if reply := cmp.Or(ended, m.dispatch.CheckLookup(lookup, m.log.OutcomeHorizon)); reply != nil {
 			return reply
 		}
@@ -95,7 +105,7 @@ func (m *Machine) submitWorkflow(submit *wire.Submit, lookup *wire.Lookup) *wire
 	}
 	row := m.submissions.Add(submit)
 	reply := m.blank()
-	reply.Submission = m.submissions.Describe(row)
+	reply.Submission = m.submissions.DescribeIn(&m.scratch.submission, row)
 	return reply
 }
 

@@ -1719,7 +1719,7 @@ func (m *Effect) Append(b []byte) []byte {
 	}
 	for _, v := range m.References {
 		b = append(b, 0x3a)
-		b = delimit(Append(append(b, 0), v), len(b))
+		b = delimit(v.Append(append(b, 0)), len(b))
 	}
 	if m.FirstWallMs != 0 {
 		b = append(b, 0x48)
@@ -1753,6 +1753,62 @@ func (m *Effect) Append(b []byte) []byte {
 }
 
 // If this does not compile, the message has changed: run `make generate`. Append would lose the new field.
+func _(m *Intent) {
+	_ = &Intent{
+		protoimpl.MessageState{},
+		m.Number,
+		m.Id,
+		m.Steps,
+		m.Revoked,
+		m.ConfigurationVersion,
+		m.Databases,
+		m.CrowdedRow,
+		m.SealsBehind,
+		m.Pass,
+		nil, 0,
+	}
+}
+
+// Append appends what MarshalVT returns.
+func (m *Intent) Append(b []byte) []byte {
+	if m == nil ||
+		len(m.unknownFields) > 0 ||
+		m.Revoked ||
+		m.Pass != nil {
+		return Append(b, m)
+	}
+	if m.Number != 0 {
+		b = append(b, 0x08)
+		b = appendVarint(b, m.Number)
+	}
+	if m.Id != 0 {
+		b = append(b, 0x11)
+		b = appendFixed64(b, m.Id)
+	}
+	if len(m.Steps) > 0 {
+		b = append(b, 0x1a)
+		b = appendBytes(b, m.Steps)
+	}
+	if m.ConfigurationVersion != 0 {
+		b = append(b, 0x28)
+		b = appendVarint(b, m.ConfigurationVersion)
+	}
+	for _, v := range m.Databases {
+		b = append(b, 0xe2, 0x44)
+		b = appendBytes(b, asBytes(v))
+	}
+	if len(m.CrowdedRow) > 0 {
+		b = append(b, 0xd2, 0x46)
+		b = appendBytes(b, asBytes(m.CrowdedRow))
+	}
+	if m.SealsBehind != 0 {
+		b = append(b, 0xd8, 0x46)
+		b = appendVarint(b, uint64(m.SealsBehind))
+	}
+	return b
+}
+
+// If this does not compile, the message has changed: run `make generate`. Append would lose the new field.
 func _(m *Intents) {
 	_ = &Intents{
 		protoimpl.MessageState{},
@@ -1778,7 +1834,6 @@ func (m *Intents) Append(b []byte) []byte {
 	if m == nil ||
 		len(m.unknownFields) > 0 ||
 		len(m.Awaited) > 0 ||
-		m.OrphansBefore != 0 ||
 		len(m.LostPromises) > 0 ||
 		m.Probe ||
 		m.FirstHeld != 0 {
@@ -1802,7 +1857,7 @@ func (m *Intents) Append(b []byte) []byte {
 	}
 	for _, v := range m.Intents {
 		b = append(b, 0x2a)
-		b = delimit(Append(append(b, 0), v), len(b))
+		b = delimit(v.Append(append(b, 0)), len(b))
 	}
 	if m.Issued != 0 {
 		b = append(b, 0x30)
@@ -1811,6 +1866,10 @@ func (m *Intents) Append(b []byte) []byte {
 	if len(m.Server) > 0 {
 		b = append(b, 0x92, 0x4e)
 		b = appendBytes(b, asBytes(m.Server))
+	}
+	if m.OrphansBefore != 0 {
+		b = append(b, 0xc0, 0x52)
+		b = appendVarint(b, m.OrphansBefore)
 	}
 	for _, v := range m.Floors {
 		b = append(b, 0xe2, 0xbb, 0x03)
@@ -2324,6 +2383,40 @@ func (m *PendingCall) Append(b []byte) []byte {
 }
 
 // If this does not compile, the message has changed: run `make generate`. Append would lose the new field.
+func _(m *Reference) {
+	_ = &Reference{
+		protoimpl.MessageState{},
+		m.Index,
+		m.Result,
+		m.Path,
+		m.TooLarge,
+		nil, 0,
+	}
+}
+
+// Append appends what MarshalVT returns.
+func (m *Reference) Append(b []byte) []byte {
+	if m == nil ||
+		len(m.unknownFields) > 0 ||
+		m.TooLarge {
+		return Append(b, m)
+	}
+	if m.Index != 0 {
+		b = append(b, 0x08)
+		b = appendVarint(b, uint64(m.Index))
+	}
+	if len(m.Result) > 0 {
+		b = append(b, 0x12)
+		b = appendBytes(b, m.Result)
+	}
+	if len(m.Path) > 0 {
+		b = append(b, 0xd2, 0x05)
+		b = appendBytes(b, asBytes(m.Path))
+	}
+	return b
+}
+
+// If this does not compile, the message has changed: run `make generate`. Append would lose the new field.
 func _(m *Reply) {
 	_ = &Reply{
 		protoimpl.MessageState{},
@@ -2413,7 +2506,6 @@ func (m *Reply) Append(b []byte) []byte {
 		m.WallMs != 0 ||
 		m.Error != nil ||
 		len(m.Written) > 0 ||
-		m.Stale != nil ||
 		len(m.ApprovalRequest) > 0 ||
 		m.Late ||
 		m.FailedRead != nil ||
@@ -2499,6 +2591,10 @@ func (m *Reply) Append(b []byte) []byte {
 	for _, v := range m.Jobs {
 		b = append(b, 0x42)
 		b = delimit(v.Append(append(b, 0)), len(b))
+	}
+	if m.Stale != nil {
+		b = append(b, 0x4a)
+		b = delimit(Append(append(b, 0), m.Stale), len(b))
 	}
 	if m.SeenLeadership != 0 {
 		b = append(b, 0xc1, 0x01)

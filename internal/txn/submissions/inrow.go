@@ -39,7 +39,7 @@ func (s *Table) Input(row *Row) string {
 	return s.blobs.Get(blobKey(row, nil)).GetText()
 }
 
-// appendToRow takes steps of a running submission, and reports whether its row had room for all of them.
+// appendToRow takes steps of a running submission that has been edited, and reports whether its row had room for all of them.
 func (s *Table) appendToRow(row *Row, steps []*api.RecordedStep) bool {
 	size := len(row.StepsInRow)
 	for _, step := range steps {
@@ -48,7 +48,7 @@ func (s *Table) appendToRow(row *Row, steps []*api.RecordedStep) bool {
 	if size > maxStepsInRow || len(row.StepKeys) > 0 || s.stepsInRows >= maxStepsInRows || !s.keepsTextsInRows() {
 		return false
 	}
-	kept := s.rows.inMemory.Edit(row.Workflow).StepsInRow
+	kept := row.StepsInRow
 	if kept == nil {
 		kept = make([]byte, 0, max(size, firstRoomForSteps))
 	}

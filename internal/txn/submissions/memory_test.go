@@ -73,6 +73,10 @@ func TestLargeStepsAndQuestionsLeaveMemory(t *testing.T) {
 	}
 }
 
+func (s *Table) Record(row *Row, steps []*api.RecordedStep) {
+	s.RecordAll([]*api.RecordSteps{{Workflow: row.Workflow, Grant: row.Grant, Steps: steps}})
+}
+
 func (s *Table) started(submit *wire.Submit) *Row {
 	row := s.Add(submit)
 	s.transition(row, granted, func() { row.Grant = s.log.Next() })

@@ -20,16 +20,17 @@ func (s *Table) FetchExpected() { s.rows.inMemory.FetchExpected() }
 
 const prefetchedRecords = 32
 
-// findHolders is Holds for some records. As much of their rows as it takes to record a step comes from memory together.
-func (s *Table) findHolders(records []*api.RecordSteps, rows *[prefetchedRecords]*Row) {
+// editHolders is Holds and Edit for some records. As much of their rows as it takes to record a step comes from memory together.
+func (s *Table) editHolders(records []*api.RecordSteps, rows *[prefetchedRecords]*Row) {
 	for _, r := range records {
 		s.rows.inMemory.Expect(r.GetWorkflow())
 	}
 	s.rows.inMemory.FetchNow(unsafe.Offsetof(Row{}.Input))
 	trips := &s.shelf.set.Trips
 	for i, r := range records {
-		rows[i] = s.Holds(r.GetWorkflow(), r.GetGrant())
-		prefetch.Spare(trips, rows[i].GetStepsInRow(), 48)
+		if rows[i] = s.Holds(r.GetWorkflow(), r.GetGrant()); rows[i] != nil {
+			prefetch.Spare(trips, s.rows.inMemory.Edit(r.Workflow).StepsInRow, 48)
+		}
 	}
 	trips.Start()
 }

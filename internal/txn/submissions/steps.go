@@ -37,20 +37,20 @@ func blobKey(row *Row, step []byte) string {
 func (s *Table) RecordAll(records []*api.RecordSteps) {
 	var rows [prefetchedRecords]*Row
 	for some := range slices.Chunk(records, len(rows)) {
-		s.findHolders(some, &rows)
+		s.editHolders(some, &rows)
 		for i, r := range some {
 			if rows[i] != nil {
-				s.Record(rows[i], r.Steps)
+				s.record(rows[i], r.Steps)
 			}
 		}
 	}
 }
 
-// Record keeps the steps of a running submission for which it has room.
-func (s *Table) Record(row *Row, steps []*api.RecordedStep) {
+// record keeps the steps of a running submission, which has been edited, for which it has room.
+func (s *Table) record(row *Row, steps []*api.RecordedStep) {
 	// A grant's later steps go with one that is dropped. A result without the events that its step streamed would hide those from the next run.
 	if !s.log.MayGrow(row.Name) || row.Grant != 0 && row.DropsStepsOf == row.Grant {
-		s.rows.Edit(row.Workflow).DropsStepsOf = row.Grant
+		row.DropsStepsOf = row.Grant
 		return
 	}
 	if s.appendToRow(row, steps) {

@@ -325,12 +325,16 @@ func (s *Table) Watch(r *api.GetSubmissionRequest, waiter *wire.Waiter) *wire.Re
 func same(a, b *wire.Waiter) bool { return a.Gateway == b.Gateway && a.Command == b.Command }
 
 // Describe returns a submission as a caller sees it.
-func (s *Table) Describe(row *Row) *api.Submission {
-	return describeStage(row, &api.Submission{
+func (s *Table) Describe(row *Row) *api.Submission { return s.DescribeIn(new(api.Submission), row) }
+
+// DescribeIn is Describe that overwrites a message, and returns it.
+func (s *Table) DescribeIn(room *api.Submission, row *Row) *api.Submission {
+	*room = api.Submission{
 		Workflow: row.Workflow, State: shown(row.State), Name: row.Name, Position: row.Born, DueMs: s.dueWallMs(row, s.log.LastTimeOfDayMs()), Worker: s.owner.Worker(row.Lease),
 		Starts: row.Starts, Lost: row.Lost, Steps: uint32(countSteps(row)), Reason: s.reason(row), Question: s.question(row),
 		Key: row.Key, Priority: row.Priority, Raised: row.Raised, Unfit: stateOf(row) == unfit, Asleep: row.State == asleep,
-	})
+	}
+	return describeStage(row, room)
 }
 
 func bySince(a, b *wire.TakerRow) int { return cmp.Compare(a.Since, b.Since) }

@@ -43,12 +43,14 @@ var lent = map[string]string{
 
 // appended has the fields that Append encodes itself. A message with any other is left to vtprotobuf as a whole.
 var appended = map[string]string{
-	"Reply":       "id outcome position clock_us bases pending_calls jobs seen_leadership seen_position lookup submission assignments workflow_name",
+	"Reply":       "id outcome position clock_us bases pending_calls jobs seen_leadership seen_position lookup submission assignments workflow_name stale",
 	"Lookup":      "position homes group",
 	"Base":        "resource state value version position deferred",
 	"PendingCall": "name effect origin",
 	"Job":         "grant effects home wall_ms intents",
-	"Intents":     "service incarnation decided decided_id intents issued server floors",
+	"Intents":     "service incarnation decided decided_id intents issued orphans_before server floors",
+	"Intent":      "number id steps configuration_version databases crowded_row seals_behind",
+	"Reference":   "index result path",
 	"Item":        "kind effect ancestor after awaited result workflow outcome",
 	"Effect":      "id leadership configuration_version workflow service payload writes references first_wall_ms grants links record pending_call",
 	"Links":       "ordering_keys index referenced referenced_paths batched gateway resources exact_resources irreversible home tally",
