@@ -47,9 +47,12 @@ It now goes back to the queue behind the adds that wait. In the same pair of run
 The rest came from an overfull manifest: seals that had waited there were older than the claim, and changed another row that the model had read. With a shorter queue it was 1,229 and 1,310.
 A seal is also no longer sent ahead while intents change another of its reads.
 
+**A watch lasts half as long.** If the database refuses an intent, its row never changes, and the successor had watched for twice the lane's usual time. Now that a seal can be sent ahead again, once is enough.
+Where the database refused 27% of a row's overwrites, it took 32.7 and 32.9 commits a second before, and 39.3 and 37.4 after. The real day has no such refusals.
+
 **Verdicts and repairs do not wait for company.** Their frame says so, and later entries make up for it, so there are no more entries. In one run a verdict reached the thread in 3.2 ms, and a first seal in 4.1.
 
-**What they cost elsewhere.** Without and with all four, in turn, on four cores of a crowded machine. No run had a violation.
+**What they cost elsewhere.** Without and with all but the shorter watch, in turn, on four cores of a crowded machine. No run had a violation.
 
 | | without | with |
 | --- | --- | --- |

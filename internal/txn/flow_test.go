@@ -486,7 +486,7 @@ func (f *flow) seal(budget time.Duration) {
 			news["the verdict is "+v.Kind.String()] = true
 		}
 		if c := r.Stale.Changing; c != nil {
-			news["watch "+c.Resource+" change from "+shown(c.From)] = true
+			news[fmt.Sprintf("watch %s change from %s for %d ms", c.Resource, shown(c.From), c.WithinUs/1000)] = true
 			if len(c.To) > 0 {
 				news["watch until it is "+shown(c.To)] = true
 			}

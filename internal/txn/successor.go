@@ -62,6 +62,10 @@ func (m *Machine) sendAhead(t *attempts.Attempt, seal *wire.Seal, o *claims.Bloc
 	}
 	repair, _ := m.validate(t, seal)
 	repair.Stale.Changing = &wire.Changing{Resource: o.Resource, From: ahead.From, WithinUs: m.intents.VerdictWithinUs(ahead.Overwriter)}
+	if m.keepsTurnsOverlapped() {
+		// The row never changes if that intent is refused. After the lane's usual time the seal comes back, and may be sent ahead again.
+		repair.Stale.Changing.WithinUs -= repair.Stale.Changing.WithinUs / 2
+	}
 	if ahead.Followed {
 		repair.Stale.Changing.To = ahead.To
 	}
