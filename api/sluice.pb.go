@@ -6885,6 +6885,9 @@ type Status struct {
 	Unsettled          []string               `protobuf:"bytes,10801,rep,name=unsettled,proto3" json:"unsettled,omitempty"`                                        // up to 20 lost commits and parked intents, for which Upgrade waits; only with members
 	LacksMarkers       bool                   `protobuf:"varint,10802,opt,name=lacks_markers,json=lacksMarkers,proto3" json:"lacks_markers,omitempty"`             // it has run 0.2.0, and Upgrade has yet to commit a marker in each database
 	ShortOfDisk        string                 `protobuf:"bytes,10803,opt,name=short_of_disk,json=shortOfDisk,proto3" json:"short_of_disk,omitempty"`               // the group for whose sake this gateway refuses new work; only with members
+	OpenPromises       uint64                 `protobuf:"varint,12600,opt,name=open_promises,json=openPromises,proto3" json:"open_promises,omitempty"`             // workflows that use databases, and whose deciding calls have left
+	OldestPromiseMs    int64                  `protobuf:"varint,12601,opt,name=oldest_promise_ms,json=oldestPromiseMs,proto3" json:"oldest_promise_ms,omitempty"`  // since the first of those calls
+	OldestPromise      string                 `protobuf:"bytes,12602,opt,name=oldest_promise,json=oldestPromise,proto3" json:"oldest_promise,omitempty"`           // its workflow
 	Prepared           []*PreparedTransaction `protobuf:"bytes,1100,rep,name=prepared,proto3" json:"prepared,omitempty"`                                           // those that this gateway has failed to end; only with members
 	HasBeenAtLevel3    bool                   `protobuf:"varint,7300,opt,name=has_been_at_level3,json=hasBeenAtLevel3,proto3" json:"has_been_at_level3,omitempty"` // so it may hold what a worker of 0.2.0 has stored
 	unknownFields      protoimpl.UnknownFields
@@ -7162,6 +7165,27 @@ func (x *Status) GetLacksMarkers() bool {
 func (x *Status) GetShortOfDisk() string {
 	if x != nil {
 		return x.ShortOfDisk
+	}
+	return ""
+}
+
+func (x *Status) GetOpenPromises() uint64 {
+	if x != nil {
+		return x.OpenPromises
+	}
+	return 0
+}
+
+func (x *Status) GetOldestPromiseMs() int64 {
+	if x != nil {
+		return x.OldestPromiseMs
+	}
+	return 0
+}
+
+func (x *Status) GetOldestPromise() string {
+	if x != nil {
+		return x.OldestPromise
 	}
 	return ""
 }
@@ -11913,8 +11937,7 @@ const file_api_sluice_proto_rawDesc = "" +
 	" \x01(\bR\bsnapshot\"M\n" +
 	"\x10GetStatusRequest\x12\x18\n" +
 	"\amembers\x18\x01 \x01(\bR\amembers\x12\x1f\n" +
-	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\xe6\n" +
-	"\n" +
+	"\vmay_be_owed\x18\x8e\a \x01(\bR\tmayBeOwed\"\xe1\v\n" +
 	"\x06Status\x12\x1e\n" +
 	"\n" +
 	"has_tokens\x18\xdc= \x01(\bR\thasTokens\x12\x16\n" +
@@ -11957,7 +11980,10 @@ const file_api_sluice_proto_rawDesc = "" +
 	"\x06closed\x18\xb0T \x01(\bR\x06closed\x12\x1d\n" +
 	"\tunsettled\x18\xb1T \x03(\tR\tunsettled\x12$\n" +
 	"\rlacks_markers\x18\xb2T \x01(\bR\flacksMarkers\x12#\n" +
-	"\rshort_of_disk\x18\xb3T \x01(\tR\vshortOfDisk\x12;\n" +
+	"\rshort_of_disk\x18\xb3T \x01(\tR\vshortOfDisk\x12$\n" +
+	"\ropen_promises\x18\xb8b \x01(\x04R\fopenPromises\x12+\n" +
+	"\x11oldest_promise_ms\x18\xb9b \x01(\x03R\x0foldestPromiseMs\x12&\n" +
+	"\x0eoldest_promise\x18\xbab \x01(\tR\roldestPromise\x12;\n" +
 	"\bprepared\x18\xcc\b \x03(\v2\x1e.sluice.v1.PreparedTransactionR\bprepared\x12,\n" +
 	"\x12has_been_at_level3\x18\x849 \x01(\bR\x0fhasBeenAtLevel3J\x06\b\xfc\a\x10\xfd\aJ\x06\b\x91\b\x10\x92\b\"\x96\x01\n" +
 	"\x13PreparedTransaction\x12\x18\n" +

@@ -5631,6 +5631,35 @@ func (m *Status) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OldestPromise) > 0 {
+		i -= len(m.OldestPromise)
+		copy(dAtA[i:], m.OldestPromise)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OldestPromise)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0xd2
+	}
+	if m.OldestPromiseMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestPromiseMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.OpenPromises != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenPromises))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.SubmissionsWaitFor) > 0 {
 		for iNdEx := len(m.SubmissionsWaitFor) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.SubmissionsWaitFor[iNdEx])
@@ -12061,6 +12090,16 @@ func (m *Status) SizeVT() (n int) {
 			l = len(s)
 			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OpenPromises != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.OpenPromises))
+	}
+	if m.OldestPromiseMs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.OldestPromiseMs))
+	}
+	l = len(m.OldestPromise)
+	if l > 0 {
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -27887,6 +27926,76 @@ func (m *Status) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.SubmissionsWaitFor = append(m.SubmissionsWaitFor, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 12600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenPromises", wireType)
+			}
+			m.OpenPromises = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenPromises |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12601:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestPromiseMs", wireType)
+			}
+			m.OldestPromiseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OldestPromiseMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12602:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestPromise", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OldestPromise = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

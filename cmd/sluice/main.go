@@ -50,7 +50,7 @@ func rootCommand() *cobra.Command {
 	}
 	addGroup(root, "Try it:", demoCommand(), devCommand(), testClusterCommand())
 	addGroup(root, "Run a cluster:", serveCommand(), mcpCommand(), certsCommand(), tokenCommand(),
-		foundCommand(), replicaCommand(), readyCommand(), backupCommand(), restoreCommand(), recoverCommand(), resolvePreparedCommand())
+		foundCommand(), replicaCommand(), readyCommand(), backupCommand(), restoreCommand(), recoverCommand(), resolvePreparedCommand(), releaseCommand())
 	addGroup(root, "See and steer it:", append(adminCommands(), recordsCommand())...)
 	addGroup(root, "Measure and check it:", benchCommand(), checkCommand(), simCommand(), cliffsCommand(), ageCommand(), tapeCommand())
 	addGroup(root, "The parts of a bench, for separate machines:",

@@ -104,8 +104,8 @@ func checkToolsCommand() *cobra.Command {
 				for _, warning := range drivers.Hindrances(cmd.Context(), c) {
 					fmt.Fprintf(cmd.OutOrStdout(), "%s: warning: %s\n", args[0], warning)
 				}
-				if found := drivers.UnkeptReads(cmd.Context(), c); len(found) > 0 {
-					const effect = "until the following is mended, a workflow is refused if it reads there and makes a deciding call"
+				if found := drivers.UnpreparedPromises(cmd.Context(), c); len(found) > 0 {
+					const effect = "until the following is mended, a workflow that makes a deciding call is parked, unless all that it does there is late"
 					fmt.Fprintln(cmd.OutOrStdout(), describeMistakes(args[0]+": warning", c, append([]string{effect}, found...)))
 				}
 				if found := drivers.Check(cmd.Context(), c); len(found) > 0 {

@@ -80,8 +80,8 @@ type Service struct {
 	asDecider string // see Tool.Decider
 	// Joins says that it has a lane and so has another service, so that a workflow may use both.
 	Joins bool
-	// readByPromises says that a workflow with a deciding call could read something here that other programs write.
-	readByPromises bool
+	// MeetsPromises says that it is a database, and that some tool decides.
+	MeetsPromises bool
 	// NeverRefuses is the user's word that a service which does not decide takes every buffered write.
 	NeverRefuses bool
 
@@ -275,6 +275,7 @@ type Tool struct {
 	order                               *template.Text
 	op                                  *operation
 
+	ownRows        bool   // see Promising.OwnRows
 	sparesRecords  bool   // its statement neither reads nor changes a collection of documents
 	readsDocuments string // see noteDocumentsRead
 

@@ -3,10 +3,17 @@ package catalog
 import "slices"
 
 // serviceKeysOfLevel6 are the keys of a service that level 5 lacks.
-var serviceKeysOfLevel6 = []string{"trust_network"}
+var serviceKeysOfLevel6 = []string{"trust_network", "migrations_drain", "release_after"}
 
 // findKeysOfLevel6 lists the keys that level 5 lacks.
 func (c *Catalog) findKeysOfLevel6(file *table) {
+	for _, section := range []string{"records", "tools"} {
+		file.each(section, func(_ string, t *table) {
+			if t.has("own_rows") {
+				c.noteKeyOf(6, t.field("own_rows"))
+			}
+		})
+	}
 	file.each("services", func(name string, t *table) {
 		if o := c.Services[name].HTTP.Access.OAuth; o != nil && t.table("oauth").has("raw_basic") {
 			c.noteKeyOf(6, t.field("oauth.raw_basic"))

@@ -67,7 +67,7 @@ func ParseWith(name string, data []byte, declarations []*api.Declaration) (_ *Ca
 	c.findBlindAdds()
 	c.findDoubtfulLoads()
 	c.findReadCollections()
-	c.findPromisedReads()
+	c.findPromisingDatabases()
 	c.listUnitAdds()
 	return c, nil
 }

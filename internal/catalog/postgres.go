@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -22,6 +23,12 @@ type Postgres struct {
 	Collections []*Records // all that it holds
 	// AcceptsLostCommits has commits confirmed before the other hosts of the URL have them.
 	AcceptsLostCommits bool
+	// MigrationsDrain is the user's word that each migration of a table with late writes starts with a drain. With it, late writes
+	// need no event triggers, and so no superuser. It is off because a migration that forgets can park a booked workflow.
+	MigrationsDrain bool
+	// ReleaseAfter is the age at which a promise's prepared transactions are rolled back, so that vacuum can go on. It is 0, for never,
+	// because a later yes is then parked if its writes no longer fit. Set it on a busy server. See journal/prepared-promises.md for both.
+	ReleaseAfter time.Duration
 }
 
 // SQLTable is a table whose rows are records. A record's key has a segment for each
@@ -49,6 +56,8 @@ func parsePostgres(t *table, service *Service) {
 	service.Credentials = append(service.Credentials, variablesAfterHost(t.text("url", ""), service.public)...)
 	service.Postgres = Postgres{URL: url, URLDigest: digest(t.text("url", "")), Connections: t.integer("connections", 16, 1, 10_000)}
 	service.Postgres.AcceptsLostCommits = t.flag("accept_lost_commits")
+	service.Postgres.MigrationsDrain = t.flag("migrations_drain")
+	service.Postgres.ReleaseAfter = t.duration("release_after", 0, 0, 7*24*time.Hour)
 }
 
 func (r *Records) joinDatabase() {

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"fmt"
 	"regexp"
 	"slices"
 
@@ -12,9 +11,9 @@ import (
 	"sluice/internal/txn/record"
 )
 
-// Promising is what a collection in a database declares, so that its rows can be reserved while a deciding call is out (I45).
+// Promising is what a collection in a database declares, so that a promise's writes to it can be late (I45).
 // Each is off because it needs a change to the schema, or the user's word. Turn on those that fit a collection's writes if
-// its workflows also make a call with decides = true. See journal/promises.md.
+// many deciding calls must be out at once, or on one row. See journal/promises.md and journal/prepared-promises.md.
 type Promising struct {
 	// Pinned says that the table has a table of pins, so that workflows can share a row.
 	Pinned bool
@@ -23,6 +22,9 @@ type Promising struct {
 	// The rest is the user's word: that only record tools write the table, that nothing else inserts under
 	// a key which those use, and that its triggers and policies would never refuse a write which they have once allowed.
 	SoleWriter, OwnKeys, NeverRefuses bool
+	// OwnRows is the user's word that the code which an early write runs uses only the workflow's own rows, or locks their parent first.
+	// Its promise then shares its database with others.
+	OwnRows bool
 
 	AddedFields []string // by its tools
 	LeastMin    int64    // the lowest value that its tools may leave in HeldField, or 0 if that is less
@@ -62,6 +64,7 @@ func (p *Promising) Declared() bool { return p.Pinned || p.SoleWriter || p.OwnKe
 
 func parsePromising(t *table, sql *SQLTable) (s Promising) {
 	s.SoleWriter, s.OwnKeys, s.NeverRefuses = t.flag("sole_writer"), t.flag("own_keys"), t.flag("never_refuses")
+	s.OwnRows = t.flag("own_rows")
 	s.Pinned = t.flag("pinned") || t.has("held")
 	const form = `a table that names one of the columns, and the column that counts its held units, such as { qty = "held" }`
 	held := get[map[string]any](t, "held", nil, form)
@@ -79,41 +82,32 @@ func parsePromising(t *table, sql *SQLTable) (s Promising) {
 	return s
 }
 
-// Reservation says how a promise reserves a row of a database, given a run's operations on it.
-// It returns an error, with the remedy, if they cannot be promised. The database has the last word.
-func (r *Records) Reservation(ops []*wire.Op) (wire.Reservation, error) {
+// Reservation says how a promise would keep a row of a database, if these operations were all that its run did there.
+func (r *Records) Reservation(ops []*wire.Op) wire.Reservation {
 	s := &r.Promising
-	some := func(test func(*wire.Op) bool) bool { return slices.ContainsFunc(ops, test) }
-	unheld := slices.IndexFunc(ops, func(op *wire.Op) bool { return (op.Delta < 0 || op.Min != nil) && op.Field != s.HeldField })
+	isUnheld := func(op *wire.Op) bool { return (op.Delta < 0 || op.Min != nil) && op.Field != s.HeldField }
 	switch {
-	case record.Monotone(ops) && s.Pinned && unheld < 0:
-		return wire.Reservation_SHARED, nil
-	case !some(record.Writes):
-		return wire.Reservation_UNRESERVED, nil
-	case some(func(op *wire.Op) bool { return op.Kind == wire.Op_DELETE }):
-		return 0, fmt.Errorf("a delete in records.%s cannot be promised, since another program might refer to the row meanwhile", r.Name)
-	case s.SoleWriter || s.OwnKeys:
-		return wire.Reservation_EXCLUSIVE, nil
-	case !record.Monotone(ops) || r.Documents:
-		return 0, fmt.Errorf("to put a row, to add to one that has been read or has refused a call, or to add with a max, records.%s must declare sole_writer, "+
-			"or own_keys if the row is new", r.Name)
-	case unheld >= 0:
-		return 0, fmt.Errorf(`records.%s must declare held = { %s = "held" }`, r.Name, ops[unheld].Field)
+	case record.Monotone(ops) && s.Pinned && !slices.ContainsFunc(ops, isUnheld):
+		return wire.Reservation_SHARED
+	case slices.ContainsFunc(ops, record.Writes):
+		return r.WriteReservation(ops)
+	case r.OthersMayWrite():
+		return wire.Reservation_EARLY
 	}
-	return 0, fmt.Errorf("records.%s must declare pinned = true", r.Name)
+	return wire.Reservation_UNRESERVED
 }
 
-// CheckPromisable returns an error for a statement that no promise can cover.
-func (t *Tool) CheckPromisable() error {
-	switch {
-	case t.Records != nil || t.Searches != nil:
-	case t.InLane():
-		return fmt.Errorf("%s is a SQL statement that writes, and only record tools can be promised", t.Name)
-	case len(t.resources) == 0:
-		return fmt.Errorf("%s must name its resources, so that they can be kept as it read them", t.Name)
+// WriteReservation is Reservation for a row that cannot be shared. A delete is early, since another program might refer to its row meanwhile.
+func (r *Records) WriteReservation(ops []*wire.Op) wire.Reservation {
+	deletes := slices.ContainsFunc(ops, func(op *wire.Op) bool { return op.Kind == wire.Op_DELETE })
+	if (r.Promising.SoleWriter || r.Promising.OwnKeys) && !deletes {
+		return wire.Reservation_EXCLUSIVE
 	}
-	return nil
+	return wire.Reservation_EARLY
 }
+
+// OthersMayWrite is false for a collection of a database that the log's locks keep by themselves.
+func (r *Records) OthersMayWrite() bool { return !r.Documents && !r.Promising.SoleWriter }
 
 // findReadCollections notes the collections whose tables each SQL read names. A promise keeps those whole, whatever the
 // read's resources, since a write of a record is known only by its key. Otherwise, with a limit of one order for each customer:
@@ -134,9 +128,15 @@ func (c *Catalog) findReadCollections() {
 	}
 }
 
-// TouchesPromises reports whether the tool is a statement that could use a row which a promise has reserved, or has only read.
-func (t *Tool) TouchesPromises() bool {
-	return t.InLane() && t.Records == nil && !t.sparesRecords
+// TouchesRecords reports whether the tool is a statement that may use a collection's table.
+func (t *Tool) TouchesRecords() bool { return t.InLane() && t.Records == nil && !t.sparesRecords }
+
+// TouchesPromises reports whether the tool is a statement that could use a row which another workflow's promise has reserved, or has only read.
+func (t *Tool) TouchesPromises() bool { return t.TouchesRecords() && !t.ownRows }
+
+// UsesOwnRows is Promising.OwnRows for any tool.
+func (t *Tool) UsesOwnRows() bool {
+	return t.ownRows || t.Records != nil && t.Records.Promising.OwnRows
 }
 
 // MakesPromises reports whether a database has a collection whose rows can be reserved.
@@ -144,39 +144,22 @@ func (s *Service) MakesPromises() bool {
 	return slices.ContainsFunc(s.Postgres.Collections, func(r *Records) bool { return r.Promising.Declared() })
 }
 
-// MayNeedGuard reports whether a promise could reserve or keep anything in a database.
-func (s *Service) MayNeedGuard() bool { return s.readByPromises || s.MakesPromises() }
-
-// ReadsWhatOthersWrite reports whether a promise that has made this read needs its database's guard. No other program writes documents.
+// ReadsWhatOthersWrite reports whether a promise that has made this read must lock it in its database.
 func (t *Tool) ReadsWhatOthersWrite() bool {
 	records := cmp.Or(t.Records, t.Searches)
-	return records == nil || !records.Documents
+	return records == nil || records.OthersMayWrite()
 }
 
-func (c *Catalog) findPromisedReads() {
-	if !c.HasDecidingTool() {
-		return
-	}
-	for _, tool := range c.Tools {
-		if tool.DecidedInLane() && tool.CheckPromisable() == nil && tool.ReadsWhatOthersWrite() {
-			tool.Service.readByPromises = true
-		}
+func (c *Catalog) findPromisingDatabases() {
+	decides := c.HasDecidingTool()
+	for _, service := range c.Services {
+		service.MeetsPromises = decides && service.HasLane
 	}
 }
 
 // sharesAPromise reports whether one of two tools is a deciding call, and a database could promise the other.
 func (t *Tool) sharesAPromise(other *Tool) bool {
-	return t.Decides && other.mayBePromised() || other.Decides && t.mayBePromised()
-}
-
-func (t *Tool) mayBePromised() bool {
-	if !t.DecidedInLane() {
-		return false
-	}
-	if t.Records == nil {
-		return t.CheckPromisable() == nil
-	}
-	return t.Tier == Read || t.Records.Promising.Declared() && t.op.kind != wire.Op_DELETE
+	return t.Decides && other.DecidedInLane() || other.Decides && t.DecidedInLane()
 }
 
 // HasDecidingTool reports whether any workflow could need a promise.

@@ -141,6 +141,7 @@ func (c *Catalog) parseOpaqueTool(tool *Tool, t *table) {
 		// With it, a transactional function need not send its writes ahead of the statement. It is off because a false one lets
 		// the function overwrite the statement's change. See journal/bugs/unrelated-statement-sends-records-ahead.md.
 		tool.sparesRecords = !get(t, "touches_records", true, "true or false")
+		tool.ownRows = t.flag("own_rows")
 	}
 	if tool.refusal = parseRefusal(t, "never_refuses"); tool.refusal != unstated && tool.Decider() != "" {
 		t.failf("", "is refused before the commit or not at all, since %s decides; remove never_refuses and may_refuse", tool.Decider())

@@ -14,6 +14,7 @@ const sweepPreparedEvery = time.Second
 func (g *Gateway) SweepPrepared(ctx context.Context) {
 	for !g.Local() && g.Relay.Sleep(ctx, sweepPreparedEvery) == nil {
 		g.prepared.Store(new(g.Relay.SweepPrepared(ctx)))
+		g.Relay.SweepPromises(ctx)
 	}
 }
 

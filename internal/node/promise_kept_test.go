@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"sluice/internal/gateway/driver/drivers"
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
 	"sluice/internal/replica"
 )
@@ -57,7 +56,6 @@ func TestAPromiseKeepsItsReadsInADatabaseThatItOnlyReads(t *testing.T) {
 	for _, tools := range [][]string{{"customer"}, {"is_open"}, {"customer", "pick"}, {"is_open", "pick"}, {"customer", "is_open", "pick"}} {
 		t.Run(strings.Join(tools, ","), func(t *testing.T) {
 			c, crm := startWithCustomers(t)
-			mend(t, crm, drivers.UnkeptReads(t.Context(), c.config.Catalog))
 			for _, state := range []string{"COMMITTED", "ABORTED"} { // the second finds its seat taken
 				const change = "UPDATE customers SET open = NOT open"
 				arrived, release := c.shop.stall("/sit")
@@ -74,31 +72,15 @@ func TestAPromiseKeepsItsReadsInADatabaseThatItOnlyReads(t *testing.T) {
 					t.Fatalf("it has ended with no call: %s", r.Raw)
 				}
 				for _, sql := range []string{change, "ALTER TABLE customers DROP open"} {
-					if _, err := crm.Exec(t.Context(), sql); !strings.Contains(fmt.Sprint(err), "Sluice") {
+					if _, err := crm.Exec(t.Context(), "SET LOCAL lock_timeout = 1;"+sql); !strings.Contains(fmt.Sprint(err), "55P03") {
 						t.Fatalf("%s during the call: %v", sql, err)
 					}
 				}
 				release()
 				(<-outcome).has("outcome.state", state)
-				c.await("the guard is empty", func() bool { return crm.Text(t, "SELECT count(*) FROM sluice_guard.kept") == "0" })
+				c.awaitNothingPrepared()
 				crm.Run(t, change)
-			}
-			const coordinated = "SELECT count(*) FROM sluice_progress WHERE lane LIKE '%/crm/%' AND decided > 0"
-			if slices.Contains(tools, "pick") && crm.Text(t, coordinated) != "0" {
-				t.Fatal("the database that was read has committed before the one that was written")
 			}
 		})
 	}
-}
-
-func TestAReadThatNothingWouldKeepIsRefusedBeforeTheCall(t *testing.T) {
-	c, _ := startWithCustomers(t)
-	for _, tool := range []string{"customer", "is_open"} {
-		w := c.shipment(tool, "7")
-		w.call(tool, "{'key':'a'}")
-		if r := w.commit(); !strings.Contains(r.Raw, "tools check") {
-			t.Fatal(r.Raw)
-		}
-	}
-	c.shipment("the seat is free", "7").commit().has("outcome.state", "COMMITTED")
 }

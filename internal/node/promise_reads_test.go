@@ -50,7 +50,7 @@ func TestAWriterWaitsForAPromiseThatHasReadItsRow(t *testing.T) {
 			c.text = test.edit.Replace(c.text + promisedStatements)
 			c.db.Run(t, test.schema)
 			c.configure()
-			mend(t, c.db, drivers.Check(t.Context(), c.config.Catalog), drivers.UnkeptReads(t.Context(), c.config.Catalog))
+			mend(t, c.db, drivers.Check(t.Context(), c.config.Catalog))
 			c.launch(replica.Config{Found: true}, vfs.NewMem())
 			arrived, release := c.shop.stall("/sit")
 			t.Cleanup(release)
@@ -80,7 +80,7 @@ func TestAWriterWaitsForAPromiseThatHasReadItsRow(t *testing.T) {
 // A check holds units, which fires its table's triggers. Two such promises could otherwise each keep the other's trigger from a row.
 func TestAPromisedCheckWaitsForThoseWhoseReadsItsTriggerMayChange(t *testing.T) {
 	c := preparePromising(t, ownURL)
-	c.text = strings.Replace(c.text, "held = { n = 'held' }", "held = { n = 'held' }\nnever_refuses = true", 1) +
+	c.text = strings.NewReplacer("held = { n = 'held' }", "held = { n = 'held' }\nnever_refuses = true", "own_keys", "sole_writer").Replace(c.text) +
 		"[tools.has]\nrecords = 'counts'\nop = 'check'\nkey = '{key}'\nfield = 'n'\nmin = 1\n[tools.parcel]\nrecords = 'parcels'\nop = 'get'\nkey = '{key}'\n"
 	c.db.Run(t, `CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE parcels SET n = 0 WHERE n > 0; RETURN NULL; END $$;
 		CREATE TRIGGER touch AFTER UPDATE ON counts FOR EACH ROW EXECUTE FUNCTION touch()`)
@@ -163,8 +163,8 @@ func TestAPromiseThatOnlyReadIsReplayedAfterAChangeOfTheConfiguration(t *testing
 	must(t, c.apply(false, "first words", "other words"))
 
 	db.promote()
-	c.awaitLost("['reader','reader']")
-	c.replay("db").has("replayed", "2")
+	c.awaitLost("['reader']") // its first pass has no step
+	c.replay("db").has("replayed", "1")
 }
 
 func TestAPromiseThatMayNotifyInTwoDatabasesFailsBeforeItsCall(t *testing.T) {

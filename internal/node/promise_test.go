@@ -19,7 +19,7 @@ import (
 
 const promisingSchema = `
 	CREATE TABLE counts (k text PRIMARY KEY, n int NOT NULL, held int NOT NULL DEFAULT 0, CHECK (held >= 0 AND n >= held));
-	CREATE TABLE sluice_pins_counts (cluster text, promise bigint, held bigint, key1 text REFERENCES counts);
+	CREATE TABLE sluice_pins_counts (cluster text, promise bigint, held bigint, key1 text);
 	CREATE TABLE parcels (k text PRIMARY KEY, n int);
 	INSERT INTO counts VALUES ('a', 10);`
 
@@ -87,7 +87,9 @@ func preparePromising(t *testing.T, url func(*pgtest.Database) string) promising
 	c := promising{prepare(t), pgtest.Start(t)}
 	c.db.Run(t, promisingSchema)
 	c.db.Run(t, pgdriver.Room{Table: "counts", Pins: "public.sluice_pins_counts", Column: "n", Limit: math.MaxInt32, IsOwnPin: "pin.key1 = new.k"}.Statements())
-	c.db.Run(t, pgdriver.GuardStatements("CURRENT_USER")+pgdriver.PinnedStatements("public", "public.sluice_pins_counts"))
+	counts := pgdriver.KeptTable{Schema: "public", Table: "public.counts", Key: []string{`"k"`}, Pinned: true, Held: "held"}
+	parcels := pgdriver.KeptTable{Schema: "public", Table: "public.parcels", Key: counts.Key}
+	c.db.Run(t, pgdriver.GuardStatements("CURRENT_USER", true)+"DO $all$ BEGIN "+counts.Statements()+parcels.Statements()+" END $all$")
 	c.text += strings.Replace(promisingConfig, "URL", url(c.db), 1)
 	c.configure()
 	return c
@@ -112,9 +114,14 @@ func (c promising) shipment(workflow, seat string) attempt {
 
 // callOut returns once a shipment's call has reached the shop. The function that it returns lets the shop answer.
 func (c promising) callOut(workflow, seat string) (answer func() <-chan response) {
+	return c.send(c.shipment(workflow, seat))
+}
+
+// send is callOut for any run.
+func (c promising) send(w attempt) (answer func() <-chan response) {
 	arrived, release := c.shop.stall("/sit")
 	c.t.Cleanup(release)
-	w, outcome := c.shipment(workflow, seat), make(chan response, 1)
+	outcome := make(chan response, 1)
 	go func() { outcome <- w.commit() }()
 	select {
 	case <-arrived:
@@ -174,26 +181,21 @@ func TestPromisedCreditsShareARowThatExists(t *testing.T) {
 	}
 	answer := c.callOut("first", "7")
 	credit("a").has("outcome.state", "COMMITTED")
-	if r := credit("absent"); !strings.Contains(r.Get("outcome.error.message").Str, "must declare own_keys") {
-		t.Fatalf("got %s", r.Raw)
-	}
+	credit("absent").has("outcome.state", "COMMITTED") // in a prepared transaction
 	(<-answer()).has("outcome.state", "COMMITTED")
+	c.db.Run(t, "DELETE FROM counts WHERE k = 'absent' AND n = 5")
 	c.want("12 0 1 0")
-	c.delivered("sit a", "sit 7", "mail ref-7")
+	c.delivered("sit a", "sit absent", "sit 7", "mail ref-7")
 }
 
-func TestACallThatNoPromiseCanCoverFails(t *testing.T) {
+func TestAnyStepCanBePromisedButNoSecondCall(t *testing.T) {
 	c := startPromising(t)
 	w := c.shipment("statement", "1")
-	w.call("purge", "{}").fails(http.StatusBadRequest, "INVALID", "only record tools")
-	w.call("look", "{'key':'a'}").fails(http.StatusBadRequest, "INVALID", "sole_writer")
+	w.call("purge", "{}").has("answer.kind", "HELD")
+	w.call("look", "{'key':'a'}").has("answer.kind", "OK")
 	w.call("ship", "{'key':'2'}").fails(http.StatusBadRequest, "INVALID", "only one decider")
 	w.commit().has("outcome.state", "COMMITTED")
-
-	w = c.begin("exact")
-	w.call("look", "{'key':'a'}")
-	w.call("pick", "{'key':'a','n':1}")
-	w.call("ship", "{'key':'3'}").fails(http.StatusBadRequest, "INVALID", "sole_writer")
+	c.want("7 0 0 0")
 }
 
 func TestAStatementThatMayUseAnyTableWaitsForPromises(t *testing.T) {
@@ -213,14 +215,14 @@ func TestAStatementThatMayUseAnyTableWaitsForPromises(t *testing.T) {
 func TestABrokenPromiseIsParkedAndHoldsItsMail(t *testing.T) {
 	c := startPromising(t)
 	answer := c.callOut("first", "7")
-	c.db.Run(t, "ALTER TABLE parcels ADD CONSTRAINT small CHECK (n < 3)")
+	c.db.Run(t, "SET LOCAL sluice_guard.force = on; ALTER TABLE parcels ADD CONSTRAINT small CHECK (n < 3)")
 	outcome := answer()
 	parked := c.awaitOneParked("shop has accepted its call")
 	c.want("10 3 0 1")
 	if effects, _ := c.shop.seen(); len(effects) != 1 {
 		t.Fatalf("the shop has seen %q", effects)
 	}
-	c.db.Run(t, "ALTER TABLE parcels DROP CONSTRAINT small")
+	c.db.Run(t, "SET LOCAL sluice_guard.force = on; ALTER TABLE parcels DROP CONSTRAINT small")
 	c.resolveAfterTimeout("RETRY", parked)
 	(<-outcome).has("outcome.state", "COMMITTED")
 	c.want("7 0 1 0")

@@ -60,6 +60,8 @@ func (m *Machine) Query(q *wire.Query) *wire.Reply {
 		r.Position = m.intents.Grant(body.LaneGrant)
 	case *wire.Query_Lanes:
 		r.Lanes, r.Position, r.ConfigurationVersion = m.intents.LaneStates(), m.log.Position, m.configurationVersion()
+	case *wire.Query_Promises:
+		r.EndedPromises = m.intents.EndedPromises(body.Promises)
 	case *wire.Query_Audit:
 		r.Audit = m.audit(body.Audit)
 	case *wire.Query_DueSchedules:

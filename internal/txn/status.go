@@ -88,6 +88,7 @@ func (m *Machine) status() *api.Status {
 	s := m.summary()
 	m.addErrors(s)
 	s.RunningSubmissions, s.SubmissionsWaitFor = uint64(m.submissions.CountRunning()), m.submissions.Bottlenecks()
+	m.intents.DescribePromises(s)
 	s.SoleWriterContradicted = m.accounts.OtherWriters()
 	s.BoundsContradicted = m.accounts.FalseBounds()
 	for _, service := range s.Services {

@@ -60,6 +60,8 @@ func (c clusterMetrics) Collect(out chan<- prometheus.Metric) {
 	if s.Leader == 0 {
 		return // a counter that fell to 0 would look like a restart
 	}
+	m.gauge("open_promises", "Workflows that use databases, and whose deciding calls have left.", s.OpenPromises)
+	m.gauge("oldest_promise_seconds", "The time since the first of those calls, or 0. A prepared promise stops its server's vacuum.", uint64(s.OldestPromiseMs/1000))
 	m.counter("commits_total", "Workflows that the cluster has committed.", s.Committed)
 	m.counter("aborts_total", "Attempts that it has aborted.", s.Aborted)
 	m.counter("repairs_total", "Seals that it has found stale.", s.Repairs)

@@ -131,7 +131,8 @@ type Intent struct {
 	Key string // an idempotency key, for a service without a lane
 	// Revoked asks for the verdict REVOKED, unless the intent has a verdict already.
 	Revoked bool
-	Steps   []Step // in all its databases
+	Instead *wire.Verdict // with Revoked, another verdict than that. It is not ACCEPTED
+	Steps   []Step        // in all its databases
 	Pass    Pass
 	Lost    LostPromises
 	// Participants names the other databases that it uses.
@@ -140,6 +141,14 @@ type Intent struct {
 	Rehearsed bool
 	// Replay is set if the intent has committed before, and the database has lost it.
 	Replay *Replay
+}
+
+// Withdrawal returns the verdict for which a revoked intent asks.
+func (in *Intent) Withdrawal() *wire.Verdict {
+	if in.Instead != nil {
+		return wire.Copy(in.Instead)
+	}
+	return &wire.Verdict{Kind: wire.Verdict_REVOKED}
 }
 
 // Replay has an intent refused unless it would store just what it stored the first time, and would overwrite nothing newer.
@@ -161,7 +170,7 @@ type Step struct {
 	// one on a nested field, or on something that is not an integer.
 	Exact  bool
 	Before []byte
-	// Reservation is set in a pass of a promise. A second pass does not make a step that is KEPT, which only names its database.
+	// Reservation is set in a pass of a promise. Only an APPLY has steps that are EARLY, and they are its last.
 	Reservation wire.Reservation
 
 	// Call is a bufferable call to make, or a read to make again, which is stale unless it gets Result.
@@ -183,9 +192,7 @@ type Step struct {
 func (s *Step) ReadsCommitted() bool { return s.Result != nil && s.Searched == nil && !s.InPlace }
 
 // ReservesRow reports whether a promise shares the step's row, or has it to itself.
-func (s *Step) ReservesRow() bool {
-	return s.Reservation == wire.Reservation_SHARED || s.Reservation == wire.Reservation_EXCLUSIVE
-}
+func (s *Step) ReservesRow() bool { return s.Reservation.IsLate() }
 
 // Writes reports whether the step changes its service.
 func (s *Step) Writes() bool {

@@ -13,16 +13,21 @@ import (
 // Pass says what an intent's steps are for, if it is one pass of a promise (I44). Its zero value is for an ordinary intent.
 //
 //   - PROMISE gets the verdict that the steps would get, and makes none of their writes. If it is accepted, an APPLY
-//     will be too, whatever other programs do within the declared conditions (I45). It is refused if that cannot be arranged.
-//   - APPLY ends the reservation, and makes the steps. With any other verdict than ACCEPTED it does neither.
-//   - RELEASE ends the reservation. Its steps only name the rows.
+//     will be too, whatever other programs do within the declared conditions (I45). If that cannot be arranged it is busy, and its readiness is NEEDED.
+//   - APPLY ends the reservation, and makes the late steps. With any other verdict than ACCEPTED it does neither.
+//     Before that it commits the promise's prepared transactions, or else is busy, and says so if one is GONE.
+//   - RELEASE ends the reservation, and rolls back what is prepared. Its steps only name the rows.
 //
 // To end a reservation that does not exist does nothing (I47). Any intent is busy if a step's answer depends on how other promises end (I46).
 type Pass struct {
 	Kind    wire.Pass_Kind
 	Cluster string
 	Promise uint64
-	Guarded bool // its databases also keep what it only reads, and their own schemas
+	Guarded bool // the databases of its late writes also keep their schemas
+	// Prepares says that it has early steps.
+	Prepares bool
+	// AtLevel5 says that the upgrade is not finished, so the guard and the pins of release 0.4.0 will do.
+	AtLevel5 bool
 }
 
 // LostPromises is those of a cluster's promises that restores have cut off. Their rows stay reserved until an operator has settled them (I47).
@@ -40,11 +45,7 @@ func (l LostPromises) MayBeIn(database string) bool {
 
 // Has reports whether a promise that a database has is lost, and not settled.
 func (l LostPromises) Has(database, cluster string, promise uint64) bool {
-	isParked := func(p *wire.LostPromises_Parked) bool { return p.Promise == promise }
-	return cluster == l.Cluster && slices.ContainsFunc(l.Restores, func(lost *wire.LostPromises) bool {
-		isForgotten := lost.First <= promise && promise < lost.Before
-		return isForgotten && !slices.Contains(lost.Settled, database) || slices.ContainsFunc(lost.Parked, isParked)
-	})
+	return cluster == l.Cluster && slices.ContainsFunc(l.Restores, func(lost *wire.LostPromises) bool { return lost.Has(database, promise) })
 }
 
 // Promiser is a Decider whose lanes take passes.
@@ -53,6 +54,19 @@ type Promiser interface {
 	ReleaseOrphans(ctx context.Context, deadline time.Time, cluster string, before uint64) Answer
 	// CountPromises says how many of a cluster's promises from first to below before have reservations.
 	CountPromises(ctx context.Context, deadline time.Time, cluster string, first, before uint64) (uint64, Answer)
+}
+
+// Preparer is a Promiser that makes a promise's early steps in a prepared transaction, which only the log's word ends (I52).
+type Preparer interface {
+	// Prepare takes this database's steps, which have no Reservation. It accepts them once they are durably prepared, by this request or
+	// by any other, or have committed. It needs no grant, and may run at any time. After any other verdict they may be prepared all the same.
+	// With outlast, what they have only read stays locked after their commit, until the promise's APPLY has committed in every database.
+	Prepare(ctx context.Context, deadline time.Time, intent *Intent, outlast bool) *wire.Verdict
+	// Leftovers lists a cluster's promises of which the database has had something for longer than a lane needs to end it. It reports whether
+	// the log should be asked about them. It releases those that are older than the service's release_after.
+	Leftovers(ctx context.Context, deadline time.Time, cluster string) (promises []uint64, due bool)
+	// EndLeftovers takes the log's answer.
+	EndLeftovers(ctx context.Context, deadline time.Time, cluster string, ended *wire.PromiseList) Answer
 }
 
 // Reach is the tables that a write may change, or on which a SQL read may depend.

@@ -18,7 +18,7 @@ func (c *Relay) passOf(pass *wire.Pass) driver.Pass {
 	if pass == nil {
 		return driver.Pass{}
 	}
-	return driver.Pass{Kind: pass.Kind, Cluster: c.config.Cluster, Promise: pass.Promise, Guarded: pass.Guarded}
+	return driver.Pass{Kind: pass.Kind, Cluster: c.config.Cluster, Promise: pass.Promise, Guarded: pass.Guarded, Prepares: pass.Prepares, AtLevel5: c.takesOldGuards()}
 }
 
 // isOutdated reports whether an intent must be withdrawn because the configuration has changed since its seal. Its gateway then
@@ -30,7 +30,7 @@ func (c *Relay) isOutdated(intent *wire.Intent, steps []driver.Step) bool {
 		return false
 	case intent.Pass.GetKind() == wire.Pass_APPLY:
 		return slices.ContainsFunc(steps, func(step driver.Step) bool {
-			return step.Reservation != wire.Reservation_KEPT && !tools.Honors(wire.RecordsRoute(step.Records.Name), intent.ConfigurationVersion)
+			return step.ReservesRow() && !tools.Honors(wire.RecordsRoute(step.Records.Name), intent.ConfigurationVersion)
 		})
 	}
 	return true
@@ -74,7 +74,7 @@ func (p *Pool) sweepIfDue(l *lane, database string, news *wire.Intents) {
 	l.swept[database] = sweep{before, now}
 	service := config.Catalog.Services[database]
 	promiser, ok := config.Drivers[database].(driver.Promiser)
-	if !ok || !service.MayNeedGuard() {
+	if !ok || !service.MeetsPromises && !service.MakesPromises() {
 		return
 	}
 	p.spawn(func() { // if a request fails, there is the next sweep

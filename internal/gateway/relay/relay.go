@@ -139,7 +139,10 @@ func (c *Relay) deliver(ctx context.Context, job *wire.Job, by waiter) (*wire.Re
 		return doubt, nil, nil
 	}
 	var result *wire.Result
-	err := e.checkTerms(ctx)
+	var err error
+	if first.Preparation == nil { // which is turned down, and not parked, if its tools have gone
+		err = e.checkTerms(ctx)
+	}
 	if err == nil {
 		err = e.awaitTimeOfDay(ctx)
 	}
@@ -147,6 +150,8 @@ func (c *Relay) deliver(ctx context.Context, job *wire.Job, by waiter) (*wire.Re
 	e.givenAt = e.TimeOfDay(e.given)
 	switch {
 	case err != nil:
+	case first.Preparation != nil:
+		result, err = e.prepare(ctx, first)
 	case len(first.Steps) > 0:
 		result, err = e.decide(ctx, job)
 	case first.Record != "":

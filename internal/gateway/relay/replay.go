@@ -243,7 +243,7 @@ func (r replayer) replayOne(ctx context.Context, next *wire.ReplayReply) (_ *wir
 	case v.Kind == wire.Verdict_ACCEPTED:
 		step.Step = wire.Replay_REPLAYED
 	case intent.Revoked && (!mayFail || step.Step != wire.Replay_KEPT || next.Intent.GetSurplus()):
-	case v.Kind == wire.Verdict_BUSY, v.Kind == wire.Verdict_REVOKED && !intent.Revoked, v.Retryable:
+	case v.Kind == wire.Verdict_BUSY && v.Readiness != wire.Readiness_NEEDED, v.Kind == wire.Verdict_REVOKED && !intent.Revoked, v.Retryable:
 		step.Step, step.Reason = wire.Replay_AGAIN, v.Reason
 	case mayFail:
 		step.Step = wire.Replay_REPLAYED

@@ -33,6 +33,9 @@ type verdicts struct {
 	misguessed  int                           // the stale verdicts and the reviews that only showed what the run's own writes had stored, as far as is known
 	unrepeated  int                           // the rehearsals whose value a verdict did not find again, though the records were as the run had seen them
 	findings    map[[sha256.Size]byte]finding // by Attempt.history
+
+	neverLate    map[string]bool // the collections whose writes its promise must prepare, or allTables
+	whyNeverLate string
 }
 
 // finding is what a decider found in a record after a run's earlier writes. It can differ from what those
@@ -75,15 +78,12 @@ func (t *Attempt) checkDecider(c *Call) *api.Error {
 		return api.Errorf(api.Error_INVALID, "%s would repeat the notification of call %d, and PostgreSQL sends only one of those: "+
 			"give each its own payload, or make the tool irreversible", c.Tool.Name, earlier.index)
 	}
-	promised := false
 	for _, earlier := range t.calls[:c.index] {
 		if !earlier.counts() {
 			continue
 		}
 		switch {
-		case c.Tool.Joins(earlier.Tool):
-		case c.Tool.Decides && earlier.Tool.DecidedInLane(), earlier.Tool.Decides && c.Tool.DecidedInLane():
-			promised = true
+		case c.Tool.Joins(earlier.Tool), c.Tool.Decides && earlier.Tool.DecidedInLane(), earlier.Tool.Decides && c.Tool.DecidedInLane():
 		case earlier.Tool.Decider() == decider && !c.Tool.Decides:
 			return nil
 		case earlier.Tool.Decider() != "":
@@ -95,9 +95,6 @@ func (t *Attempt) checkDecider(c *Call) *api.Error {
 			return api.Errorf(api.Error_INVALID, "%s decides the commit, so it would be sent before call %d, %s, which it must follow: call it first",
 				c.Tool.Name, earlier.index, earlier.Tool.Name)
 		}
-	}
-	if promised {
-		return t.checkPromise(c)
 	}
 	return nil
 }
@@ -195,13 +192,12 @@ func (t *Attempt) addDecider(ctx context.Context, seal *wire.Seal) (calls []*Cal
 	case len(calls) == 0:
 		seal.Decider = &wire.Decider{Kind: wire.Decider_CALL, Service: t.calls[i].Tool.Service.Name}
 	default:
-		t.reserveRows(seal, steps)
-		t.keepReads(calls, steps)
+		prepares := t.chooseForms(ctx, seal, calls, steps)
 		t.askHindrancesOfReads(ctx, calls, steps)
 		t.nameDecider(seal, calls, steps)
 		seal.Decider.ReadCollections = readCollections(calls)
 		seal.Decider.CallMs = max(1, t.calls[i].Tool.Service.Timeout.Milliseconds())
-		orderCommits(seal.Decider, calls)
+		seal.Decider.Prepares = prepares
 	}
 	return calls
 }
@@ -327,6 +323,9 @@ func (t *Attempt) takeVerdict(ctx context.Context, reply *wire.Reply, steps []*C
 	case wire.Verdict_STALE:
 		return t.takeStale(ctx, v, reply.Bases, c, steps)
 	case wire.Verdict_BUSY:
+		if v.Readiness == wire.Readiness_NEEDED && t.noteNeverLate(c, v.Reason) {
+			return nil
+		}
 		return t.awaitUnlocked(ctx, v, c, steps)
 	}
 	return nil

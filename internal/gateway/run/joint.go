@@ -39,25 +39,24 @@ func (t *Attempt) nameDatabases(seal *wire.Seal, calls []*Call) {
 	decider.Service = decider.Coordinators[0]
 }
 
-// changesItsDatabase reports whether a step's call writes, or is in a database where its promise holds units or keeps its reads.
-func (t *Attempt) changesItsDatabase(seal *wire.Seal, c *Call) bool {
-	return c.writesToDecider() || reservationOf(seal, c) != wire.Reservation_UNRESERVED || t.onlyKeepsReads(seal, c)
-}
-
-// onlyKeepsReads reports whether a step's call is in a database where its promise reserves no row, and has the guard keep what it has read.
-func (t *Attempt) onlyKeepsReads(seal *wire.Seal, c *Call) bool {
-	isOwn := func(route string) bool { return t.runner.View.Catalog().ServiceOf(route) == c.Tool.Service.Name }
-	return slices.ContainsFunc(seal.Decider.KeptRoutes, isOwn)
+// isEarly reports whether a step's call is made in a promise's prepared transaction.
+func isEarly(seal *wire.Seal, c *Call) bool {
+	if c.Op != nil {
+		return reservationOf(seal, c) == wire.Reservation_EARLY
+	}
+	return len(seal.Decider.KeptRoutes) > 0 && (c.writesToDecider() || c.Tool.ReadsWhatOthersWrite())
 }
 
 func (t *Attempt) needToCoordinate(seal *wire.Seal, c *Call) int {
-	if !t.changesItsDatabase(seal, c) {
+	early := isEarly(seal, c)
+	if !early && !c.writesToDecider() && reservationOf(seal, c) == wire.Reservation_UNRESERVED {
 		return onlyRead
 	}
 	switch hindrance := t.hindrances[c.Tool.Name]; {
+	case early: // its second pass only notes that it has committed
 	case hindrance.Certain:
 		return cannotPrepare
-	case hindrance.Reason != "" && !t.onlyKeepsReads(seal, c): // or else its second pass runs none of the user's code
+	case hindrance.Reason != "":
 		return mayNotPrepare
 	}
 	return written

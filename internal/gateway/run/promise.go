@@ -4,86 +4,105 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	"sluice/api"
+	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/run/forms"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/record"
 )
 
-// A run may use databases and make one deciding call too. The databases then promise its steps before the call is sent, and apply
-// them after its yes (txn/intents/promise.go). The gateway says how each row is to be reserved, and fails a call that no promise can cover.
+// A run may use databases and make one deciding call too. The databases then promise its steps before the call is sent, and commit
+// them after its yes (txn/intents/promise.go). The gateway says which steps are early, and how the rows of the others are reserved.
 
-// checkPromise is given a call that needs a decider, and whose run has no rival deciders.
-func (t *Attempt) checkPromise(c *Call) *api.Error {
-	run := append(t.calls[:c.index:c.index], c)
-	counts := func(other *Call) bool { return other == c || other.counts() }
-	deciding := slices.IndexFunc(run, func(other *Call) bool { return counts(other) && other.Tool.Decides })
-	for i, step := range run {
-		if !counts(step) || !step.Tool.DecidedInLane() || step != c && !c.Tool.Decides {
-			continue
-		}
-		if err := promisable(step, run[:i]); err != nil {
-			return api.Errorf(api.Error_INVALID, "%s decides the commit, so service %s must promise %s before that call is sent, and cannot: %v. "+
-				`See "A database and a call that may refuse" in docs/services.md`, run[deciding].Tool.Name, step.Tool.Service.Name, step.Tool.Name, err)
-		}
-	}
-	return nil
-}
-
-// promisable takes a call that has yet to be answered for one that is granted.
-func promisable(c *Call, earlier []*Call) error {
-	if c.Op == nil {
-		return c.Tool.CheckPromisable()
-	}
-	var ops []*wire.Op
-	for _, other := range earlier {
-		if other.counts() && other.Op != nil && other.Resources[0] == c.Resources[0] {
-			ops = append(ops, other.opAsTold())
-		}
-	}
-	_, err := c.Tool.Records.Reservation(append(ops, c.Op))
-	return err
-}
-
-// reserveRows says in a promise's seal, and in its steps, how each record is reserved.
-func (t *Attempt) reserveRows(seal *wire.Seal, steps *wire.Steps) {
-	reservations := map[string]wire.Reservation{}
+// chooseForms says that in a promise's seal and in its steps. It moves the early steps, and their calls, behind the others, which the lane numbers.
+func (t *Attempt) chooseForms(ctx context.Context, seal *wire.Seal, calls []*Call, steps *wire.Steps) (prepares bool) {
+	ofStep, ofRecord := make([]*forms.Use, len(calls)), map[string]*forms.Use{}
+	var uses []*forms.Use
 	for _, a := range seal.Records {
 		if a.Decided {
-			a.Reservation = t.reservation(a)
-			reservations[a.Base.Resource] = a.Reservation
+			tool := t.firstUse(a.Base.Resource).Tool
+			use := &forms.Use{Database: tool.Service.Name, Form: t.reservation(a), Writes: slices.ContainsFunc(a.Ops, record.Writes), OwnRows: tool.UsesOwnRows()}
+			uses, ofRecord[a.Base.Resource] = append(uses, use), use
 		}
 	}
-	for _, step := range steps.Steps {
-		step.Reservation = reservations[step.Resource]
+	for i, c := range calls {
+		if ofStep[i] = ofRecord[steps.Steps[i].Resource]; ofStep[i] == nil {
+			ofStep[i] = &forms.Use{Database: c.Tool.Service.Name, Writes: c.writesToDecider(), OwnRows: c.Tool.UsesOwnRows()}
+			if ofStep[i].Writes || c.Tool.ReadsWhatOthersWrite() {
+				ofStep[i].Form = wire.Reservation_EARLY
+			}
+			uses = append(uses, ofStep[i])
+		}
+		if readsBack(steps.Steps[:i], steps.Steps[i]) {
+			ofStep[i].Form = wire.Reservation_EARLY
+		}
+	}
+	if prepares = slices.ContainsFunc(uses, func(u *forms.Use) bool { return u.Form == wire.Reservation_EARLY }); prepares {
+		for i, c := range calls {
+			if use := ofStep[i]; c.Op == nil && use.Form == wire.Reservation_EARLY || use.Form.IsLate() || c.writesToDecider() {
+				tables, known := t.tablesOfStep(ctx, c)
+				use.Tables, use.AnyTables = append(use.Tables, tables...), use.AnyTables || !known
+				for _, resource := range c.Resources { // a read also depends on the collections that it names
+					collection, _, _ := strings.Cut(resource, "/")
+					use.Tables = append(use.Tables, wire.RecordsRoute(collection))
+				}
+			}
+		}
+		forms.Choose(uses)
+	}
+	for _, a := range seal.Records {
+		if a.Decided {
+			a.Reservation = ofRecord[a.Base.Resource].Form
+		}
+	}
+	for i, step := range steps.Steps {
+		step.Reservation = ofStep[i].Form
+	}
+	if prepares {
+		putEarlyLast(calls, steps.Steps)
+	}
+	return prepares
+}
+
+// readsBack reports whether a step needs the exact value of a record that an earlier one has written. A default or a trigger could give another after the call.
+func readsBack(earlier []*wire.Step, step *wire.Step) bool {
+	return step.Exact && slices.ContainsFunc(earlier, func(write *wire.Step) bool { return write.Resource == step.Resource && record.Writes(write.Op) })
+}
+
+func putEarlyLast(calls []*Call, steps []*wire.Step) {
+	wereCalls, wereSteps, next := slices.Clone(calls), slices.Clone(steps), 0
+	for _, early := range []bool{false, true} {
+		for i, step := range wereSteps {
+			if (step.Reservation == wire.Reservation_EARLY) == early {
+				calls[next], steps[next] = wereCalls[i], step
+				next++
+			}
+		}
 	}
 }
 
-// keepReads gives the second pass a step in each database where a promise only reads.
-// The database's guard can then keep what was read, since that pass ends its entries. Otherwise:
-//
-//	a promise reads in one database that an account is open, and calls     another program closes it, and deletes its orders in the other
-//	the apply inserts an order
-func (t *Attempt) keepReads(calls []*Call, steps *wire.Steps) {
-	takesPart := map[string]bool{}
-	for i, c := range calls {
-		if steps.Steps[i].Reservation != wire.Reservation_UNRESERVED {
-			takesPart[c.Tool.Service.Name] = true
-		}
+// tablesOfStep returns those that a call's write may change, or on which its SQL read or its search may depend.
+// What a statement does with its tables is never known.
+func (t *Attempt) tablesOfStep(ctx context.Context, c *Call) (tables []string, known bool) {
+	switch {
+	case c.Search != nil:
+		name := c.Tool.Searches.Table.Name
+		return name[len(name)-1:], true
+	case c.Op == nil && c.Tool.Tier != catalog.Read:
+		return nil, false
 	}
-	for i, c := range calls {
-		if database := c.Tool.Service.Name; !takesPart[database] && c.Tool.ReadsWhatOthersWrite() {
-			takesPart[database] = true
-			steps.Steps[i].Reservation = wire.Reservation_KEPT
-		}
-	}
+	var reach driver.Reach
+	t.unlocked(func() { reach = t.runner.Relay.Reach(ctx, c.Tool) })
+	return reach.Tables, reach.Known
 }
 
 // askHindrancesOfReads is askHindrance for the reads that write only because they are promised.
 func (t *Attempt) askHindrancesOfReads(ctx context.Context, calls []*Call, steps *wire.Steps) {
 	for i, c := range calls {
-		if step := steps.Steps[i]; c.Tool.Service.Joins && step.Reservation != wire.Reservation_UNRESERVED && !c.writesToDecider() {
+		if step := steps.Steps[i]; c.Tool.Service.Joins && step.Reservation.IsLate() && !c.writesToDecider() {
 			var hindrance driver.Hindrance
 			t.unlocked(func() { hindrance = t.runner.Relay.Hindrance(ctx, c.Tool, step) })
 			note(&t.hindrances, c.Tool.Name, hindrance)
@@ -99,17 +118,32 @@ func readCollections(calls []*Call) (names []string) {
 	return slices.Compact(names)
 }
 
-// reservation leaves it to the database to refuse an exclusive write that its collection does not allow.
+// reservation leaves it to the database to say that a write cannot be late after all.
 // A row that the run has seen not to exist cannot be shared. A blind add learns that from a stale verdict.
 func (t *Attempt) reservation(a *wire.Access) wire.Reservation {
 	first, b := t.firstUse(a.Base.Resource), t.bases[a.Base.Resource]
-	switch r, _ := first.Tool.Records.Reservation(a.Ops); {
-	case r == wire.Reservation_SHARED && (b == nil || len(t.valueBefore(first, b)) > 0):
+	records := first.Tool.Records
+	switch r := records.Reservation(a.Ops); {
+	case r.IsLate() && (t.verdicts.neverLate[records.Name] || t.verdicts.neverLate[allTables]):
+		return wire.Reservation_EARLY
+	case r != wire.Reservation_SHARED, b == nil, len(t.valueBefore(first, b)) > 0:
 		return r
 	case slices.ContainsFunc(a.Ops, record.Writes):
-		return wire.Reservation_EXCLUSIVE
+		return records.WriteReservation(a.Ops)
 	}
-	return wire.Reservation_UNRESERVED
+	return wire.Reservation_EARLY
+}
+
+// noteNeverLate takes a verdict that a call's write, or with nil any write, cannot be late. It reports whether that is news.
+func (t *Attempt) noteNeverLate(c *Call, reason string) bool {
+	collection := allTables
+	if c != nil && c.Op != nil {
+		collection = c.Tool.Records.Name
+	}
+	known := t.verdicts.neverLate[collection]
+	note(&t.verdicts.neverLate, collection, true)
+	t.verdicts.whyNeverLate = reason
+	return !known
 }
 
 // checkPreparable fails a promise if a participant might be unable to prepare its second pass. The first would not show that:
@@ -119,6 +153,9 @@ func (t *Attempt) reservation(a *wire.Access) wire.Reservation {
 func (t *Attempt) checkPreparable(seal *wire.Seal, calls []*Call) error {
 	if seal.GetDecider().GetCallMs() == 0 {
 		return nil
+	}
+	if err := t.checkLevelPrepares(seal); err != nil {
+		return err
 	}
 	var first *Call
 	for _, c := range calls {
@@ -131,62 +168,6 @@ func (t *Attempt) checkPreparable(seal *wire.Seal, calls []*Call) error {
 				"its transaction, but %s, and %s; set max_prepared_transactions, and notify only from irreversible statements",
 				first.Tool.Name, c.Tool.Name, t.hindrances[first.Tool.Name].Reason, t.hindrances[c.Tool.Name].Reason)
 		}
-	}
-	return t.checkOrderOfCommits(calls, first)
-}
-
-// firstToCommit returns a write whose database must coordinate a promise, and the read that needs this. A rival is a write that would have to come first too.
-// A database lets go of what a promise has read when it commits the second pass, and only the coordinator is sure to commit before another. Otherwise:
-//
-//	one database commits, and its guard lets go of an account     another program closes it, and deletes its orders in the other
-//	the other commits an order
-func firstToCommit(calls []*Call) (first, read, rival *Call) {
-	for _, c := range calls {
-		if !isOnlyRead(c, calls) {
-			continue
-		}
-		for _, write := range calls {
-			switch database := write.Tool.Service.Name; {
-			case !write.writesToDecider() || database == c.Tool.Service.Name:
-			case first == nil:
-				first, read = write, c
-			case database != first.Tool.Service.Name:
-				return first, read, write
-			}
-		}
-	}
-	return first, read, nil
-}
-
-// orderCommits leaves a promise only the coordinator that its reads allow.
-func orderCommits(decider *wire.Decider, calls []*Call) {
-	if first, _, _ := firstToCommit(calls); first != nil {
-		decider.Service, decider.Coordinators = first.Tool.Service.Name, []string{first.Tool.Service.Name}
-	}
-}
-
-// isOnlyRead reports whether c reads something that another program may write, and that its run does not.
-func isOnlyRead(c *Call, calls []*Call) bool {
-	records := cmp.Or(c.Tool.Records, c.Tool.Searches)
-	if c.writesToDecider() || !c.Tool.ReadsWhatOthersWrite() || records != nil && records.Promising.SoleWriter {
-		return false
-	}
-	return c.Op == nil || !slices.ContainsFunc(calls, func(write *Call) bool {
-		return write.Op != nil && write.writesToDecider() && write.Resources[0] == c.Resources[0]
-	})
-}
-
-// checkOrderOfCommits fails a promise for which no coordinator will do. unprepared is a call whose database may be unable to prepare, or nil.
-func (t *Attempt) checkOrderOfCommits(calls []*Call, unprepared *Call) error {
-	switch first, read, rival := firstToCommit(calls); {
-	case rival != nil:
-		return api.Errorf(api.Error_INVALID, "what the workflow has only read, as with %s, must be kept until %s and %s have committed, and only one of their "+
-			"databases can commit first; make such reads in one database and write in at most one other, declare sole_writer on each collection that only "+
-			"record tools write, or give the deciding tool a hold", read.Tool.Name, first.Tool.Name, rival.Tool.Name)
-	case first != nil && unprepared != nil && unprepared.Tool.Service.Name != first.Tool.Service.Name:
-		return api.Errorf(api.Error_INVALID, "what %s has read must be kept until %s has committed in another database, which takes a prepared transaction, "+
-			"but %s; set max_prepared_transactions there and notify only from irreversible statements, or give the deciding tool a hold",
-			read.Tool.Name, first.Tool.Name, t.hindrances[unprepared.Tool.Name].Reason)
 	}
 	return nil
 }

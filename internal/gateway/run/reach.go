@@ -36,6 +36,9 @@ func (t *Attempt) nameTables(ctx context.Context, seal *wire.Seal, calls []*Call
 	for _, c := range calls {
 		service := c.Tool.Service.Name
 		switch everything := wire.TableResource(service, allTables); {
+		case decider.Prepares && c.writesToDecider() && isEarly(seal, c):
+			reads, writes := t.tablesOfEarlyWrite(ctx, c)
+			read, written = append(read, reads), append(written, writes...)
 		case c.Op != nil && record.Writes(c.opAsTold()):
 			written = append(written, t.tablesReachedBy(ctx, c.Tool)...)
 		case c.Op == nil && c.Tool.Tier != catalog.Read:
@@ -45,7 +48,10 @@ func (t *Attempt) nameTables(ctx context.Context, seal *wire.Seal, calls []*Call
 			read = append(read, everything)
 		case c.Op == nil && c.Search == nil:
 			read = append(read, t.tablesReachedBy(ctx, c.Tool)...)
-		case reservationOf(seal, c) == wire.Reservation_UNRESERVED:
+		case c.Search != nil && c.Tool.ReadsWhatOthersWrite(): // and so locks its whole table
+			tables, _ := t.tablesOfStep(ctx, c)
+			read = append(read, wire.TableResource(service, tables[0]))
+		case !reservationOf(seal, c).IsLate():
 			read = append(read, wire.TableResource(service, someTableRead))
 		}
 	}
@@ -53,6 +59,28 @@ func (t *Attempt) nameTables(ctx context.Context, seal *wire.Seal, calls []*Call
 	slices.Sort(read)
 	slices.Sort(written)
 	decider.TablesRead, decider.TablesWritten = slices.Compact(read), slices.Compact(written)
+}
+
+// tablesOfEarlyWrite gives code that may use any row its database to itself, since it cannot see what others have prepared. Otherwise:
+//
+//	a trigger allows a customer one order, and A's is prepared     B's trigger counts none either
+//
+// For the same reason, such code in any other workflow waits for every early write.
+func (t *Attempt) tablesOfEarlyWrite(ctx context.Context, c *Call) (read string, written []string) {
+	service := c.Tool.Service.Name
+	tables, known := t.tablesOfStep(ctx, c)
+	if !known && !c.Tool.UsesOwnRows() {
+		return wire.TableResource(service, allTables), []string{wire.TableResource(service, allTables)}
+	}
+	if !known { // if the server does not tell, the write is busy beside a promise that has locked one of its tables
+		var used driver.Tables
+		t.unlocked(func() { used, _, _ = t.runner.Relay.Tables(ctx, c.Tool) })
+		tables = slices.Concat(used.Changed, used.Inserted, []string{someTableWritten})
+	}
+	for _, table := range tables {
+		written = append(written, wire.TableResource(service, table))
+	}
+	return wire.TableResource(service, someTableRead), written
 }
 
 // reachedByHolds returns the databases in which a promised check may write any row, since its held units fire its table's triggers.

@@ -22,7 +22,7 @@ func isSQL(tool *catalog.Tool) bool {
 func (c *Call) isSQL() bool { return isSQL(c.Tool) }
 
 // sparesRecords reports whether c is a statement with touches_records = false.
-func (c *Call) sparesRecords() bool { return c.isSQL() && c.Tool.InLane() && !c.Tool.TouchesPromises() }
+func (c *Call) sparesRecords() bool { return c.isSQL() && c.Tool.InLane() && !c.Tool.TouchesRecords() }
 
 func (c *Call) sharesDatabaseWith(other *Call) bool {
 	return c.Tool.Service.Name == other.Tool.Service.Name

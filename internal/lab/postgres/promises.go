@@ -14,25 +14,16 @@ import (
 // This file has what the databases need if the carrier decides: a held column, and tables of pins.
 
 func (t table) addHeld() []string {
+	const pins = "CREATE TABLE sluice_pins_%s (cluster text NOT NULL, promise bigint NOT NULL, held bigint NOT NULL, key1 text) WITH (vacuum_truncate = off)"
 	room := pgdriver.Room{Table: t.name, Pins: "public.sluice_pins_" + t.name, Column: t.column, Limit: math.MaxInt64, IsOwnPin: "pin.key1 = new.key"}
 	return []string{"ALTER TABLE " + t.name + " ADD held bigint NOT NULL DEFAULT 0, ADD CHECK (" + t.column + " >= 0), " + pgdriver.HeldCheck(t.column, "held", 0),
-		room.Statements(), keep(t.name, "key", "held")}
+		fmt.Sprintf(pins, t.name), "CREATE INDEX ON sluice_pins_" + t.name + " (promise)", room.Statements(), keep(t.name, "key", "held")}
 }
 
 // keep gives a table the guard's triggers.
 func keep(table, key, held string) string {
-	return pgdriver.KeptTable{Schema: "public", Table: "public." + table, Key: []string{pgx.Identifier{key}.Sanitize()}, Held: held}.Statements()
-}
-
-// addPins is given the definition of a pin's column for the table's foreign key, or "".
-func addPins(table, reference string) []string {
-	const create = "CREATE TABLE sluice_pins_%s (cluster text NOT NULL, promise bigint NOT NULL, held bigint NOT NULL, " +
-		"key1 text REFERENCES %[1]s%s) WITH (vacuum_truncate = off)"
-	if reference != "" {
-		reference = ", " + reference
-	}
-	return []string{fmt.Sprintf(create, table, reference), "CREATE INDEX ON sluice_pins_" + table + " (promise)",
-		pgdriver.PinnedStatements("public", "public.sluice_pins_"+table)}
+	kept := pgdriver.KeptTable{Schema: "public", Table: "public." + table, Key: []string{pgx.Identifier{key}.Sanitize()}, Pinned: held != "", Held: held}
+	return "DO $all$ BEGIN " + kept.Statements() + " END $all$"
 }
 
 // checkNothingHeld follows a run in which every workflow has ended.

@@ -83,6 +83,7 @@ type database struct {
 	// unplaced is the lane's transactions that the serial order has yet to reach.
 	unplaced      []transaction
 	promisedReads []promisedRead
+	promised      map[uint64]*run // by their promises
 }
 
 // lane is a database's side of its lane.
@@ -155,7 +156,7 @@ func (w *world) otherWrites() {
 	}
 	after := w.actual
 	write(&after)
-	if w.db.load(&after, decidesInLane) <= w.db.most && after.keepsPins(leaf, 0) && w.passesGuard(leaf) {
+	if w.db.load(&after, decidesInLane) <= w.db.most && after.keepsPins(leaf, 0) && w.passesPromises(leaf) {
 		w.count("database: another program wrote a row")
 		w.trace(w.services["store"].host, "another program leaves %v", after.stock)
 		w.actual.stock = after.stock
@@ -389,6 +390,8 @@ func (s *service) judge(now *state, intent driver.Intent) (*wire.Verdict, []*cal
 		return &wire.Verdict{Kind: wire.Verdict_REVOKED}, nil
 	case s.meetsOtherLane(intent):
 		return &wire.Verdict{Kind: wire.Verdict_BUSY}, nil
+	case s.losesPrepared(intent):
+		return &wire.Verdict{Kind: wire.Verdict_BUSY, Readiness: wire.Readiness_GONE}, nil
 	case s.breaksAPromise(intent):
 		return &wire.Verdict{Kind: wire.Verdict_REFUSED}, nil
 	}

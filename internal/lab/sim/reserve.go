@@ -99,8 +99,47 @@ func (w *world) applyPass(after *state, pass driver.Pass, steps []driver.Step) (
 	if shares {
 		after.pins = after.pins.without(func(promise uint64) bool { return promise == pass.Promise })
 	}
-	isKept := func(step driver.Step) bool { return step.Reservation == wire.Reservation_KEPT }
-	return w.applySteps(after, slices.DeleteFunc(slices.Clone(steps), isKept))
+	return w.applySteps(after, steps) // with the early ones, whose reads must still hold
+}
+
+// Prepare implements driver.Preparer. The steps are only judged, and their rows kept from the other program.
+func (c caller) Prepare(ctx context.Context, deadline time.Time, intent *driver.Intent, _ bool) *wire.Verdict {
+	w, verdicts := c.world, []*wire.Verdict(nil)
+	answer := c.request(ctx, deadline, true, func() driver.Answer {
+		if c.name == w.plan.Deciding.Unprepared {
+			verdicts = append(verdicts, &wire.Verdict{Kind: wire.Verdict_REFUSED, Retryable: true, Reason: "set max_prepared_transactions there"})
+			return driver.Answer{Kind: driver.Done}
+		}
+		rehearsal := w.actual
+		v, _ := w.applySteps(&rehearsal, intent.Steps)
+		if run := w.db.promised[intent.Pass.Promise]; v.Kind == wire.Verdict_ACCEPTED && run != nil {
+			w.db.promisedReads = append(w.db.promisedReads, promisedRead{run, stockOf(*intent)})
+		}
+		w.count("promise: its early steps were " + v.Kind.String())
+		verdicts = append(verdicts, v)
+		return driver.Answer{Kind: driver.Done}
+	})
+	if answer.Kind != driver.Done {
+		return &wire.Verdict{Kind: wire.Verdict_BUSY, Reason: answer.Reason}
+	}
+	return verdicts[0]
+}
+
+// Leftovers implements driver.Preparer. A promise's locks end with its attempt here.
+func (c caller) Leftovers(context.Context, time.Time, string) ([]uint64, bool) { return nil, false }
+
+// EndLeftovers implements driver.Preparer.
+func (c caller) EndLeftovers(context.Context, time.Time, string, *wire.PromiseList) driver.Answer {
+	return driver.Answer{Kind: driver.Done}
+}
+
+// losesPrepared stands for a release, after which no other program happens to take a row.
+func (s *service) losesPrepared(intent driver.Intent) bool {
+	loses := intent.Pass.Kind == wire.Pass_APPLY && intent.Pass.Prepares && intent.Replay == nil && s.world.stormy() && s.world.chance(0.1)
+	if loses {
+		s.world.count("promise: a prepared transaction was gone")
+	}
+	return loses
 }
 
 // checkPromiseKept takes a verdict as it becomes durable. A late try at a joint batch may judge a pass that has been made already.
@@ -150,11 +189,13 @@ func (s *service) breaksAPromise(intent driver.Intent) bool {
 
 // notePromise takes an accepted first pass. One that reserves nothing has no second pass to give it a place among the lane's transactions.
 func (w *world) notePromise(seal int, intent driver.Intent) {
-	read := intent
-	read.Steps = slices.DeleteFunc(slices.Clone(intent.Steps), func(step driver.Step) bool { return step.ReservesRow() })
-	reserves := slices.ContainsFunc(intent.Steps, func(step driver.Step) bool { return step.Reservation != wire.Reservation_UNRESERVED })
-	w.db.promisedReads = append(w.db.promisedReads, promisedRead{w.sealed[seal].run, stockOf(read), reserves && intent.Pass.Guarded})
-	if leaf, _ := spanOf(intent.Steps[0]); w.plan.Deciding.Pinned && w.chance(0.1) {
+	if w.db.promised == nil {
+		w.db.promised = map[uint64]*run{}
+	}
+	w.db.promised[intent.Pass.Promise] = w.sealed[seal].run
+	reserves := intent.Pass.Prepares || slices.ContainsFunc(intent.Steps, func(step driver.Step) bool { return step.ReservesRow() })
+	if len(intent.Steps) > 0 && w.plan.Deciding.Pinned && w.chance(0.1) {
+		leaf, _ := spanOf(intent.Steps[0])
 		w.after(nil, ms, func() { w.lockForAWhile(leaf) }) // so that second passes often meet a lock
 	}
 	if !reserves {
@@ -162,18 +203,17 @@ func (w *world) notePromise(seal int, intent driver.Intent) {
 	}
 }
 
-// promisedRead has the rows that an open promise has only read.
+// promisedRead has the rows that an open promise has locked.
 type promisedRead struct {
-	run     *run
-	rows    [leaves]bool
-	guarded bool // as in package pgdriver, only if the promise has a second pass
+	run  *run
+	rows [leaves]bool
 }
 
-// passesGuard takes another program's write, which the database's guard may refuse.
-func (w *world) passesGuard(leaf int) bool {
+// passesPromises takes another program's write, which gives up if it meets such a lock.
+func (w *world) passesPromises(leaf int) bool {
 	w.db.promisedReads = slices.DeleteFunc(w.db.promisedReads, func(r promisedRead) bool { return !w.audit.awaitsVerdict(r.run.attempt) })
-	if slices.ContainsFunc(w.db.promisedReads, func(r promisedRead) bool { return r.rows[leaf] && r.guarded }) {
-		w.count("promise: the guard refused another program")
+	if slices.ContainsFunc(w.db.promisedReads, func(r promisedRead) bool { return r.rows[leaf] }) {
+		w.count("promise: its lock kept another program out")
 		return false
 	}
 	return true

@@ -65,6 +65,9 @@ func (p *page) status(s *api.Status) {
 	if s.Approvals > 0 {
 		p.row("approvals", fmt.Sprintf("%d wait for a person", s.Approvals))
 	}
+	if s.OpenPromises > 0 {
+		p.row("promises", fmt.Sprintf("%d open, the oldest for %v: workflow %q", s.OpenPromises, duration(s.OldestPromiseMs).Round(time.Second), s.OldestPromise))
+	}
 	for _, t := range s.Prepared {
 		p.row("prepared", fmt.Sprintf("'%s' has locked rows of service %s for %v, and %s", t.Name, t.Service, duration(t.AgeMs).Round(time.Second), t.Trouble))
 	}

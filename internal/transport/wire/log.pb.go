@@ -1676,6 +1676,7 @@ type Query struct {
 	//	*Query_Quiet
 	//	*Query_Assigned
 	//	*Query_OwedTo
+	//	*Query_Promises
 	//	*Query_OwedRoutes
 	//	*Query_Outcome
 	//	*Query_Status
@@ -1855,6 +1856,15 @@ func (x *Query) GetOwedTo() *OwedTo {
 	if x != nil {
 		if x, ok := x.Body.(*Query_OwedTo); ok {
 			return x.OwedTo
+		}
+	}
+	return nil
+}
+
+func (x *Query) GetPromises() *PromiseList {
+	if x != nil {
+		if x, ok := x.Body.(*Query_Promises); ok {
+			return x.Promises
 		}
 	}
 	return nil
@@ -2085,6 +2095,10 @@ type Query_OwedTo struct {
 	OwedTo *OwedTo `protobuf:"bytes,1190,opt,name=owed_to,json=owedTo,proto3,oneof"`
 }
 
+type Query_Promises struct {
+	Promises *PromiseList `protobuf:"bytes,12600,opt,name=promises,proto3,oneof"` // from level 6
+}
+
 type Query_OwedRoutes struct {
 	OwedRoutes bool `protobuf:"varint,8400,opt,name=owed_routes,json=owedRoutes,proto3,oneof"` // only of a test's cluster
 }
@@ -2185,6 +2199,8 @@ func (*Query_Assigned) isQuery_Body() {}
 
 func (*Query_OwedTo) isQuery_Body() {}
 
+func (*Query_Promises) isQuery_Body() {}
+
 func (*Query_OwedRoutes) isQuery_Body() {}
 
 func (*Query_Outcome) isQuery_Body() {}
@@ -2229,6 +2245,7 @@ func (*Query_HasReached) isQuery_Body() {}
 
 type Reply struct {
 	state                protoimpl.MessageState       `protogen:"open.v1"`
+	EndedPromises        *PromiseList                 `protobuf:"bytes,12600,opt,name=ended_promises,json=endedPromises,proto3" json:"ended_promises,omitempty"`
 	WantsCallers         bool                         `protobuf:"varint,10000,opt,name=wants_callers,json=wantsCallers,proto3" json:"wants_callers,omitempty"` // to a HeartbeatBatch: the log does not know which tokens this gateway has, so send Callers
 	Id                   uint64                       `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`                                             // 0 for jobs that are pushed to a relay
 	WallMs               int64                        `protobuf:"varint,840,opt,name=wall_ms,json=wallMs,proto3" json:"wall_ms,omitempty"`                     // to a Join or a HeartbeatBatch: the time of day in its entry
@@ -2337,6 +2354,13 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
 	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Reply) GetEndedPromises() *PromiseList {
+	if x != nil {
+		return x.EndedPromises
+	}
+	return nil
 }
 
 func (x *Reply) GetWantsCallers() bool {
@@ -6715,7 +6739,8 @@ type Decider struct {
 	// The tables that its steps reach, by views, triggers and cascades too. See TableResource. Only a promise has reads.
 	TablesRead    []string `protobuf:"bytes,7200,rep,name=tables_read,json=tablesRead,proto3" json:"tables_read,omitempty"`
 	TablesWritten []string `protobuf:"bytes,7201,rep,name=tables_written,json=tablesWritten,proto3" json:"tables_written,omitempty"`
-	KeptRoutes    []string `protobuf:"bytes,7202,rep,name=kept_routes,json=keptRoutes,proto3" json:"kept_routes,omitempty"` // of a promise's steps that are KEPT
+	KeptRoutes    []string `protobuf:"bytes,7202,rep,name=kept_routes,json=keptRoutes,proto3" json:"kept_routes,omitempty"` // of a promise's steps that are KEPT, or are EARLY and have no record
+	Prepares      bool     `protobuf:"varint,12600,opt,name=prepares,proto3" json:"prepares,omitempty"`                     // from level 6: it is a promise that has EARLY steps
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6825,6 +6850,13 @@ func (x *Decider) GetKeptRoutes() []string {
 		return x.KeptRoutes
 	}
 	return nil
+}
+
+func (x *Decider) GetPrepares() bool {
+	if x != nil {
+		return x.Prepares
+	}
+	return false
 }
 
 // Intents tells a lane's relay of some or all of the intents that have no verdict.
@@ -7593,11 +7625,12 @@ type Verdict struct {
 	Reason string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// If accepted, the records that it wrote, as they were stored. If stale, the records that it
 	// used, as they are without it. Any may be left out, and gateways then load them again.
-	Rows        []*Row `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
-	Step        uint32 `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`                                    // the step that was stale, refused or busy, counted from 1; 0 if that is not known
-	Found       []byte `protobuf:"bytes,6,opt,name=found,proto3" json:"found,omitempty"`                                   // what a stale step found in its record, after the earlier steps
-	Retryable   bool   `protobuf:"varint,210,opt,name=retryable,proto3" json:"retryable,omitempty"`                        // it was refused for failures that the network or the server may have caused
-	AwaitsShare bool   `protobuf:"varint,870,opt,name=awaits_share,json=awaitsShare,proto3" json:"awaits_share,omitempty"` // it is busy only because slow intents have used up their share of the lane
+	Rows        []*Row    `protobuf:"bytes,4,rep,name=rows,proto3" json:"rows,omitempty"`
+	Step        uint32    `protobuf:"varint,5,opt,name=step,proto3" json:"step,omitempty"`  // the step that was stale, refused or busy, counted from 1; 0 if that is not known
+	Found       []byte    `protobuf:"bytes,6,opt,name=found,proto3" json:"found,omitempty"` // what a stale step found in its record, after the earlier steps
+	Readiness   Readiness `protobuf:"varint,12600,opt,name=readiness,proto3,enum=sluice.wire.Readiness" json:"readiness,omitempty"`
+	Retryable   bool      `protobuf:"varint,210,opt,name=retryable,proto3" json:"retryable,omitempty"`                        // it was refused for failures that the network or the server may have caused
+	AwaitsShare bool      `protobuf:"varint,870,opt,name=awaits_share,json=awaitsShare,proto3" json:"awaits_share,omitempty"` // it is busy only because slow intents have used up their share of the lane
 	// If accepted, the participants in which its subordinate may not have committed yet. If busy, those that cannot be reached.
 	Awaited       []string `protobuf:"bytes,1100,rep,name=awaited,proto3" json:"awaited,omitempty"`
 	Written       []string `protobuf:"bytes,1300,rep,name=written,proto3" json:"written,omitempty"`                  // if accepted, the participants to which it has written
@@ -7677,6 +7710,13 @@ func (x *Verdict) GetFound() []byte {
 		return x.Found
 	}
 	return nil
+}
+
+func (x *Verdict) GetReadiness() Readiness {
+	if x != nil {
+		return x.Readiness
+	}
+	return Readiness_NOT_SAID
 }
 
 func (x *Verdict) GetRetryable() bool {
@@ -9942,6 +9982,7 @@ func (x *Payload) GetSpares() []string {
 type Effect struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Id                   uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Preparation          *Preparation           `protobuf:"bytes,12600,opt,name=preparation,proto3" json:"preparation,omitempty"`                                              // with steps
 	InheritedSend        uint32                 `protobuf:"varint,840,opt,name=inherited_send,json=inheritedSend,proto3" json:"inherited_send,omitempty"`                      // unless 0, the logged send that stands for all that a lost history may have made in this generation
 	RenewedHold          []byte                 `protobuf:"bytes,841,opt,name=renewed_hold,json=renewedHold,proto3,oneof" json:"renewed_hold,omitempty"`                       // if its hold has been made again, the result that takes the place of the payload's. An undo must spare that hold
 	VersionAtCommit      *uint64                `protobuf:"varint,911,opt,name=version_at_commit,json=versionAtCommit,proto3,oneof" json:"version_at_commit,omitempty"`        // its configuration_version before an operator's first retry
@@ -10018,6 +10059,13 @@ func (x *Effect) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *Effect) GetPreparation() *Preparation {
+	if x != nil {
+		return x.Preparation
+	}
+	return nil
 }
 
 func (x *Effect) GetInheritedSend() uint32 {
@@ -12407,7 +12455,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x10LifetimesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\x06\n" +
-	"\x04bodyJ\x06\b\xd8\t\x10\xd9\t\"\xe1\r\n" +
+	"\x04bodyJ\x06\b\xd8\t\x10\xd9\t\"\x9a\x0e\n" +
 	"\x05Query\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
 	"\x0eunless_decided\x18F \x01(\v2\x14.sluice.wire.AttemptR\runlessDecided\x12+\n" +
@@ -12423,7 +12471,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\rwritten_after\x18) \x01(\x04H\x00R\fwrittenAfter\x12/\n" +
 	"\x05quiet\x18\x04 \x01(\v2\x17.sluice.wire.OpaqueReadH\x00R\x05quiet\x123\n" +
 	"\bassigned\x18\x05 \x01(\v2\x15.sluice.wire.AssignedH\x00R\bassigned\x12/\n" +
-	"\aowed_to\x18\xa6\t \x01(\v2\x13.sluice.wire.OwedToH\x00R\x06owedTo\x12\"\n" +
+	"\aowed_to\x18\xa6\t \x01(\v2\x13.sluice.wire.OwedToH\x00R\x06owedTo\x127\n" +
+	"\bpromises\x18\xb8b \x01(\v2\x18.sluice.wire.PromiseListH\x00R\bpromises\x12\"\n" +
 	"\vowed_routes\x18\xd0A \x01(\bH\x00R\n" +
 	"owedRoutes\x128\n" +
 	"\aoutcome\x18\x06 \x01(\v2\x1c.sluice.v1.GetOutcomeRequestH\x00R\aoutcome\x125\n" +
@@ -12456,8 +12505,9 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"offered_by\x18\x84\x02 \x01(\tH\x00R\tofferedBy\x125\n" +
 	"\vhas_reached\x18\xb6\x02 \x01(\v2\x11.sluice.wire.MarkH\x00R\n" +
 	"hasReachedB\x06\n" +
-	"\x04body\"\xef\x18\n" +
-	"\x05Reply\x12$\n" +
+	"\x04body\"\xb1\x19\n" +
+	"\x05Reply\x12@\n" +
+	"\x0eended_promises\x18\xb8b \x01(\v2\x18.sluice.wire.PromiseListR\rendedPromises\x12$\n" +
 	"\rwants_callers\x18\x90N \x01(\bR\fwantsCallers\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\awall_ms\x18\xc8\x06 \x01(\x03R\x06wallMs\x12&\n" +
@@ -12939,7 +12989,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\n" +
 	"timeout_us\x18\x03 \x01(\x03R\ttimeoutUs\x12\x13\n" +
 	"\x04most\x18\xf9\b \x01(\rR\x04most\x12\x0f\n" +
-	"\x02id\x18\xe89 \x01(\x04R\x02id\"\x9a\x03\n" +
+	"\x02id\x18\xe89 \x01(\x04R\x02id\"\xb7\x03\n" +
 	"\aDecider\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Decider.KindR\x04kind\x12\x18\n" +
 	"\aservice\x18\x02 \x01(\tR\aservice\x12\x14\n" +
@@ -12955,7 +13005,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"tablesRead\x12&\n" +
 	"\x0etables_written\x18\xa18 \x03(\tR\rtablesWritten\x12 \n" +
 	"\vkept_routes\x18\xa28 \x03(\tR\n" +
-	"keptRoutes\"%\n" +
+	"keptRoutes\x12\x1b\n" +
+	"\bprepares\x18\xb8b \x01(\bR\bprepares\"%\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04LANE\x10\x00\x12\t\n" +
 	"\x05STORE\x10\x01\x12\b\n" +
@@ -13031,14 +13082,15 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\town_table\x18\xbdP \x01(\tR\bownTable\"\"\n" +
 	"\n" +
 	"TableNames\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"\xc9\x03\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x80\x04\n" +
 	"\aVerdict\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.sluice.wire.Verdict.KindR\x04kind\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12$\n" +
 	"\x04rows\x18\x04 \x03(\v2\x10.sluice.wire.RowR\x04rows\x12\x12\n" +
 	"\x04step\x18\x05 \x01(\rR\x04step\x12\x14\n" +
-	"\x05found\x18\x06 \x01(\fR\x05found\x12\x1d\n" +
+	"\x05found\x18\x06 \x01(\fR\x05found\x125\n" +
+	"\treadiness\x18\xb8b \x01(\x0e2\x16.sluice.wire.ReadinessR\treadiness\x12\x1d\n" +
 	"\tretryable\x18\xd2\x01 \x01(\bR\tretryable\x12\"\n" +
 	"\fawaits_share\x18\xe6\x06 \x01(\bR\vawaitsShare\x12\x19\n" +
 	"\aawaited\x18\xcc\b \x03(\tR\aawaited\x12\x19\n" +
@@ -13250,10 +13302,11 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\aStrings\x12\x10\n" +
 	"\fREAD_AS_JSON\x10\x00\x12\b\n" +
 	"\x04KEPT\x10\x01\x12\x0f\n" +
-	"\vUNCONFIRMED\x10\x02\"\xc0\n" +
+	"\vUNCONFIRMED\x10\x02\"\xfd\n" +
 	"\n" +
 	"\x06Effect\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12;\n" +
+	"\vpreparation\x18\xb8b \x01(\v2\x18.sluice.wire.PreparationR\vpreparation\x12&\n" +
 	"\x0einherited_send\x18\xc8\x06 \x01(\rR\rinheritedSend\x12'\n" +
 	"\frenewed_hold\x18\xc9\x06 \x01(\fH\x00R\vrenewedHold\x88\x01\x01\x120\n" +
 	"\x11version_at_commit\x18\x8f\a \x01(\x04H\x01R\x0fversionAtCommit\x88\x01\x01\x12\x1f\n" +
@@ -13695,49 +13748,52 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Identified)(nil),                  // 131: sluice.wire.Identified
 	(*Reached)(nil),                     // 132: sluice.wire.Reached
 	(*Replay)(nil),                      // 133: sluice.wire.Replay
-	(*api.GetOutcomeRequest)(nil),       // 134: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 135: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 136: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 137: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 138: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 139: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 140: sluice.v1.ListSubmissionsRequest
-	(*api.ListSchedulesRequest)(nil),    // 141: sluice.v1.ListSchedulesRequest
-	(*api.ListResolutionsRequest)(nil),  // 142: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 143: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 144: sluice.v1.ListApprovalsRequest
-	(*Audit)(nil),                       // 145: sluice.wire.Audit
-	(*api.Error)(nil),                   // 146: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 147: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 148: sluice.v1.Status
-	(*api.HotResource)(nil),             // 149: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 150: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 151: sluice.v1.ListWorkflowsResponse
-	(*AuditReply)(nil),                  // 152: sluice.wire.AuditReply
-	(*Timeline)(nil),                    // 153: sluice.wire.Timeline
-	(*Reach)(nil),                       // 154: sluice.wire.Reach
-	(*ReplayReply)(nil),                 // 155: sluice.wire.ReplayReply
-	(*api.Submission)(nil),              // 156: sluice.v1.Submission
-	(*api.ListSchedulesResponse)(nil),   // 157: sluice.v1.ListSchedulesResponse
-	(*DueSchedules)(nil),                // 158: sluice.wire.DueSchedules
-	(*Skip)(nil),                        // 159: sluice.wire.Skip
-	(*api.Assignment)(nil),              // 160: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 161: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 162: sluice.v1.ListApprovalsResponse
-	(*api.Owed)(nil),                    // 163: sluice.v1.Owed
-	(*Floor)(nil),                       // 164: sluice.wire.Floor
-	(*api.Preview)(nil),                 // 165: sluice.v1.Preview
-	(Reservation)(0),                    // 166: sluice.wire.Reservation
-	(*api.SubmitRequest)(nil),           // 167: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 168: sluice.v1.Take
-	(*LostPromises)(nil),                // 169: sluice.wire.LostPromises
-	(*Pass)(nil),                        // 170: sluice.wire.Pass
-	(*api.ConfigureRequest)(nil),        // 171: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 172: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 173: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 174: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 175: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 176: sluice.v1.Return
+	(*PromiseList)(nil),                 // 134: sluice.wire.PromiseList
+	(*api.GetOutcomeRequest)(nil),       // 135: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 136: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 137: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 138: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 139: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 140: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 141: sluice.v1.ListSubmissionsRequest
+	(*api.ListSchedulesRequest)(nil),    // 142: sluice.v1.ListSchedulesRequest
+	(*api.ListResolutionsRequest)(nil),  // 143: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 144: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 145: sluice.v1.ListApprovalsRequest
+	(*Audit)(nil),                       // 146: sluice.wire.Audit
+	(*api.Error)(nil),                   // 147: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 148: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 149: sluice.v1.Status
+	(*api.HotResource)(nil),             // 150: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 151: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 152: sluice.v1.ListWorkflowsResponse
+	(*AuditReply)(nil),                  // 153: sluice.wire.AuditReply
+	(*Timeline)(nil),                    // 154: sluice.wire.Timeline
+	(*Reach)(nil),                       // 155: sluice.wire.Reach
+	(*ReplayReply)(nil),                 // 156: sluice.wire.ReplayReply
+	(*api.Submission)(nil),              // 157: sluice.v1.Submission
+	(*api.ListSchedulesResponse)(nil),   // 158: sluice.v1.ListSchedulesResponse
+	(*DueSchedules)(nil),                // 159: sluice.wire.DueSchedules
+	(*Skip)(nil),                        // 160: sluice.wire.Skip
+	(*api.Assignment)(nil),              // 161: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 162: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 163: sluice.v1.ListApprovalsResponse
+	(*api.Owed)(nil),                    // 164: sluice.v1.Owed
+	(*Floor)(nil),                       // 165: sluice.wire.Floor
+	(*api.Preview)(nil),                 // 166: sluice.v1.Preview
+	(Reservation)(0),                    // 167: sluice.wire.Reservation
+	(*api.SubmitRequest)(nil),           // 168: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 169: sluice.v1.Take
+	(*LostPromises)(nil),                // 170: sluice.wire.LostPromises
+	(*Pass)(nil),                        // 171: sluice.wire.Pass
+	(Readiness)(0),                      // 172: sluice.wire.Readiness
+	(*api.ConfigureRequest)(nil),        // 173: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 174: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 175: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 176: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 177: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 178: sluice.v1.Return
+	(*Preparation)(nil),                 // 179: sluice.wire.Preparation
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	12,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
@@ -13801,198 +13857,202 @@ var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	34,  // 58: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
 	104, // 59: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
 	117, // 60: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
-	134, // 61: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	135, // 62: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	136, // 63: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	137, // 64: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	138, // 65: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	139, // 66: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	140, // 67: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	141, // 68: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
-	142, // 69: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	143, // 70: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	144, // 71: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	145, // 72: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
-	42,  // 73: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	16,  // 74: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	146, // 75: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	147, // 76: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	28,  // 77: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	38,  // 78: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	103, // 79: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	49,  // 80: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	98,  // 81: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	59,  // 82: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	43,  // 83: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	86,  // 84: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	77,  // 85: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	148, // 86: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	149, // 87: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	150, // 88: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	151, // 89: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	99,  // 90: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	152, // 91: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
-	153, // 92: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
-	154, // 93: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
-	155, // 94: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
-	65,  // 95: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	156, // 96: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	156, // 97: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	157, // 98: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
-	158, // 99: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
-	159, // 100: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
-	160, // 101: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	161, // 102: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	162, // 103: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	17,  // 104: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	21,  // 105: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	25,  // 106: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	22,  // 107: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	115, // 108: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	109, // 109: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	163, // 110: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
-	35,  // 111: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
-	164, // 112: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
-	20,  // 113: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	18,  // 114: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	23,  // 115: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	22,  // 116: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	22,  // 117: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	1,   // 118: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	28,  // 119: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	28,  // 120: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	28,  // 121: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	31,  // 122: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	33,  // 123: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	123, // 124: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	45,  // 125: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	46,  // 126: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	26,  // 127: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	26,  // 128: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
-	63,  // 129: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
-	38,  // 130: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	41,  // 131: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	113, // 132: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	2,   // 133: sluice.wire.PendingCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
-	45,  // 134: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	34,  // 135: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	46,  // 136: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	48,  // 137: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	55,  // 138: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	146, // 139: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	44,  // 140: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	61,  // 141: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	59,  // 142: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	41,  // 143: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	26,  // 144: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
-	34,  // 145: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
-	41,  // 146: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	165, // 147: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	28,  // 148: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	47,  // 149: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	166, // 150: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
-	3,   // 151: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	70,  // 152: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	50,  // 153: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	98,  // 154: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
-	146, // 155: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	98,  // 156: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	167, // 157: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	17,  // 158: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
-	98,  // 159: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
-	124, // 160: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	59,  // 161: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	34,  // 162: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	113, // 163: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	168, // 164: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	4,   // 165: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	64,  // 166: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	63,  // 167: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	169, // 168: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
-	164, // 169: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
-	170, // 170: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	70,  // 171: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	63,  // 172: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	63,  // 173: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
-	68,  // 174: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 175: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	47,  // 176: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	166, // 177: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	113, // 178: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	5,   // 179: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	71,  // 180: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	87,  // 181: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	86,  // 182: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	171, // 183: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	87,  // 184: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	74,  // 185: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	84,  // 186: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	82,  // 187: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	75,  // 188: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	90,  // 189: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	172, // 190: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	83,  // 191: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	84,  // 192: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	82,  // 193: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	74,  // 194: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	76,  // 195: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	173, // 196: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	78,  // 197: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
-	80,  // 198: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
-	79,  // 199: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
-	173, // 200: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	87,  // 201: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	82,  // 202: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	82,  // 203: sluice.wire.Declare.newly_ordered:type_name -> sluice.wire.DroppedTool
-	91,  // 204: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	90,  // 205: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	89,  // 206: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	54,  // 207: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	174, // 208: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	88,  // 209: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
-	93,  // 210: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	115, // 211: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	116, // 212: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	94,  // 213: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	175, // 214: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	176, // 215: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	110, // 216: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	105, // 217: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	6,   // 218: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 219: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	101, // 220: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	102, // 221: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	113, // 222: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	112, // 223: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	100, // 224: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	47,  // 225: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	128, // 226: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	128, // 227: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
-	38,  // 228: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	7,   // 229: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	99,  // 230: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	62,  // 231: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	95,  // 232: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	8,   // 233: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	108, // 234: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	107, // 235: sluice.wire.AskPermit.shutout:type_name -> sluice.wire.ShutoutNews
-	9,   // 236: sluice.wire.ShutoutNews.event:type_name -> sluice.wire.ShutoutNews.Event
-	113, // 237: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	111, // 238: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	112, // 239: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	113, // 240: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	101, // 241: sluice.wire.Failing.stored:type_name -> sluice.wire.Write
-	10,  // 242: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	70,  // 243: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	69,  // 244: sluice.wire.Result.tables:type_name -> sluice.wire.TableNames
-	28,  // 245: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	34,  // 246: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	113, // 247: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	248, // [248:248] is the sub-list for method output_type
-	248, // [248:248] is the sub-list for method input_type
-	248, // [248:248] is the sub-list for extension type_name
-	248, // [248:248] is the sub-list for extension extendee
-	0,   // [0:248] is the sub-list for field type_name
+	134, // 61: sluice.wire.Query.promises:type_name -> sluice.wire.PromiseList
+	135, // 62: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	136, // 63: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	137, // 64: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	138, // 65: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	139, // 66: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	140, // 67: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	141, // 68: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	142, // 69: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
+	143, // 70: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	144, // 71: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	145, // 72: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	146, // 73: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	42,  // 74: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	16,  // 75: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	134, // 76: sluice.wire.Reply.ended_promises:type_name -> sluice.wire.PromiseList
+	147, // 77: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	148, // 78: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	28,  // 79: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	38,  // 80: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	103, // 81: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	49,  // 82: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	98,  // 83: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	59,  // 84: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	43,  // 85: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	86,  // 86: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	77,  // 87: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	149, // 88: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	150, // 89: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	151, // 90: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	152, // 91: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	99,  // 92: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	153, // 93: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	154, // 94: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
+	155, // 95: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
+	156, // 96: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	65,  // 97: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	157, // 98: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	157, // 99: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	158, // 100: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
+	159, // 101: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
+	160, // 102: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
+	161, // 103: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	162, // 104: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	163, // 105: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	17,  // 106: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	21,  // 107: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	25,  // 108: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	22,  // 109: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	115, // 110: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	109, // 111: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	164, // 112: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	35,  // 113: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
+	165, // 114: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
+	20,  // 115: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	18,  // 116: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	23,  // 117: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	22,  // 118: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	22,  // 119: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	1,   // 120: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	28,  // 121: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	28,  // 122: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	28,  // 123: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	31,  // 124: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	33,  // 125: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	123, // 126: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	45,  // 127: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	46,  // 128: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	26,  // 129: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	26,  // 130: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
+	63,  // 131: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
+	38,  // 132: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	41,  // 133: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	113, // 134: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	2,   // 135: sluice.wire.PendingCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
+	45,  // 136: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	34,  // 137: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	46,  // 138: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	48,  // 139: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	55,  // 140: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	147, // 141: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	44,  // 142: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	61,  // 143: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	59,  // 144: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	41,  // 145: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	26,  // 146: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
+	34,  // 147: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
+	41,  // 148: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	166, // 149: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	28,  // 150: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	47,  // 151: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	167, // 152: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	3,   // 153: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	70,  // 154: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	50,  // 155: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	98,  // 156: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
+	147, // 157: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	98,  // 158: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	168, // 159: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	17,  // 160: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
+	98,  // 161: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
+	124, // 162: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	59,  // 163: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	34,  // 164: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	113, // 165: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	169, // 166: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	4,   // 167: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	64,  // 168: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	63,  // 169: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	170, // 170: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
+	165, // 171: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
+	171, // 172: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	70,  // 173: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	63,  // 174: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	63,  // 175: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
+	68,  // 176: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 177: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	47,  // 178: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	167, // 179: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	113, // 180: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	5,   // 181: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	71,  // 182: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	172, // 183: sluice.wire.Verdict.readiness:type_name -> sluice.wire.Readiness
+	87,  // 184: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	86,  // 185: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	173, // 186: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	87,  // 187: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	74,  // 188: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	84,  // 189: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	82,  // 190: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	75,  // 191: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	90,  // 192: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	174, // 193: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	83,  // 194: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	84,  // 195: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	82,  // 196: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	74,  // 197: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	76,  // 198: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	175, // 199: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	78,  // 200: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
+	80,  // 201: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
+	79,  // 202: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
+	175, // 203: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	87,  // 204: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	82,  // 205: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	82,  // 206: sluice.wire.Declare.newly_ordered:type_name -> sluice.wire.DroppedTool
+	91,  // 207: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	90,  // 208: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	89,  // 209: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	54,  // 210: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	176, // 211: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	88,  // 212: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
+	93,  // 213: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	115, // 214: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	116, // 215: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	94,  // 216: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	177, // 217: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	178, // 218: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	110, // 219: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	105, // 220: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	6,   // 221: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 222: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	179, // 223: sluice.wire.Effect.preparation:type_name -> sluice.wire.Preparation
+	101, // 224: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	102, // 225: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	113, // 226: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	112, // 227: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	100, // 228: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	47,  // 229: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	128, // 230: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	128, // 231: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
+	38,  // 232: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	7,   // 233: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	99,  // 234: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	62,  // 235: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	95,  // 236: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	8,   // 237: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	108, // 238: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	107, // 239: sluice.wire.AskPermit.shutout:type_name -> sluice.wire.ShutoutNews
+	9,   // 240: sluice.wire.ShutoutNews.event:type_name -> sluice.wire.ShutoutNews.Event
+	113, // 241: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	111, // 242: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	112, // 243: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	113, // 244: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	101, // 245: sluice.wire.Failing.stored:type_name -> sluice.wire.Write
+	10,  // 246: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	70,  // 247: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	69,  // 248: sluice.wire.Result.tables:type_name -> sluice.wire.TableNames
+	28,  // 249: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	34,  // 250: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	113, // 251: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	252, // [252:252] is the sub-list for method output_type
+	252, // [252:252] is the sub-list for method input_type
+	252, // [252:252] is the sub-list for extension type_name
+	252, // [252:252] is the sub-list for extension extendee
+	0,   // [0:252] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -14066,6 +14126,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Query_Quiet)(nil),
 		(*Query_Assigned)(nil),
 		(*Query_OwedTo)(nil),
+		(*Query_Promises)(nil),
 		(*Query_OwedRoutes)(nil),
 		(*Query_Outcome)(nil),
 		(*Query_Status)(nil),

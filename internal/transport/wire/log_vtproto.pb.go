@@ -2179,6 +2179,29 @@ func (m *Query_Submission) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0xc2
 	return len(dAtA) - i, nil
 }
+func (m *Query_Promises) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Query_Promises) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Promises != nil {
+		size, err := m.Promises.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0xc2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Reply) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2208,6 +2231,20 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndedPromises != nil {
+		size, err := m.EndedPromises.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.WantsCallers {
 		i--
@@ -7332,6 +7369,20 @@ func (m *Decider) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Prepares {
+		i--
+		if m.Prepares {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.KeptRoutes) > 0 {
 		for iNdEx := len(m.KeptRoutes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.KeptRoutes[iNdEx])
@@ -8231,6 +8282,15 @@ func (m *Verdict) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Readiness != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Readiness))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.Overwrote) > 0 {
 		for iNdEx := len(m.Overwrote) - 1; iNdEx >= 0; iNdEx-- {
@@ -10745,6 +10805,20 @@ func (m *Effect) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Preparation != nil {
+		size, err := m.Preparation.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.Leading {
 		i--
@@ -14287,6 +14361,18 @@ func (m *Query_Submission) SizeVT() (n int) {
 	n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
+func (m *Query_Promises) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Promises != nil {
+		l = m.Promises.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Reply) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -14676,6 +14762,10 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.WantsCallers {
 		n += 4
+	}
+	if m.EndedPromises != nil {
+		l = m.EndedPromises.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16269,6 +16359,9 @@ func (m *Decider) SizeVT() (n int) {
 			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Prepares {
+		n += 4
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -16628,6 +16721,9 @@ func (m *Verdict) SizeVT() (n int) {
 			l = len(s)
 			n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Readiness != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.Readiness))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17692,6 +17788,10 @@ func (m *Effect) SizeVT() (n int) {
 	}
 	if m.Leading {
 		n += 4
+	}
+	if m.Preparation != nil {
+		l = m.Preparation.SizeVT()
+		n += 3 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -22650,6 +22750,47 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Body = &Query_Submission{Submission: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
+		case 12600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Promises", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Query_Promises); ok {
+				if err := oneof.Promises.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PromiseList{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Query_Promises{Promises: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25085,6 +25226,42 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WantsCallers = bool(v != 0)
+		case 12600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndedPromises", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.EndedPromises == nil {
+				m.EndedPromises = &PromiseList{}
+			}
+			if err := m.EndedPromises.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -34919,6 +35096,26 @@ func (m *Decider) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KeptRoutes = append(m.KeptRoutes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 12600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Prepares", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Prepares = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -37242,6 +37439,25 @@ func (m *Verdict) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Overwrote = append(m.Overwrote, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 12600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Readiness", wireType)
+			}
+			m.Readiness = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Readiness |= Readiness(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -43689,6 +43905,42 @@ func (m *Effect) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Leading = bool(v != 0)
+		case 12600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Preparation", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Preparation == nil {
+				m.Preparation = &Preparation{}
+			}
+			if err := m.Preparation.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

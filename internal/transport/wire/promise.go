@@ -5,14 +5,15 @@ import (
 	"slices"
 )
 
-// Select returns what a pass needs of its intent's steps, in the same array. The pass may be nil.
+// Select returns what a pass through the lane needs of its intent's steps, in the same array. The pass may be nil.
 func (p *Pass) Select(steps []*Step) []*Step {
-	if p.GetKind() == Pass_ORDINARY || p.Kind == Pass_PROMISE {
+	if p.GetKind() == Pass_ORDINARY {
 		return steps
 	}
-	steps = slices.DeleteFunc(steps, func(s *Step) bool { return s.Reservation == Reservation_UNRESERVED })
+	steps = slices.DeleteFunc(steps, func(s *Step) bool { return !p.has(s.Reservation) })
 	for i, s := range steps {
 		switch {
+		case p.Kind == Pass_PROMISE, s.Reservation == Reservation_EARLY:
 		case s.Op == nil:
 			steps[i] = &Step{Payload: s.Payload, Reservation: s.Reservation}
 		case p.Kind == Pass_RELEASE, s.Reservation == Reservation_KEPT:
@@ -22,10 +23,23 @@ func (p *Pass) Select(steps []*Step) []*Step {
 	return steps
 }
 
-// KeptRoutes returns the routes of those that are KEPT.
+func (p *Pass) has(r Reservation) bool {
+	switch r {
+	case Reservation_UNRESERVED:
+		return p.Kind == Pass_PROMISE
+	case Reservation_EARLY:
+		return p.Kind == Pass_APPLY
+	}
+	return true
+}
+
+// IsLate reports whether a row is reserved before the call, and written after it.
+func (r Reservation) IsLate() bool { return r == Reservation_SHARED || r == Reservation_EXCLUSIVE }
+
+// KeptRoutes returns those of the EARLY steps that have no record, and so no access in their seal.
 func (s *Steps) KeptRoutes() (routes []string) {
 	for _, step := range s.Steps {
-		if step.Reservation == Reservation_KEPT {
+		if step.Reservation == Reservation_EARLY && step.Op == nil {
 			routes = append(routes, step.Route())
 		}
 	}
@@ -65,4 +79,11 @@ func (in *Intents) Orphans(database string) (before uint64, unsettled *LostPromi
 // PassesIntents reports whether the seal is a snapshot's that only lanes validate.
 func (s *Seal) PassesIntents() bool {
 	return s.PassingPauseMs != 0 && s.Snapshot && s.Decider.GetKind() == Decider_LANE
+}
+
+// Has reports whether a promise that a database has is among them, and is not settled.
+func (l *LostPromises) Has(database string, promise uint64) bool {
+	isForgotten := l.First <= promise && promise < l.Before
+	isParked := func(p *LostPromises_Parked) bool { return p.Promise == promise }
+	return isForgotten && !slices.Contains(l.Settled, database) || slices.ContainsFunc(l.Parked, isParked)
 }

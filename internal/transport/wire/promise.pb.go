@@ -27,11 +27,11 @@ const (
 type Reservation int32
 
 const (
-	Reservation_UNRESERVED Reservation = 0 // the row is only read
+	Reservation_UNRESERVED Reservation = 0 // the row is only read, and the log's lock keeps it, since no other program writes it
 	Reservation_SHARED     Reservation = 1 // by a pin, and a hold on the units that its adds and checks need
 	Reservation_EXCLUSIVE  Reservation = 2 // by the log's lock, since no other program writes the row
-	// By the guard. In a database where a promise only reads, its first step stands for all that it has read, and so takes part in the second pass.
-	Reservation_KEPT Reservation = 3
+	Reservation_KEPT       Reservation = 3 // only from level 5: the step stands for a database that the promise has only read
+	Reservation_EARLY      Reservation = 4 // the step is made before the call, in a prepared transaction. SHARED and EXCLUSIVE ones are late
 )
 
 // Enum value maps for Reservation.
@@ -41,12 +41,14 @@ var (
 		1: "SHARED",
 		2: "EXCLUSIVE",
 		3: "KEPT",
+		4: "EARLY",
 	}
 	Reservation_value = map[string]int32{
 		"UNRESERVED": 0,
 		"SHARED":     1,
 		"EXCLUSIVE":  2,
 		"KEPT":       3,
+		"EARLY":      4,
 	}
 )
 
@@ -75,6 +77,59 @@ func (x Reservation) Number() protoreflect.EnumNumber {
 // Deprecated: Use Reservation.Descriptor instead.
 func (Reservation) EnumDescriptor() ([]byte, []int) {
 	return file_internal_transport_wire_promise_proto_rawDescGZIP(), []int{0}
+}
+
+// Readiness is what a verdict says of a promise's prepared transactions.
+type Readiness int32
+
+const (
+	Readiness_NOT_SAID Readiness = 0
+	Readiness_READY    Readiness = 1 // with ACCEPTED: they exist
+	Readiness_NEEDED   Readiness = 2 // with BUSY: the step cannot be late. If there is none, no step can
+	Readiness_GONE     Readiness = 3 // with BUSY: one has been released or lost, and has not committed
+)
+
+// Enum value maps for Readiness.
+var (
+	Readiness_name = map[int32]string{
+		0: "NOT_SAID",
+		1: "READY",
+		2: "NEEDED",
+		3: "GONE",
+	}
+	Readiness_value = map[string]int32{
+		"NOT_SAID": 0,
+		"READY":    1,
+		"NEEDED":   2,
+		"GONE":     3,
+	}
+)
+
+func (x Readiness) Enum() *Readiness {
+	p := new(Readiness)
+	*p = x
+	return p
+}
+
+func (x Readiness) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Readiness) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_transport_wire_promise_proto_enumTypes[1].Descriptor()
+}
+
+func (Readiness) Type() protoreflect.EnumType {
+	return &file_internal_transport_wire_promise_proto_enumTypes[1]
+}
+
+func (x Readiness) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Readiness.Descriptor instead.
+func (Readiness) EnumDescriptor() ([]byte, []int) {
+	return file_internal_transport_wire_promise_proto_rawDescGZIP(), []int{1}
 }
 
 type Pass_Kind int32
@@ -113,11 +168,11 @@ func (x Pass_Kind) String() string {
 }
 
 func (Pass_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_transport_wire_promise_proto_enumTypes[1].Descriptor()
+	return file_internal_transport_wire_promise_proto_enumTypes[2].Descriptor()
 }
 
 func (Pass_Kind) Type() protoreflect.EnumType {
-	return &file_internal_transport_wire_promise_proto_enumTypes[1]
+	return &file_internal_transport_wire_promise_proto_enumTypes[2]
 }
 
 func (x Pass_Kind) Number() protoreflect.EnumNumber {
@@ -126,22 +181,145 @@ func (x Pass_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Pass_Kind.Descriptor instead.
 func (Pass_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_promise_proto_rawDescGZIP(), []int{0, 0}
+	return file_internal_transport_wire_promise_proto_rawDescGZIP(), []int{2, 0}
+}
+
+// Preparation has an effect make the early steps of a promise.
+type Preparation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pass          *Pass                  `protobuf:"bytes,1,opt,name=pass,proto3" json:"pass,omitempty"`
+	Databases     []string               `protobuf:"bytes,2,rep,name=databases,proto3" json:"databases,omitempty"`
+	LostPromises  []*LostPromises        `protobuf:"bytes,3,rep,name=lost_promises,json=lostPromises,proto3" json:"lost_promises,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Preparation) Reset() {
+	*x = Preparation{}
+	mi := &file_internal_transport_wire_promise_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Preparation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Preparation) ProtoMessage() {}
+
+func (x *Preparation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_promise_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Preparation.ProtoReflect.Descriptor instead.
+func (*Preparation) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_promise_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Preparation) GetPass() *Pass {
+	if x != nil {
+		return x.Pass
+	}
+	return nil
+}
+
+func (x *Preparation) GetDatabases() []string {
+	if x != nil {
+		return x.Databases
+	}
+	return nil
+}
+
+func (x *Preparation) GetLostPromises() []*LostPromises {
+	if x != nil {
+		return x.LostPromises
+	}
+	return nil
+}
+
+// PromiseList asks which of the promises that a database has prepared have ended, and answers that.
+type PromiseList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Database      string                 `protobuf:"bytes,1,opt,name=database,proto3" json:"database,omitempty"`
+	Ids           []uint64               `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	EndedBefore   uint64                 `protobuf:"varint,3,opt,name=ended_before,json=endedBefore,proto3" json:"ended_before,omitempty"` // in the answer: so have all below this
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PromiseList) Reset() {
+	*x = PromiseList{}
+	mi := &file_internal_transport_wire_promise_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PromiseList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PromiseList) ProtoMessage() {}
+
+func (x *PromiseList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_promise_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PromiseList.ProtoReflect.Descriptor instead.
+func (*PromiseList) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_promise_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PromiseList) GetDatabase() string {
+	if x != nil {
+		return x.Database
+	}
+	return ""
+}
+
+func (x *PromiseList) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *PromiseList) GetEndedBefore() uint64 {
+	if x != nil {
+		return x.EndedBefore
+	}
+	return 0
 }
 
 // Pass is one of a promised intent's two passes through its lane.
 type Pass struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          Pass_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=sluice.wire.Pass_Kind" json:"kind,omitempty"`
-	Promise       uint64                 `protobuf:"varint,2,opt,name=promise,proto3" json:"promise,omitempty"`    // a position
-	Guarded       bool                   `protobuf:"varint,7200,opt,name=guarded,proto3" json:"guarded,omitempty"` // as in Promise
+	Promise       uint64                 `protobuf:"varint,2,opt,name=promise,proto3" json:"promise,omitempty"`       // a position
+	Guarded       bool                   `protobuf:"varint,7200,opt,name=guarded,proto3" json:"guarded,omitempty"`    // as in Promise
+	Prepares      bool                   `protobuf:"varint,12600,opt,name=prepares,proto3" json:"prepares,omitempty"` // as in Decider
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Pass) Reset() {
 	*x = Pass{}
-	mi := &file_internal_transport_wire_promise_proto_msgTypes[0]
+	mi := &file_internal_transport_wire_promise_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -153,7 +331,7 @@ func (x *Pass) String() string {
 func (*Pass) ProtoMessage() {}
 
 func (x *Pass) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_promise_proto_msgTypes[0]
+	mi := &file_internal_transport_wire_promise_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -166,7 +344,7 @@ func (x *Pass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pass.ProtoReflect.Descriptor instead.
 func (*Pass) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_promise_proto_rawDescGZIP(), []int{0}
+	return file_internal_transport_wire_promise_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Pass) GetKind() Pass_Kind {
@@ -190,6 +368,13 @@ func (x *Pass) GetGuarded() bool {
 	return false
 }
 
+func (x *Pass) GetPrepares() bool {
+	if x != nil {
+		return x.Prepares
+	}
+	return false
+}
+
 // LostPromises is those that a restore has cut off. See txn/intents/restored.go.
 type LostPromises struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -204,7 +389,7 @@ type LostPromises struct {
 
 func (x *LostPromises) Reset() {
 	*x = LostPromises{}
-	mi := &file_internal_transport_wire_promise_proto_msgTypes[1]
+	mi := &file_internal_transport_wire_promise_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +401,7 @@ func (x *LostPromises) String() string {
 func (*LostPromises) ProtoMessage() {}
 
 func (x *LostPromises) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_promise_proto_msgTypes[1]
+	mi := &file_internal_transport_wire_promise_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +414,7 @@ func (x *LostPromises) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPromises.ProtoReflect.Descriptor instead.
 func (*LostPromises) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_promise_proto_rawDescGZIP(), []int{1}
+	return file_internal_transport_wire_promise_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LostPromises) GetFirst() uint64 {
@@ -271,7 +456,7 @@ type LostPromises_Parked struct {
 
 func (x *LostPromises_Parked) Reset() {
 	*x = LostPromises_Parked{}
-	mi := &file_internal_transport_wire_promise_proto_msgTypes[2]
+	mi := &file_internal_transport_wire_promise_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +468,7 @@ func (x *LostPromises_Parked) String() string {
 func (*LostPromises_Parked) ProtoMessage() {}
 
 func (x *LostPromises_Parked) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_promise_proto_msgTypes[2]
+	mi := &file_internal_transport_wire_promise_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +481,7 @@ func (x *LostPromises_Parked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostPromises_Parked.ProtoReflect.Descriptor instead.
 func (*LostPromises_Parked) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_promise_proto_rawDescGZIP(), []int{1, 0}
+	return file_internal_transport_wire_promise_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *LostPromises_Parked) GetEffect() uint64 {
@@ -324,11 +509,20 @@ var File_internal_transport_wire_promise_proto protoreflect.FileDescriptor
 
 const file_internal_transport_wire_promise_proto_rawDesc = "" +
 	"\n" +
-	"%internal/transport/wire/promise.proto\x12\vsluice.wire\"\xa2\x01\n" +
+	"%internal/transport/wire/promise.proto\x12\vsluice.wire\"\x92\x01\n" +
+	"\vPreparation\x12%\n" +
+	"\x04pass\x18\x01 \x01(\v2\x11.sluice.wire.PassR\x04pass\x12\x1c\n" +
+	"\tdatabases\x18\x02 \x03(\tR\tdatabases\x12>\n" +
+	"\rlost_promises\x18\x03 \x03(\v2\x19.sluice.wire.LostPromisesR\flostPromises\"^\n" +
+	"\vPromiseList\x12\x1a\n" +
+	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12!\n" +
+	"\fended_before\x18\x03 \x01(\x04R\vendedBefore\"\xbf\x01\n" +
 	"\x04Pass\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.sluice.wire.Pass.KindR\x04kind\x12\x18\n" +
 	"\apromise\x18\x02 \x01(\x04R\apromise\x12\x19\n" +
-	"\aguarded\x18\xa08 \x01(\bR\aguarded\"9\n" +
+	"\aguarded\x18\xa08 \x01(\bR\aguarded\x12\x1b\n" +
+	"\bprepares\x18\xb8b \x01(\bR\bprepares\"9\n" +
 	"\x04Kind\x12\f\n" +
 	"\bORDINARY\x10\x00\x12\v\n" +
 	"\aPROMISE\x10\x01\x12\t\n" +
@@ -342,14 +536,21 @@ const file_internal_transport_wire_promise_proto_rawDesc = "" +
 	"\x06Parked\x12\x16\n" +
 	"\x06effect\x18\x01 \x01(\x04R\x06effect\x12\x18\n" +
 	"\apromise\x18\x02 \x01(\x04R\apromise\x12\x1a\n" +
-	"\bdatabase\x18\x03 \x01(\tR\bdatabase*B\n" +
+	"\bdatabase\x18\x03 \x01(\tR\bdatabase*M\n" +
 	"\vReservation\x12\x0e\n" +
 	"\n" +
 	"UNRESERVED\x10\x00\x12\n" +
 	"\n" +
 	"\x06SHARED\x10\x01\x12\r\n" +
 	"\tEXCLUSIVE\x10\x02\x12\b\n" +
-	"\x04KEPT\x10\x03B Z\x1esluice/internal/transport/wireb\x06proto3"
+	"\x04KEPT\x10\x03\x12\t\n" +
+	"\x05EARLY\x10\x04*:\n" +
+	"\tReadiness\x12\f\n" +
+	"\bNOT_SAID\x10\x00\x12\t\n" +
+	"\x05READY\x10\x01\x12\n" +
+	"\n" +
+	"\x06NEEDED\x10\x02\x12\b\n" +
+	"\x04GONE\x10\x03B Z\x1esluice/internal/transport/wireb\x06proto3"
 
 var (
 	file_internal_transport_wire_promise_proto_rawDescOnce sync.Once
@@ -363,23 +564,28 @@ func file_internal_transport_wire_promise_proto_rawDescGZIP() []byte {
 	return file_internal_transport_wire_promise_proto_rawDescData
 }
 
-var file_internal_transport_wire_promise_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_transport_wire_promise_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_transport_wire_promise_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_transport_wire_promise_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_transport_wire_promise_proto_goTypes = []any{
 	(Reservation)(0),            // 0: sluice.wire.Reservation
-	(Pass_Kind)(0),              // 1: sluice.wire.Pass.Kind
-	(*Pass)(nil),                // 2: sluice.wire.Pass
-	(*LostPromises)(nil),        // 3: sluice.wire.LostPromises
-	(*LostPromises_Parked)(nil), // 4: sluice.wire.LostPromises.Parked
+	(Readiness)(0),              // 1: sluice.wire.Readiness
+	(Pass_Kind)(0),              // 2: sluice.wire.Pass.Kind
+	(*Preparation)(nil),         // 3: sluice.wire.Preparation
+	(*PromiseList)(nil),         // 4: sluice.wire.PromiseList
+	(*Pass)(nil),                // 5: sluice.wire.Pass
+	(*LostPromises)(nil),        // 6: sluice.wire.LostPromises
+	(*LostPromises_Parked)(nil), // 7: sluice.wire.LostPromises.Parked
 }
 var file_internal_transport_wire_promise_proto_depIdxs = []int32{
-	1, // 0: sluice.wire.Pass.kind:type_name -> sluice.wire.Pass.Kind
-	4, // 1: sluice.wire.LostPromises.parked:type_name -> sluice.wire.LostPromises.Parked
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 0: sluice.wire.Preparation.pass:type_name -> sluice.wire.Pass
+	6, // 1: sluice.wire.Preparation.lost_promises:type_name -> sluice.wire.LostPromises
+	2, // 2: sluice.wire.Pass.kind:type_name -> sluice.wire.Pass.Kind
+	7, // 3: sluice.wire.LostPromises.parked:type_name -> sluice.wire.LostPromises.Parked
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_promise_proto_init() }
@@ -392,8 +598,8 @@ func file_internal_transport_wire_promise_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_promise_proto_rawDesc), len(file_internal_transport_wire_promise_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   3,
+			NumEnums:      3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,7 +43,7 @@ func (e *Effect) Route() string {
 	case e.Record != "":
 		resource = e.Record
 	case steps.UnmarshalVT(e.Steps) == nil && len(steps.Steps) > 0:
-		resource = steps.Steps[0].Resource
+		return steps.Steps[0].Route()
 	default:
 		return PayloadRoute(e.Payload)
 	}

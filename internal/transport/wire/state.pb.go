@@ -88,6 +88,8 @@ const (
 	Promise_APPLYING  Promise_Stage = 2
 	Promise_RELEASING Promise_Stage = 3
 	Promise_BROKEN    Promise_Stage = 4 // the database has turned its second pass down, and it is parked
+	Promise_PREPARING Promise_Stage = 5
+	Promise_REMAKING  Promise_Stage = 6
 )
 
 // Enum value maps for Promise_Stage.
@@ -98,6 +100,8 @@ var (
 		2: "APPLYING",
 		3: "RELEASING",
 		4: "BROKEN",
+		5: "PREPARING",
+		6: "REMAKING",
 	}
 	Promise_Stage_value = map[string]int32{
 		"PROMISING": 0,
@@ -105,6 +109,8 @@ var (
 		"APPLYING":  2,
 		"RELEASING": 3,
 		"BROKEN":    4,
+		"PREPARING": 5,
+		"REMAKING":  6,
 	}
 )
 
@@ -3935,11 +3941,12 @@ type Promise struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stage         Promise_Stage          `protobuf:"varint,1,opt,name=stage,proto3,enum=sluice.wire.Promise_Stage" json:"stage,omitempty"`
 	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
-	OverdueUs     int64                  `protobuf:"varint,3,opt,name=overdue_us,json=overdueUs,proto3" json:"overdue_us,omitempty"` // when it becomes overdue, or 0 once it has
-	DueUs         int64                  `protobuf:"varint,4,opt,name=due_us,json=dueUs,proto3" json:"due_us,omitempty"`             // before this, its second pass does not join the lane
-	Result        []byte                 `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`                         // of its call
-	Verdict       *Verdict               `protobuf:"bytes,6,opt,name=verdict,proto3" json:"verdict,omitempty"`                       // with which it ends once it is released
-	Guarded       bool                   `protobuf:"varint,7200,opt,name=guarded,proto3" json:"guarded,omitempty"`                   // its databases list it in their guards, which keep its reads and their schemas
+	OverdueUs     int64                  `protobuf:"varint,3,opt,name=overdue_us,json=overdueUs,proto3" json:"overdue_us,omitempty"`  // when it becomes overdue, or 0 once it has
+	DueUs         int64                  `protobuf:"varint,4,opt,name=due_us,json=dueUs,proto3" json:"due_us,omitempty"`              // before this, its second pass does not join the lane
+	Result        []byte                 `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`                          // of its call
+	Verdict       *Verdict               `protobuf:"bytes,6,opt,name=verdict,proto3" json:"verdict,omitempty"`                        // with which it ends once it is released
+	Guarded       bool                   `protobuf:"varint,7200,opt,name=guarded,proto3" json:"guarded,omitempty"`                    // the databases of its late writes list it in their guards
+	CalledUs      int64                  `protobuf:"varint,12600,opt,name=called_us,json=calledUs,proto3" json:"called_us,omitempty"` // from level 6: when its call entered the outbox
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4021,6 +4028,13 @@ func (x *Promise) GetGuarded() bool {
 		return x.Guarded
 	}
 	return false
+}
+
+func (x *Promise) GetCalledUs() int64 {
+	if x != nil {
+		return x.CalledUs
+	}
+	return 0
 }
 
 // PhaseRow is an attempt that has waited for promises, and that new ones wait for in turn: see txn/intents/phases.go.
@@ -7780,7 +7794,7 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\apromise\x18\xa8\n" +
 	" \x01(\v2\x14.sluice.wire.PromiseR\apromise\x12!\n" +
 	"\voverwritten\x18\xbc7 \x03(\x06R\voverwritten\x12\x1d\n" +
-	"\twithdrawn\x18\xbd7 \x01(\bR\twithdrawn\"\xb2\x02\n" +
+	"\twithdrawn\x18\xbd7 \x01(\bR\twithdrawn\"\xed\x02\n" +
 	"\aPromise\x120\n" +
 	"\x05stage\x18\x01 \x01(\x0e2\x1a.sluice.wire.Promise.StageR\x05stage\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1d\n" +
@@ -7789,14 +7803,17 @@ const file_internal_transport_wire_state_proto_rawDesc = "" +
 	"\x06due_us\x18\x04 \x01(\x03R\x05dueUs\x12\x16\n" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12.\n" +
 	"\averdict\x18\x06 \x01(\v2\x14.sluice.wire.VerdictR\averdict\x12\x19\n" +
-	"\aguarded\x18\xa08 \x01(\bR\aguarded\"L\n" +
+	"\aguarded\x18\xa08 \x01(\bR\aguarded\x12\x1c\n" +
+	"\tcalled_us\x18\xb8b \x01(\x03R\bcalledUs\"i\n" +
 	"\x05Stage\x12\r\n" +
 	"\tPROMISING\x10\x00\x12\v\n" +
 	"\aCALLING\x10\x01\x12\f\n" +
 	"\bAPPLYING\x10\x02\x12\r\n" +
 	"\tRELEASING\x10\x03\x12\n" +
 	"\n" +
-	"\x06BROKEN\x10\x04\"\xd9\x01\n" +
+	"\x06BROKEN\x10\x04\x12\r\n" +
+	"\tPREPARING\x10\x05\x12\f\n" +
+	"\bREMAKING\x10\x06\"\xd9\x01\n" +
 	"\bPhaseRow\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12-\n" +

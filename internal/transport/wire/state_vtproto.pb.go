@@ -3808,6 +3808,15 @@ func (m *Promise) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CalledUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CalledUs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x93
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Guarded {
 		i--
 		if m.Guarded {
@@ -8481,6 +8490,9 @@ func (m *Promise) SizeVT() (n int) {
 	}
 	if m.Guarded {
 		n += 4
+	}
+	if m.CalledUs != 0 {
+		n += 3 + protohelpers.SizeOfVarint(uint64(m.CalledUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19350,6 +19362,25 @@ func (m *Promise) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Guarded = bool(v != 0)
+		case 12600:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CalledUs", wireType)
+			}
+			m.CalledUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CalledUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

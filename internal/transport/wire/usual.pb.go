@@ -1629,6 +1629,7 @@ func _(m *Effect) {
 	_ = &Effect{
 		protoimpl.MessageState{},
 		m.Id,
+		m.Preparation,
 		m.InheritedSend,
 		m.RenewedHold,
 		m.VersionAtCommit,
@@ -1672,6 +1673,7 @@ func _(m *Effect) {
 func (m *Effect) Append(b []byte) []byte {
 	if m == nil ||
 		len(m.unknownFields) > 0 ||
+		m.Preparation != nil ||
 		m.InheritedSend != 0 ||
 		m.RenewedHold != nil ||
 		m.VersionAtCommit != nil ||
@@ -2420,6 +2422,7 @@ func (m *Reference) Append(b []byte) []byte {
 func _(m *Reply) {
 	_ = &Reply{
 		protoimpl.MessageState{},
+		m.EndedPromises,
 		m.WantsCallers,
 		m.Id,
 		m.WallMs,
@@ -2502,6 +2505,7 @@ func _(m *Reply) {
 func (m *Reply) Append(b []byte) []byte {
 	if m == nil ||
 		len(m.unknownFields) > 0 ||
+		m.EndedPromises != nil ||
 		m.WantsCallers ||
 		m.WallMs != 0 ||
 		m.Error != nil ||

@@ -26,6 +26,8 @@ type Owner interface {
 	Conclude(t *attempts.Attempt, v *wire.Verdict, result []byte)
 	// SendDecidingCall puts that of an attempt's seal in the outbox, as the Effect of its intent.
 	SendDecidingCall(t *attempts.Attempt)
+	// SendPreparation puts the Effect that makes a promise's early steps in the outbox.
+	SendPreparation(t *attempts.Attempt, e *wire.Effect)
 	// NewEffect starts an effect in the built-in home.
 	NewEffect(workflow, service string) *wire.Effect
 	// PushIntents hands intents to a gateway's relay.
@@ -302,6 +304,9 @@ func (in *Table) Discard(certain uint64) {
 		in.parkInDoubt(e, t.Seal())
 		if lost != nil && intent.Promise != nil {
 			e.Parked.Reason += fmt.Sprintf("; to make its writes yourself, start their transaction with SELECT sluice_guard.release_promise(%d)", intent.Promise.Id)
+			if t.Seal().Decider.Prepares {
+				e.Parked.Reason += fmt.Sprintf(" if they are late, and otherwise COMMIT PREPARED 'sluice-promise %d writes ...' of pg_prepared_xacts", intent.Promise.Id)
+			}
 			lost.Parked = append(lost.Parked, &wire.LostPromises_Parked{Effect: e.Id, Promise: intent.Promise.Id})
 		}
 	}

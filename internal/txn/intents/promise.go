@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"sluice/api"
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
 )
@@ -15,10 +16,12 @@ import (
 // A run that uses databases and makes a deciding call has two parties that may say no, and only the databases can take a yes back.
 // So its intent is a **promise**, and passes through its lane twice (I44, models/promise.pml):
 //
-//	PROMISING   the databases judge the steps, and reserve what those need
+//	PROMISING   the lane judges the late steps, and reserves what those need
+//	PREPARING   a relay makes the early steps in prepared transactions, if there are any (I52)
 //	CALLING     the call is in the outbox. Only its answer, or an operator, ends this stage
-//	APPLYING    after a yes, the databases make the steps. This verdict gives the epoch
-//	RELEASING   after a no or a revocation, they only end the reservation
+//	APPLYING    after a yes, the prepared transactions commit, and the lane makes the late steps. This verdict gives the epoch
+//	REMAKING    a prepared transaction was found to be gone, so it is made again
+//	RELEASING   after a no, a revocation or a failure to prepare, the lane only ends all that
 //
 // It keeps its locks throughout, and has more of them than other intents do (phases.go).
 
@@ -33,7 +36,7 @@ func isPromise(seal *wire.Seal) bool { return seal.GetDecider().GetCallMs() != 0
 
 func reserves(seal *wire.Seal) bool {
 	isReserved := func(a *wire.Access) bool { return a.Reservation != wire.Reservation_UNRESERVED }
-	return len(seal.Decider.KeptRoutes) > 0 || slices.ContainsFunc(seal.Records, isReserved)
+	return seal.Decider.Prepares || len(seal.Decider.KeptRoutes) > 0 || slices.ContainsFunc(seal.Records, isReserved)
 }
 
 // DecidingCall returns the held call whose answer decides a seal, or nil.
@@ -46,9 +49,12 @@ func DecidingCall(seal *wire.Seal) *wire.Held {
 	return nil
 }
 
-// appliedInLane reports whether a held call is a statement among its lane's steps. A promise has none.
+// appliedInLane reports whether a held call is a statement among its lane's steps.
 func appliedInLane(seal *wire.Seal, held *wire.Held) bool {
-	return held.Decided && laneOf(seal) != "" && !isPromise(seal)
+	if !held.Decided || laneOf(seal) == "" {
+		return false
+	}
+	return !isPromise(seal) || seal.Decider.Prepares && slices.Contains(databasesOf(seal.Decider), held.Service)
 }
 
 // IsOpen reports whether a pass is the first of a promise that has not ended. It looks at every pending intent, so it is only for a replay.
@@ -65,16 +71,16 @@ func (in *Table) IsOpen(pass *wire.Pass) bool {
 }
 
 // passOf returns nil for an ordinary intent.
-func passOf(intent *wire.PendingIntent) *wire.Pass {
+func passOf(intent *wire.PendingIntent, seal *wire.Seal) *wire.Pass {
 	p := intent.Promise
 	if p == nil {
 		return nil
 	}
-	pass := &wire.Pass{Kind: wire.Pass_RELEASE, Promise: p.Id, Guarded: p.Guarded}
+	pass := &wire.Pass{Kind: wire.Pass_RELEASE, Promise: p.Id, Guarded: p.Guarded, Prepares: seal.GetDecider().GetPrepares()}
 	switch p.Stage {
-	case wire.Promise_PROMISING:
+	case wire.Promise_PROMISING, wire.Promise_PREPARING:
 		pass.Kind = wire.Pass_PROMISE
-	case wire.Promise_APPLYING:
+	case wire.Promise_APPLYING, wire.Promise_REMAKING:
 		pass.Kind = wire.Pass_APPLY
 	}
 	return pass
@@ -105,22 +111,37 @@ func (in *Table) Advance(t *attempts.Attempt, v *wire.Verdict, result []byte) (_
 	}
 
 	next, final := transition(p, v, intent.Revoked != nil, stopped)
+	if next == wire.Promise_CALLING && p.Stage == wire.Promise_PROMISING && t.Seal().Decider.Prepares {
+		next = wire.Promise_PREPARING
+	}
 	if final == nil && next != wire.Promise_CALLING && !reserves(t.Seal()) { // it has left nothing for a second pass to end
 		final = cmp.Or(p.Verdict, v)
 	}
 	if final != nil {
 		return final, p.Result, true
 	}
-	if next == p.Stage {
+	if next == p.Stage || p.Stage == wire.Promise_REMAKING {
 		p.DueUs = in.log.ClockUs + passRetryUs
+	}
+	if next == wire.Promise_BROKEN {
+		reason := whyBroken(t.Seal(), p, v)
+		p.Stage = next
+		in.outbox.Park(in.Effect(t), &wire.Result{Kind: wire.Result_REFUSED, Reason: reason})
+		return nil, nil, false
 	}
 	p.Stage = next
 	switch next {
+	case wire.Promise_PREPARING, wire.Promise_REMAKING:
+		e, decider := in.Effect(t), t.Seal().Decider
+		e.Steps = decider.Steps
+		e.Preparation = &wire.Preparation{Pass: passOf(intent, t.Seal()), Databases: slices.Clone(databasesOf(decider)), LostPromises: in.lostPromises()}
+		in.owner.SendPreparation(t, e)
 	case wire.Promise_CALLING:
+		if in.timesCalls() {
+			p.CalledUs = in.log.ClockUs
+		}
 		in.noteCall(t.Seal())
 		in.owner.SendDecidingCall(t)
-	case wire.Promise_BROKEN:
-		in.outbox.Park(in.Effect(t), &wire.Result{Kind: wire.Result_REFUSED, Reason: whyBroken(t.Seal(), p, v)})
 	default:
 		if !in.rejoin(t) {
 			in.awaitReturn(t)
@@ -148,6 +169,19 @@ func transition(p *wire.Promise, v *wire.Verdict, revoked, stopped bool) (next w
 			return wire.Promise_CALLING, nil
 		}
 		return 0, v
+	case wire.Promise_PREPARING:
+		switch {
+		case yes && v.Readiness == wire.Readiness_READY && !revoked:
+			return wire.Promise_CALLING, nil
+		case yes: // which may be an operator's word
+			return release(&wire.Verdict{Kind: wire.Verdict_BUSY, Reason: "its promise was released"})
+		}
+		return release(v) // another relay may have prepared it, or this one in another database
+	case wire.Promise_REMAKING:
+		if yes || again {
+			return wire.Promise_APPLYING, nil
+		}
+		return wire.Promise_BROKEN, nil
 	case wire.Promise_CALLING:
 		if yes {
 			return wire.Promise_APPLYING, nil
@@ -157,6 +191,8 @@ func transition(p *wire.Promise, v *wire.Verdict, revoked, stopped bool) (next w
 		switch {
 		case yes:
 			return 0, v
+		case v.Readiness == wire.Readiness_GONE:
+			return wire.Promise_REMAKING, nil
 		case again:
 			return wire.Promise_APPLYING, nil
 		case stopped:
@@ -184,10 +220,15 @@ func transition(p *wire.Promise, v *wire.Verdict, revoked, stopped bool) (next w
 	return 0, p.Verdict
 }
 
+const earlyWritesMayStand = "its prepared transactions commit first, and no word of yours takes those back"
+
 func whyBroken(seal *wire.Seal, p *wire.Promise, v *wire.Verdict) string {
 	reason := cmp.Or(v.Reason, "the configuration of its records has changed")
 	if p.Verdict != nil {
 		return fmt.Sprintf("the rows that were reserved for it cannot be released: %s. Remove the cause, and retry", reason)
+	}
+	if p.Stage == wire.Promise_APPLYING && seal.Decider.Prepares {
+		reason += ". Only its late writes may be missing: " + earlyWritesMayStand
 	}
 	return fmt.Sprintf("service %s has accepted its call, but the promised writes cannot be made: %s. Remove the cause and retry, "+
 		"or make the writes yourself and say done, or cancel the call yourself and give up", DecidingCall(seal).Service, reason)
@@ -281,5 +322,43 @@ func (in *Table) ExplainParked(e *wire.Effect) {
 			strings.Join(databasesOf(t.Seal().Decider), " and "))
 	case wire.Promise_APPLYING:
 		e.Parked.Reason += fmt.Sprintf("; service %s has accepted its call, so cancel that yourself if you give up", DecidingCall(t.Seal()).Service)
+		if t.Seal().Decider.Prepares {
+			e.Parked.Reason += "; " + earlyWritesMayStand
+		}
+	}
+}
+
+// EndedPromises says which of a database's prepared transactions may be rolled back (I53). It does not say that
+// of a promise that a restore has cut off, whose call may stand.
+func (in *Table) EndedPromises(asked *wire.PromiseList) *wire.PromiseList {
+	open := make(map[uint64]bool, len(in.promises))
+	lost := wire.Intents{OrphansBefore: in.log.Position, LostPromises: in.log.LostPromises}
+	ended := &wire.PromiseList{}
+	ended.EndedBefore, _ = lost.Orphans(asked.Database)
+	for born := range in.promises {
+		id := in.rows.Get(born).Promise.Id
+		open[id], ended.EndedBefore = true, min(ended.EndedBefore, id)
+	}
+	for _, id := range asked.Ids {
+		isLost := func(lost *wire.LostPromises) bool { return lost.Has(asked.Database, id) }
+		if !open[id] && id <= in.log.Position && !slices.ContainsFunc(in.log.LostPromises, isLost) {
+			ended.Ids = append(ended.Ids, id)
+		}
+	}
+	return ended
+}
+
+// DescribePromises counts those whose calls have left, and names the oldest.
+func (in *Table) DescribePromises(s *api.Status) {
+	var first uint64
+	for born, t := range in.promises {
+		p := in.rows.Get(born).Promise
+		if p.CalledUs == 0 {
+			continue
+		}
+		s.OpenPromises++
+		if ageMs := (in.log.ClockUs - p.CalledUs) / 1000; first == 0 || cmp.Or(cmp.Compare(ageMs, s.OldestPromiseMs), cmp.Compare(first, born)) > 0 {
+			first, s.OldestPromise, s.OldestPromiseMs = born, t.Id.Workflow, ageMs
+		}
 	}
 }

@@ -274,7 +274,7 @@ func (o *Outbox) describe(job *wire.Job, head *wire.Effect, grant uint64) *wire.
 		}
 		*job.Effects[i] = wire.Effect{
 			Leadership: e.Leadership, ConfigurationVersion: e.ConfigurationVersion,
-			Id: e.Id, Workflow: e.Workflow, Service: e.Service, Payload: e.Payload, Writes: e.Writes, Steps: e.Steps,
+			Id: e.Id, Workflow: e.Workflow, Service: e.Service, Payload: e.Payload, Writes: e.Writes, Steps: e.Steps, Preparation: e.Preparation,
 			Undo: e.Undo, References: e.References, Generation: e.Generation, FirstWallMs: e.FirstWallMs,
 			Sends: e.Sends, DeadlineWallNs: e.DeadlineWallNs, Grants: e.Grants, Detailed: e.Detailed,
 			Record: e.Record, Failing: e.Failing, HarmlessSends: e.HarmlessSends,

@@ -67,7 +67,7 @@ func unheldIn(ctx context.Context, c *catalog.Catalog, service *catalog.Service,
 	var hindrance driver.Hindrance
 	for _, name := range slices.Sorted(maps.Keys(c.Tools)) {
 		tool := c.Tools[name]
-		if tool.Service != service || !service.Joins || tool.Records == nil || tool.InLane() || !tool.ReadsWhatOthersWrite() || tool.Records.Promising.SoleWriter {
+		if tool.Service != service || !service.Joins || tool.Records == nil || tool.InLane() || !tool.ReadsWhatOthersWrite() {
 			continue
 		}
 		if hindrance = database.Hindrance(ctx, time.Now().Add(service.Timeout), &driver.Step{Records: tool.Records}); !hindrance.Certain {

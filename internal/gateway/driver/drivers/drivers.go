@@ -53,15 +53,14 @@ func Check(ctx context.Context, c *catalog.Catalog) (mistakes []string) {
 	return mistakes
 }
 
-// UnkeptReads says what would have a promise refused that reads in a database with no collection declared for promises.
-// None is a mistake, since no workflow may both read there and make a deciding call.
-func UnkeptReads(ctx context.Context, c *catalog.Catalog) (warnings []string) {
+// UnpreparedPromises says what would keep a promise from being prepared in each database.
+func UnpreparedPromises(ctx context.Context, c *catalog.Catalog) (warnings []string) {
 	for _, service := range c.Databases() {
-		if !service.MayNeedGuard() || service.MakesPromises() {
+		if !service.MeetsPromises {
 			continue
 		}
 		if d, err := pgdriver.New(service); err == nil { // or else Check reports it
-			warnings = append(warnings, d.CheckPromises(ctx, c)...)
+			warnings = append(warnings, d.CheckEarlySteps(ctx, c)...)
 			d.Close()
 		}
 	}

@@ -54,20 +54,31 @@ func (d *Driver) Check(ctx context.Context, c *catalog.Catalog) (mistakes []stri
 			return checkParameters(request.Statement, described.ParamOIDs)
 		})
 	}
-	if d.service.MakesPromises() {
-		mistakes = append(mistakes, d.CheckPromises(ctx, c)...)
-	}
-	return mistakes
+	return append(mistakes, d.checkLateWrites(ctx, c)...)
 }
 
-// CheckPromises says what would have a promise refused. Check reports that too if a collection is declared for promises.
-func (d *Driver) CheckPromises(ctx context.Context, c *catalog.Catalog) (obstacles []string) {
+// checkLateWrites says what keeps the writes of a collection that is declared for promises from being late.
+func (d *Driver) checkLateWrites(ctx context.Context, c *catalog.Catalog) (mistakes []string) {
+	guarded := false
 	for _, name := range slices.Sorted(maps.Keys(c.Records)) {
-		if records := c.Records[name]; records.Service == d.service && !records.Documents {
-			obstacles = append(obstacles, d.checkPromising(ctx, records)...)
+		if records := c.Records[name]; records.Service == d.service && records.Promising.Declared() && !records.Documents {
+			guarded, mistakes = true, append(mistakes, d.checkPromising(ctx, records)...)
 		}
 	}
-	return slices.Concat(d.checkGuardInstalled(ctx), obstacles, d.checkKeptReads(ctx, c))
+	if !guarded {
+		return nil
+	}
+	return append(d.checkGuardInstalled(ctx), mistakes...)
+}
+
+// CheckEarlySteps says what would keep a promise from being prepared. None of it is a mistake, since every promise here may be late.
+func (d *Driver) CheckEarlySteps(ctx context.Context, c *catalog.Catalog) (obstacles []string) {
+	asking, cancel := context.WithTimeout(ctx, d.service.Timeout)
+	defer cancel()
+	if slots, _, err := d.books.Slots(asking); err == nil && slots == 0 { // Check reports an error
+		obstacles = append(obstacles, "services."+d.service.Name+": "+d.cannotPrepare())
+	}
+	return append(obstacles, d.checkLockedReads(ctx, c)...)
 }
 
 func (d *Driver) checkGuardInstalled(ctx context.Context) []string {
@@ -75,7 +86,7 @@ func (d *Driver) checkGuardInstalled(ctx context.Context) []string {
 	defer cancel()
 	var missing string
 	err := d.borrow(ctx, func(conn *pgconn.PgConn) (err error) {
-		missing, err = missingGuard(ctx, conn)
+		missing, err = d.missingGuard(ctx, conn)
 		return err
 	})
 	if err != nil {
@@ -155,9 +166,9 @@ func (d *Driver) checkPromising(ctx context.Context, records *catalog.Records) (
 			return err
 		}
 		var lacks string // which refuses no promise, since many tables get their partitions from a nightly job
-		_, err = exchange(ctx, conn, query{sql: partitionLacksSQL, params: texts(t.Qualified, "sluice_room_keep_truncate"), onRow: scan(&lacks)})
-		mistakes = p.mistakes(t)
-		if lacks == "t" && p.unkept == "" {
+		_, err = exchange(ctx, conn, query{sql: partitionLacksSQL, params: texts(t.Qualified, truncateTrigger), onRow: scan(&lacks)})
+		mistakes = p.mistakes()
+		if lacks == "t" && p.Pinned && p.unkept == "" {
 			mistakes = append(mistakes, p.unkeptRemedy)
 		}
 		return err

@@ -12,7 +12,8 @@
 // Intents that only use rows of ordinary tables take a quicker way to the same verdicts: see fold.go, and foldbehind.go for a batch that follows others in flight.
 //
 // The driver alters none of the user's tables, and keeps three of its own beside them (schema.sql).
-// Promises (promise.go) also need pins and a guard, whose SQL it only prints.
+// A promise's early steps are prepared beside the lane (promiseprepare.go), and committed before it (promiseapply.go).
+// Its late writes (promise.go) need pins and a guard, whose SQL the driver only prints.
 //
 // A Driver owns its connections to one database. An intent is applied wholly or not at all, and gets the same
 // verdict however often it is sent. Package drivers opens it, and package relay calls it.

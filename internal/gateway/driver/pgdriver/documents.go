@@ -30,7 +30,7 @@ func (d *Driver) createTables(ctx context.Context, conn *pgconn.PgConn) error {
 		if !records.Documents {
 			continue
 		}
-		if err := d.createDocuments(ctx, conn, pgx.Identifier(records.Table.Name).Sanitize()); err != nil {
+		if err := createDocuments(ctx, conn, pgx.Identifier(records.Table.Name).Sanitize()); err != nil {
 			return err
 		}
 	}
@@ -38,20 +38,13 @@ func (d *Driver) createTables(ctx context.Context, conn *pgconn.PgConn) error {
 	return nil
 }
 
-// createDocuments gives a new table the guard's triggers, since Check could not print those for it.
-func (d *Driver) createDocuments(ctx context.Context, conn *pgconn.PgConn, table string) error {
+func createDocuments(ctx context.Context, conn *pgconn.PgConn, table string) error {
 	var exists string
-	var made usedTable
-	const ask = "SELECT to_regclass($1) IS NOT NULL, quote_ident(current_schema()), quote_ident((parse_ident($1))[1])"
-	_, err := exchange(ctx, conn, query{sql: ask, params: texts(table), onRow: scan(&exists, &made.Schema, &made.Name)})
+	_, err := exchange(ctx, conn, query{sql: "SELECT to_regclass($1) IS NOT NULL", params: texts(table), onRow: scan(&exists)})
 	if err != nil || exists == "t" {
 		return err
 	}
-	statements := lockSchemaSQL + fmt.Sprintf(documentsSQL, table) + ";"
-	if d.service.MayNeedGuard() {
-		statements += made.statements()
-	}
-	return conn.Exec(ctx, statements).Close()
+	return conn.Exec(ctx, lockSchemaSQL+fmt.Sprintf(documentsSQL, table)).Close()
 }
 
 // checkEncoding allows those in which keys have the same order as in UTF-8. See catalog.scanRequest.

@@ -15,6 +15,8 @@ import (
 // SQLSTATEs.
 const (
 	guardFailed            = "SL001" // raised by sluice_unexpected, in schema.sql
+	featureNotSupported    = "0A000"
+	sequenceExhausted      = "2200H"
 	protocolViolation      = "08P01" // as when a statement is given the wrong number of parameters
 	restrictViolation      = "23001"
 	foreignKeyViolation    = "23503"
@@ -52,6 +54,13 @@ func misfitf(format string, args ...any) error {
 	return fmt.Errorf("%w: "+format, append([]any{errMisfit}, args...)...)
 }
 
+// errMendable refuses a promise until an operator has changed something. So a submission is parked, and does not fail.
+var errMendable = errors.New("the deciding call cannot be sent yet")
+
+func mendablef(format string, args ...any) error {
+	return fmt.Errorf("%w: "+format, append([]any{errMendable}, args...)...)
+}
+
 func hasCode(err error, code string) bool {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
 	return ok && failure.Code == code
@@ -87,7 +96,7 @@ func causeOf(err error) cause {
 	if errors.Is(err, errMisfit) {
 		return causeIntent
 	}
-	if errors.Is(err, errTooSlow) || errors.Is(err, errUnguarded) {
+	if errors.Is(err, errTooSlow) || errors.Is(err, errMendable) || errors.Is(err, errNotLate) {
 		return causeTransient
 	}
 	if errors.Is(err, errHeld) {

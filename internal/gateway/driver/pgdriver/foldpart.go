@@ -241,7 +241,7 @@ func (p *foldPart) write(doubts []doubt, logged []loggedWrite, takes func(*folde
 	if len(inserts) > 0 {
 		inserts = append(inserts, query{sql: checkConstraintsSQL})
 	}
-	return slices.Concat(queries, inserts, p.rehearseWrites(), deletes, p.reservations.makings(), guards)
+	return slices.Concat(queries, inserts, p.rehearseWrites(), deletes, p.reservations.makings(p.driver), guards)
 }
 
 // unaltered returns the queries that follow a transaction's last writes. They fail if a table has been altered.

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	_ "embed"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -14,14 +13,12 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"sluice/internal/gateway/driver"
-	"sluice/internal/transport/wire"
 )
 
-// A database's **guard** (guard.sql) lists its open promises, and the rows and tables (guardreads.go) that they have read. Triggers refuse a change to those,
-// and an event trigger refuses a migration that could rule out a promised write. Otherwise:
+// A database's **guard** (guard.sql) lists the promises that have late writes there. Only the tables that are declared for those have its triggers.
+// They refuse to delete a shared row, and an event trigger refuses a migration that could rule out a late write. Otherwise:
 //
-//	a promise reads that an account is open, and calls     another program closes the account, since it has no orders
-//	the apply inserts an order
+//	a take is rehearsed, and the call is accepted     a migration adds a check, which refuses the take
 //
 // The guard is rows and triggers, and no lock, so it outlives any session. The driver does not install it: Check prints the SQL.
 
@@ -40,19 +37,18 @@ const (
 	// outsideGuardSQL is true for a row of pg_proc that is not the guard's.
 	outsideGuardSQL = `pronamespace IS DISTINCT FROM to_regnamespace('sluice_guard') AND NOT starts_with(proname, '` + keeperPrefix + `')`
 
-	// firesSQL is true for a row of pg_trigger that fires in every session, whatever its session_replication_role. It is false for those of 0.4.0.
-	firesSQL = `(tgenabled = 'A' AND NOT EXISTS (SELECT FROM pg_proc WHERE oid = tgfoid AND strpos(prosrc, 'AND current_setting') > 0))`
-
-	// keepersSQL lists the arguments of the guard's triggers on the table c. keepersFireSQL is true if they fire in all its `parts`.
-	keepersSQL     = `ARRAY(SELECT encode(tgargs, 'hex') FROM pg_trigger WHERE tgrelid = c.oid AND starts_with(tgname, 'sluice_room_keep_'))`
-	keepersFireSQL = `NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (parts) AND starts_with(tgname, 'sluice_room_keep_') AND NOT ` + firesSQL + `)`
+	// keepersSQL lists the arguments of the guard's triggers on the table c. keepersFireSQL is true if they fire in all its `parts`, in every session.
+	keepersSQL     = `ARRAY(SELECT encode(tgargs, 'hex') FROM pg_trigger WHERE tgrelid = c.oid AND starts_with(tgname, '` + lateTrigger + `'))`
+	keepersFireSQL = `NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = ANY (parts) AND starts_with(tgname, '` + lateTrigger + `') AND tgenabled <> 'A')`
+	// lateTrigger shows the guard a table. The names of its other triggers start with that.
+	lateTrigger = "sluice_room_late"
 
 	// guardVersion is the source of the function sluice_guard.version, which the guard of 0.4.0 lacks.
-	guardVersion     = "SELECT 2"
+	guardVersion = "SELECT 3"
+	// guardCurrentSQL is true if the guard is no older than this one, and guardSeesSQL if it sees every session's migrations.
+	guardCurrentSQL  = `EXISTS (SELECT FROM pg_proc WHERE proname = 'version' AND pronamespace = to_regnamespace('sluice_guard') AND prosrc >= '` + guardVersion + `')`
+	guardSeesSQL     = `(SELECT count(*) = 2 ` + eventTriggersSQL + ` AND evtenabled = 'A')`
 	eventTriggersSQL = `FROM pg_event_trigger WHERE evtname IN ('sluice_guard_start', 'sluice_guard_end')`
-	// guardWholeSQL is true if the guard is no older than this one, and sees every session's migrations.
-	guardWholeSQL = `((SELECT count(*) = 2 ` + eventTriggersSQL + ` AND evtenabled = 'A') AND EXISTS (SELECT FROM pg_proc
-		WHERE proname = 'version' AND pronamespace = to_regnamespace('sluice_guard') AND prosrc >= '` + guardVersion + `'))`
 
 	openPromisesSQL = `INSERT INTO sluice_guard.kept SELECT unnest($1::text[]), unnest($2::int8[]), 0 WHERE (SELECT sluice_guard.admit_promise())`
 	admitInsertsSQL = `SELECT sluice_guard.admit_inserts($1::text::regclass, $2)`
@@ -60,25 +56,36 @@ const (
 	endOrphansSQL   = `DELETE FROM sluice_guard.kept WHERE promise < $1 AND cluster = $2`
 )
 
-// errUnguarded refuses a promise until an operator has run some SQL. So a submission is parked, and does not fail.
-var errUnguarded = errors.New("the deciding call cannot be sent yet")
+var errGuardNotWhole = notLatef("the database's guard is missing or outdated, so nothing would stop a migration while the call is out" + runCheck)
 
-func unguardedf(format string, args ...any) error {
-	return fmt.Errorf("%w: "+format, append([]any{errUnguarded}, args...)...)
+// guardWholeSQL is true if the database's guard will do.
+func (d *Driver) guardWholeSQL() string {
+	if d.service.Postgres.MigrationsDrain {
+		return guardCurrentSQL
+	}
+	return "(" + guardCurrentSQL + " AND " + guardSeesSQL + ")"
 }
 
-var errGuardNotWhole = unguardedf("the database's guard is missing or outdated, so nothing would stop a migration while the call is out" + runCheck + ", as a superuser")
-
 // requireWholeGuard is part of each transaction that opens a promise, since no description of a table shows the event triggers.
-var requireWholeGuard = query{sql: "SELECT sluice_unexpected() WHERE NOT " + guardWholeSQL, guards: errGuardNotWhole}
+func (d *Driver) requireWholeGuard(pass driver.Pass) query {
+	whole := d.guardWholeSQL()
+	if pass.AtLevel5 {
+		whole = "(" + whole + " OR " + oldGuardSQL + ")"
+	}
+	return query{sql: "SELECT sluice_unexpected() WHERE NOT " + whole, guards: errGuardNotWhole}
+}
 
 var sqlComment = regexp.MustCompile(`(?m)^\s*--.*$`)
 
-// GuardStatements installs a database's guard, for a role whose name is as it would stand in SQL.
-func GuardStatements(role string) string {
-	return besidePromises(strings.Join(strings.Fields(sqlComment.ReplaceAllString(guardSQL, "")), " ") +
+// GuardStatements installs a database's guard, for a role whose name is as it would stand in SQL. Only a superuser can have it see migrations.
+func GuardStatements(role string, seesMigrations bool) string {
+	sql := guardSQL
+	if !seesMigrations {
+		sql, _, _ = strings.Cut(sql, "-- The event triggers.")
+	}
+	return besidePromises(strings.Join(strings.Fields(sqlComment.ReplaceAllString(sql, "")), " ") +
 		" CREATE OR REPLACE FUNCTION sluice_guard.version() RETURNS int LANGUAGE sql AS '" + guardVersion + "';" +
-		" GRANT SELECT, INSERT, DELETE ON sluice_guard.kept TO " + role + "; GRANT INSERT, UPDATE, DELETE ON sluice_guard.waiting TO " + role + ";")
+		" GRANT SELECT, INSERT, DELETE ON sluice_guard.kept TO " + role + "; GRANT EXECUTE ON FUNCTION sluice_guard.cancel_waiter TO " + role + ";")
 }
 
 // besidePromises makes one statement of several that can only strengthen the guard. It takes effect whole or not at all, and needs no drain.
@@ -87,51 +94,29 @@ func besidePromises(statements string) string {
 		statements + " PERFORM set_config('sluice_guard.force', coalesce(forced, ''), true); END $guard$;"
 }
 
-func hasGuard(ctx context.Context, send sender) (bool, error) {
-	var exists string
-	_, err := send(ctx, query{sql: "SELECT " + keptSQL + " IS NOT NULL", onRow: scan(&exists)})
-	return exists == "t", err
-}
-
 // missingGuard says what to run if the database's guard is missing, incomplete or outdated, or else returns "".
-func missingGuard(ctx context.Context, conn *pgconn.PgConn) (string, error) {
+func (d *Driver) missingGuard(ctx context.Context, conn *pgconn.PgConn) (string, error) {
 	var installed, role string
-	const ask = `SELECT ` + guardUsableSQL + ` AND ` + guardWholeSQL + `, quote_ident(current_user)`
+	ask := `SELECT ` + guardUsableSQL + ` AND ` + d.guardWholeSQL() + `, quote_ident(current_user)`
 	if _, err := exchange(ctx, conn, query{sql: ask, onRow: scan(&installed, &role)}); err != nil || installed == "t" {
 		return "", err
 	}
-	return "its guard against migrations and other programs' writes is missing or outdated, and only a superuser can install it; run: " + GuardStatements(role), nil
+	if d.service.Postgres.MigrationsDrain {
+		return "its guard for late writes is missing or outdated; run: " + GuardStatements(role, false), nil
+	}
+	return "its guard for late writes is missing or outdated, and only a superuser can install it, unless the service says migrations_drain = true; run: " +
+		GuardStatements(role, true), nil
 }
 
 // keeperFunction makes a function for a table's triggers. It stands in the table's schema, and does nothing in a database that has no guard,
 // so a dump of that schema is whole by itself. It is dropped first, since one that was replaced would keep its owner.
-func keeperFunction(signature, result, body string) string {
+func keeperFunction(signature, body string) string {
 	return fmt.Sprintf("DO $$ BEGIN DROP FUNCTION %[1]s CASCADE; EXCEPTION WHEN undefined_function THEN END $$; "+
-		"CREATE FUNCTION %[1]s RETURNS %[2]s LANGUAGE plpgsql AS "+
-		"$$ BEGIN IF to_regnamespace('sluice_guard') IS NOT NULL THEN %[3]s END IF; RETURN NULL; END $$; GRANT EXECUTE ON FUNCTION %[1]s TO PUBLIC;", signature, result, body)
+		"CREATE FUNCTION %[1]s RETURNS trigger LANGUAGE plpgsql AS "+
+		"$$ BEGIN IF to_regnamespace('sluice_guard') IS NOT NULL THEN %[2]s END IF; RETURN NULL; END $$; GRANT EXECUTE ON FUNCTION %[1]s TO PUBLIC;", signature, body)
 }
 
-// A trigger's update that changes nothing while a promise is rehearsed may change its row in the second pass, so it counts as a write. Otherwise:
-//
-//	a promise reads a product, and its trigger stamps that with now()     another does so in the same transaction, which changes nothing
-//	its second pass waits for the other's read                            and so does the other's
-const (
-	markPromiseSQL       = `SET LOCAL sluice_guard.promising = on`                                                         // until the rehearsal is rolled back
-	inPromisedTriggerSQL = `pg_trigger_depth() > 1 AND nullif(current_setting('sluice_guard.promising', true), '') = 'on'` // see settings.go
-)
-
-// passUnchanged starts a trigger's code. It returns from an update that changes nothing, and from one of the held column, which no workflow reads.
-// That update is Sluice's own, whatever a trigger adds to it. Rows are compared as they are stored, which works for every value of every type.
-func passUnchanged(held string) string {
-	code := "IF tg_op = 'UPDATE' THEN IF old OPERATOR(pg_catalog.*=) new AND (" + inPromisedTriggerSQL + ") IS NOT TRUE THEN RETURN NULL; END IF; "
-	if held != "" { // the column may have yet to be added, or have been dropped
-		code += fmt.Sprintf("IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = tg_relid AND attname = tg_argv[1]::name) "+
-			"THEN IF old.%[1]s IS DISTINCT FROM new.%[1]s THEN RETURN NULL; END IF; END IF; ", quote(held))
-	}
-	return code + "END IF; "
-}
-
-// inEachPartition runs a command on a table and all its partitions. PostgreSQL gives those only the table's row triggers.
+// inEachPartition runs a command on a table and all its partitions.
 func inEachPartition(head, table, tail string) string {
 	return fmt.Sprintf("DO $each$ DECLARE part regclass; BEGIN FOR part IN SELECT %[2]s::regclass UNION SELECT relid FROM pg_partition_tree(%[2]s) "+
 		"LOOP EXECUTE %[1]s || part || %[3]s; END LOOP; END $each$;", quoteText(head), quoteText(table), quoteText(tail))
@@ -139,7 +124,7 @@ func inEachPartition(head, table, tail string) string {
 
 // fireAlways has a function's triggers fire in a session whose session_replication_role is replica too, as a subscription's or a bulk loader's is.
 func fireAlways(signature string) string {
-	return "DO $each$ DECLARE g record; BEGIN FOR g IN SELECT tgrelid::regclass, tgname FROM pg_trigger WHERE tgfoid = " + quoteText(signature) + "::regprocedure" +
+	return "DO $each$ DECLARE g record; BEGIN FOR g IN SELECT tgrelid::regclass, tgname FROM pg_trigger WHERE tgfoid = " + quoteText(signature) + "::regprocedure AND tgparentid = 0" +
 		" LOOP EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', g.tgrelid, g.tgname); END LOOP; END $each$;"
 }
 
@@ -153,6 +138,7 @@ type KeptTable struct {
 	Schema string
 	Table  string // with its schema
 	Key    []string
+	Pinned bool   // its rows can be shared
 	Held   string // its held column, or ""
 }
 
@@ -165,87 +151,78 @@ func (k KeptTable) hash(values []string) string {
 // version is the triggers' first argument, which shows whether they were made for this description.
 func (k KeptTable) version() string { return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, k))) }
 
-var keptEvents = []string{"insert", "update", "delete", "truncate"}
+// truncateTrigger is in each partition of a pinned table, since PostgreSQL gives those only the table's row triggers.
+const truncateTrigger = lateTrigger + "_truncate"
 
-// Statements makes the triggers. Their names start as a room's do, since a gateway of 0.3.0 takes any other for the user's.
+// triggers counts those that Statements makes on the table itself.
+func (k KeptTable) triggers() int {
+	if k.Pinned {
+		return 4
+	}
+	return 1
+}
+
+// Statements makes the triggers. None fires for an insert, or for an update that leaves the key alone.
+// It takes all its locks first, or it could deadlock with a program that writes two partitions.
 func (k KeptTable) Statements() string {
-	var before, after []string
-	for _, column := range k.Key {
+	var before, after, isOwn []string
+	for i, column := range k.Key {
+		isOwn = append(isOwn, "t."+column+" = ended."+pinColumn(i)) // for release_promise
 		before, after = append(before, "old."+column), append(after, "new."+column)
 	}
-	from, to := k.hash(before), k.hash(after)
-	keeper := fmt.Sprintf("%s.%s%.8x", k.Schema, keeperPrefix, sha256.Sum256([]byte(k.Table)))
-	when := map[string]string{
-		"insert":   fmt.Sprintf("ROW WHEN (%s(%s))", keeper, to),
-		"update":   fmt.Sprintf("ROW WHEN (%[1]s(%[2]s) OR %[2]s <> %[3]s AND %[1]s(%[3]s))", keeper, from, to),
-		"delete":   fmt.Sprintf("ROW WHEN (%s(%s))", keeper, from),
-		"truncate": fmt.Sprintf("STATEMENT WHEN (%s(0))", keeper),
+	body := "IF tg_op = 'TRUNCATE' THEN PERFORM sluice_guard.keep(tg_table_name, 0, false); RETURN NULL; END IF; "
+	if k.Held != "" { // the column may have yet to be added, or have been dropped
+		body += fmt.Sprintf("IF EXISTS (SELECT FROM pg_attribute WHERE attrelid = tg_relid AND attname = tg_argv[1]::name) THEN "+
+			"IF old.%s <> 0 THEN PERFORM sluice_guard.keep(tg_table_name, 0, true); END IF; END IF; ", quote(k.Held))
 	}
-	inTheWay := fmt.Sprintf("CASE WHEN tg_op = 'TRUNCATE' THEN 0 WHEN sluice_guard.keeps_row(%[1]s) THEN %[1]s ELSE %s END", from, to)
+	body += "PERFORM sluice_guard.keep(tg_table_name, " + k.hash(before) + ", false);"
+	keeper := fmt.Sprintf("%s.%s%.8x", k.Schema, keeperPrefix, sha256.Sum256([]byte("late "+k.Table)))
+	call := fmt.Sprintf(" EXECUTE FUNCTION %s('%s', %s, %s);", keeper, k.version(), quoteText(k.Held), quoteText(strings.Join(isOwn, " AND ")))
+	const create = "CREATE OR REPLACE TRIGGER " + lateTrigger
 	statements := []string{
-		keeperFunction(keeper+"(bigint)", "boolean", "RETURN sluice_guard.keeps_row($1);"),
-		keeperFunction(keeper+"()", "trigger", passUnchanged(k.Held)+"PERFORM sluice_guard.refuse_writer(tg_table_name, "+inTheWay+");"),
+		"LOCK TABLE " + k.Table + " IN SHARE ROW EXCLUSIVE MODE;", keeperFunction(keeper+"()", body), create + " AFTER TRUNCATE ON " + k.Table + call,
 	}
-	for _, event := range keptEvents {
-		head := fmt.Sprintf("CREATE OR REPLACE TRIGGER sluice_room_keep_%s AFTER %s ON ", event, strings.ToUpper(event))
-		tail := fmt.Sprintf(" FOR EACH %s EXECUTE FUNCTION %s('%s', %s);", when[event], keeper, k.version(), quoteText(k.Held))
-		if event == "truncate" {
-			statements = append(statements, inEachPartition(head, k.Table, tail))
-		} else {
-			statements = append(statements, head+k.Table+tail)
-		}
+	if k.Pinned {
+		statements = append(statements, create+"_delete AFTER DELETE ON "+k.Table+" FOR EACH ROW"+call,
+			fmt.Sprintf("%s_update AFTER UPDATE ON %s FOR EACH ROW WHEN (%s <> %s)%s", create, k.Table, k.hash(before), k.hash(after), call),
+			inEachPartition("CREATE OR REPLACE TRIGGER "+truncateTrigger+" AFTER TRUNCATE ON ", k.Table, call))
 	}
 	return strings.Join(append(statements, fireAlways(keeper+"()")), " ")
 }
 
 // judgeGuard notes whether the table has the guard's triggers.
 func (p *promising) judgeGuard(t *table) {
-	k := KeptTable{Schema: p.Schema, Table: t.Qualified, Held: p.HeldColumn}
+	k := KeptTable{Schema: p.Schema, Table: t.Qualified, Pinned: p.Pinned, Held: p.HeldColumn}
 	inputs := []string{"cluster text", "promise int8", "mask int8"}
 	var values, params []string
 	for i, c := range t.key {
 		params = append(params, fmt.Sprintf("$%d::text::%s", i+1, c.Base))
 		k.Key, inputs, values = append(k.Key, c.quoted), append(inputs, fmt.Sprintf("k%d text", i)), append(values, fmt.Sprintf("u.k%d::%s", i, c.Base))
 	}
-	p.sql.keep = "INSERT INTO sluice_guard.kept SELECT u.cluster, u.promise, u.mask # sluice_guard.admit_entry(" + k.hash(values) + ") FROM " + unnest(inputs)
+	p.sql.keep = "INSERT INTO sluice_guard.kept SELECT u.cluster, u.promise, u.mask # " + k.hash(values) + " FROM " + unnest(inputs)
 	p.sql.owners = "SELECT cluster, promise FROM sluice_guard.kept WHERE what = (~(" + k.hash(params) + "))"
 	isOutdated := func(arguments string) bool { return !strings.HasPrefix(arguments, fmt.Sprintf("%x", k.version())) }
 	statements, describesAnother := k.Statements(), slices.ContainsFunc(p.Keepers, isOutdated)
-	if !describesAnother { // or else the open promises' entries may have other hashes
-		statements = besidePromises(statements)
+	if describesAnother { // so the open promises' entries may have other hashes
+		statements = "IF to_regnamespace('sluice_guard') IS NOT NULL THEN PERFORM sluice_guard.drain_promises(); END IF; " + statements
 	}
-	p.unkeptRemedy = "nothing keeps the rows that a promise has read; run: " + statements
-	if len(p.Keepers) < len(keptEvents) || describesAnother || !p.KeepersFire {
+	p.unkeptRemedy = "the guard does not know that it has late writes; run: " + besidePromises(statements)
+	if len(p.Keepers) < k.triggers() || describesAnother || !p.KeepersFire {
 		p.unkept = p.unkeptRemedy
 	}
 }
 
-// keepsRow reports whether the guard keeps a step's row. No other program writes a collection of documents.
-// A seal of level 4 has no step that is KEPT, and so may give a database no second pass, which could end its entries.
-func keepsRow(intent *driver.Intent, i int) bool {
-	read := &intent.Steps[i]
-	if !intent.Pass.Guarded || read.Op == nil || read.ReservesRow() || read.Records.Documents {
-		return false
+// checkGuard says why the guard could not keep a step's reservation. No other program writes or migrates a collection of documents.
+func (r promisedRow) checkGuard(pass driver.Pass, step *driver.Step) error {
+	switch {
+	case !pass.Guarded, r.records.Documents && r.GuardUsable == nil:
+	case r.GuardUsable == nil:
+		return errGuardNotWhole
+	case !*r.GuardUsable:
+		return r.refuse("the role needs SELECT, INSERT and DELETE on sluice_guard.kept" + runCheck)
+	case r.records.Documents, r.isKeptAsAtLevel5(pass, step):
+	case r.unkept != "" || len(r.bypassed) > 0:
+		return r.refuse("the guard's triggers are missing or outdated" + runCheck)
 	}
-	return slices.ContainsFunc(intent.Steps, func(step driver.Step) bool {
-		return step.Reservation != wire.Reservation_UNRESERVED && step.Service() == read.Service()
-	})
-}
-
-// checkGuard says why a promise cannot be entered in the guard, and at which step.
-func checkGuard(intent *driver.Intent, rows []promisedRow) (at int, err error) {
-	for i, r := range rows {
-		switch {
-		case r.promising == nil || !intent.Pass.Guarded:
-		case r.GuardUsable != nil && !*r.GuardUsable:
-			return i, r.refuse("the role needs SELECT, INSERT and DELETE on sluice_guard.kept" + runCheck)
-		case (r.unkept != "" || r.GuardUsable == nil) && keepsRow(intent, i):
-			return i, unguardedf("nothing would keep %s as the workflow has read it while the call is out"+runCheck, r.resource())
-		case r.GuardUsable == nil && !r.records.Documents: // whose tables no migration changes
-			return i, errGuardNotWhole
-		case len(r.bypassed) > 0 && intent.Steps[i].ReservesRow():
-			return i, unguardedf("a replica's session could undo the reservation of %s while the call is out"+runCheck, r.resource())
-		}
-	}
-	return 0, nil
+	return nil
 }

@@ -1,10 +1,10 @@
--- The guard of a database that makes promises: see guard.go. `sluice tools check` prints this as one statement, without its comments.
--- It also upgrades an earlier guard in place, beside open promises. Raise guardVersion with each change.
+-- The guard of a database that has late writes: see guard.go. `sluice tools check` prints this as one statement, without its comments.
+-- It also upgrades an earlier guard in place. Raise guardVersion with each change.
 
 -- Its functions run with their owner's rights. So no other role may ever have been able to add to the schema or the table, not even by a default privilege.
 DO $$ DECLARE other text; BEGIN
     IF to_regnamespace('sluice_guard') IS NOT NULL THEN
-        IF to_regclass('sluice_guard.kept') IS NULL OR to_regclass('sluice_guard.waiting') IS NULL OR NOT EXISTS (SELECT FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner
+        IF to_regclass('sluice_guard.kept') IS NULL OR NOT EXISTS (SELECT FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner
             WHERE nspname = 'sluice_guard' AND (rolsuper OR rolname = current_user)) THEN
             RAISE object_not_in_prerequisite_state USING MESSAGE = 'the schema sluice_guard belongs to another role, or has lost its table',
                 HINT = 'Stop the workflows that make promises, and wait for the open ones. Then DROP SCHEMA sluice_guard CASCADE, and run sluice tools check again.';
@@ -12,7 +12,7 @@ DO $$ DECLARE other text; BEGIN
         RETURN;
     END IF;
     CREATE SCHEMA sluice_guard;
-    -- An open promise has one entry whose `what` is 0, one for each row that it has only read or has to itself, and one for each table of its SQL reads and searches.
+    -- An open promise has one entry whose `what` is 0, one for each row that it has to itself, and one for each that it shares and holds no units of.
     CREATE TABLE sluice_guard.kept (
         cluster text NOT NULL,
         promise bigint,
@@ -26,32 +26,42 @@ DO $$ DECLARE other text; BEGIN
             + (((id & 65535) << 47) + (id >> 16)), CASE id WHEN 0 THEN 64 ELSE 128 END) WITH &&)
     );
     CREATE INDEX ON sluice_guard.kept (what);
-    -- Work that Sluice owes, and the entries that have been in its way: see guardqueue.go. A second pass has its promise.
-    -- It keeps new promises back for `seconds` from `since`, when the last entry had the id `newest`.
-    CREATE TABLE sluice_guard.waiting (
-        work    text PRIMARY KEY,
-        promise bigint,
-        behind  bigint[] NOT NULL,
-        since   timestamptz NOT NULL,
-        until   timestamptz NOT NULL,
-        newest  bigint NOT NULL,
-        seconds bigint NOT NULL DEFAULT 60
-    );
-    -- The last turn that writers were given: see admit_writer. Unlike a row, it outlasts their rollback.
-    CREATE SEQUENCE sluice_guard.turn;
     FOR other IN SELECT 'PUBLIC' UNION SELECT quote_ident(rolname) FROM (SELECT nspacl FROM pg_namespace WHERE nspname = 'sluice_guard'
         UNION ALL SELECT relacl FROM pg_class WHERE relnamespace = to_regnamespace('sluice_guard')::oid) lists (acl), pg_catalog.aclexplode(acl), pg_roles r
         WHERE r.oid = grantee AND rolname <> current_user
     LOOP
         EXECUTE 'REVOKE ALL ON SCHEMA sluice_guard FROM ' || other;
-        EXECUTE 'REVOKE ALL ON sluice_guard.kept, sluice_guard.kept_id_seq, sluice_guard.waiting, sluice_guard.turn FROM ' || other;
+        EXECUTE 'REVOKE ALL ON sluice_guard.kept, sluice_guard.kept_id_seq FROM ' || other;
     END LOOP;
+END $$;
+
+-- The guard of 0.4.0 also kept reads, by triggers on every table, and its pins had foreign keys. Its open promises rest on those, so this waits for them.
+DO $$ DECLARE old record; BEGIN
+    IF to_regclass('sluice_guard.waiting') IS NULL THEN
+        RETURN;
+    END IF;
+    PERFORM sluice_guard.drain_promises();
+    SET LOCAL client_min_messages = warning;
+    FOR old IN SELECT oid::regprocedure AS name FROM pg_proc WHERE starts_with(proname, 'sluice_keep_') AND strpos(prosrc, 'sluice_guard.keep(') = 0
+        OR pronamespace = 'sluice_guard'::regnamespace
+        AND proname IN ('in_lane', 'keeps_row', 'keep_pinned', 'refuse_writer', 'admit_entry', 'admit_writer', 'admit_reader') ORDER BY oid
+    LOOP
+        EXECUTE 'DROP FUNCTION ' || old.name || ' CASCADE';
+    END LOOP;
+    FOR old IN SELECT conrelid::regclass AS pins, conname FROM pg_constraint JOIN pg_class c ON c.oid = conrelid
+        WHERE contype = 'f' AND conparentid = 0 AND starts_with(relname, 'sluice_pins_') ORDER BY confrelid
+    LOOP
+        EXECUTE format('ALTER TABLE %s DROP CONSTRAINT %I', old.pins, old.conname);
+    END LOOP;
+    DROP TABLE sluice_guard.waiting;
+    DROP SEQUENCE IF EXISTS sluice_guard.turn;
 END $$;
 GRANT USAGE ON SCHEMA sluice_guard TO PUBLIC;
 -- For pg_dump. The tables hold only ids and hashes, about which anybody may ask is_kept.
-GRANT SELECT ON sluice_guard.kept, sluice_guard.kept_id_seq, sluice_guard.waiting, sluice_guard.turn TO PUBLIC;
+GRANT SELECT ON sluice_guard.kept, sluice_guard.kept_id_seq TO PUBLIC;
 
 -- A transaction above READ COMMITTED cannot see a newer entry, but a constraint can. So it tries an insert, and takes that back.
+-- Each try has a key of its own, or a bulk delete would step over all its earlier ones.
 -- A newer entry gives a serialization failure with no detail. One with a detail means that a SERIALIZABLE transaction cannot commit.
 CREATE OR REPLACE FUNCTION sluice_guard.is_kept(hash bigint) RETURNS boolean LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
@@ -62,7 +72,7 @@ BEGIN
         RETURN EXISTS (SELECT FROM sluice_guard.kept WHERE what = hash);
     END IF;
     BEGIN
-        INSERT INTO sluice_guard.kept VALUES ('', -pg_backend_pid(), hash, 0) ON CONFLICT DO NOTHING;
+        INSERT INTO sluice_guard.kept VALUES ('', hash | (1::bigint << 63), hash, 0) ON CONFLICT DO NOTHING;
         IF FOUND THEN
             RAISE no_data_found;
         END IF;
@@ -78,111 +88,18 @@ BEGIN
     END;
 END $$;
 
--- A lane's transaction begins by locking its row of sluice_progress.
-CREATE OR REPLACE FUNCTION sluice_guard.in_lane() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
-    RETURN EXISTS (SELECT FROM pg_locks JOIN pg_class ON oid = relation WHERE pid = pg_backend_pid() AND relname = 'sluice_progress' AND mode = 'RowShareLock');
-END $$;
-
--- The entry of a row that a promise has to itself is the complement of its hash. It stands in for the log's lock, which a restore ends.
--- Every write of a row asks this, and nearly all find neither entry.
-CREATE OR REPLACE FUNCTION sluice_guard.keeps_row(hash bigint) RETURNS boolean LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$ BEGIN
-    IF current_setting('transaction_isolation') = 'read committed' THEN
-        PERFORM FROM sluice_guard.kept WHERE what IN (hash, ~hash) LIMIT 1;
-        IF NOT FOUND THEN
-            RETURN false;
-        END IF;
-    END IF;
-    RETURN sluice_guard.is_kept(hash) OR sluice_guard.is_kept(~hash) AND sluice_guard.in_lane();
-END $$;
-
 -- A subscriber that was made from a dump of this database may be sent its entries and pins too. They keep nothing from that subscription's workers.
 CREATE OR REPLACE FUNCTION sluice_guard.follows_publisher() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN
     RETURN current_setting('session_replication_role') = 'replica' AND EXISTS (SELECT FROM pg_subscription_rel JOIN pg_stat_subscription ON subid = srsubid
         WHERE srrelid = 'sluice_guard.kept'::regclass AND pid = pg_backend_pid());
 END $$;
 
--- Does the work of the pins' foreign keys in a session that has turned those off. Such a session may be a table's owner's, with no right to read the pins.
--- So this has its owner's rights, and compares by hashes and texts, which run none of the user's operators or casts. An older snapshot could miss a pin.
--- Equal values of unlike columns, such as a date and a timestamp, may differ in both. So there every pin counts.
-CREATE OR REPLACE FUNCTION sluice_guard.keep_pinned(written regclass, before anyelement, after anyelement) RETURNS void LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    k record;
-    pinned boolean;
-BEGIN
-    FOR k IN SELECT conrelid::regclass AS pins, relname,
-            (SELECT string_agg(format('($1).%I', attname), ', ' ORDER BY n) FROM unnest(confkey) WITH ORDINALITY u (attnum, n)
-                JOIN pg_attribute USING (attnum) WHERE attrelid = confrelid) AS was,
-            (SELECT string_agg(format('($2).%I', attname), ', ' ORDER BY n) FROM unnest(confkey) WITH ORDINALITY u (attnum, n)
-                JOIN pg_attribute USING (attnum) WHERE attrelid = confrelid) AS stays,
-            (SELECT string_agg(format('pin.%I', attname), ', ' ORDER BY n) FROM unnest(conkey) WITH ORDINALITY u (attnum, n)
-                JOIN pg_attribute USING (attnum) WHERE attrelid = conrelid) AS refers,
-            EXISTS (SELECT FROM unnest(conkey, confkey) WITH ORDINALITY u (pin, key, n)
-                JOIN pg_attribute ON (attrelid, attnum) IN ((conrelid, pin), (confrelid, key)) JOIN pg_type t ON t.oid = atttypid
-                LEFT JOIN pg_collation o ON o.oid = attcollation AND NOT collisdeterministic, coalesce(nullif(typbasetype, 0), atttypid) base
-                GROUP BY n HAVING count(DISTINCT (o.oid, CASE WHEN base = ANY ('{int2, int4, int8, text, varchar}'::regtype[]) THEN 0 ELSE base END)) > 1) AS unlike
-        FROM pg_constraint JOIN pg_class c ON c.oid = conrelid WHERE contype = 'f' AND confrelid = written AND starts_with(relname, 'sluice_pins_')
-    LOOP
-        EXECUTE format('SELECT CASE WHEN record_out(ROW(%1$s))::text = record_out(ROW(%2$s))::text THEN false '
-            || 'WHEN $3 <> ''read committed'' THEN sluice_guard.is_kept(0) ELSE EXISTS (SELECT FROM %4$s pin '
-            || 'WHERE $4 OR record_out(ROW(%3$s))::text = record_out(ROW(%1$s))::text OR hash_record_extended(ROW(%3$s), 0) = hash_record_extended(ROW(%1$s), 0)) END',
-            k.was, k.stays, k.refers, k.pins) INTO pinned USING before, after, current_setting('transaction_isolation'), k.unlike;
-        IF pinned AND NOT sluice_guard.follows_publisher() THEN
-            RAISE restrict_violation USING TABLE = k.relname, MESSAGE = 'a Sluice workflow has pinned a row of ' || written || ', and awaits the answer to its deciding call',
-                HINT = 'Try again, or start the transaction with SELECT sluice_guard.drain_promises().';
-        END IF;
-    END LOOP;
-END $$;
-
--- A writer cannot wait instead. Its statement has already been judged without the promised writes. The error's column is the entry in its way.
-CREATE OR REPLACE FUNCTION sluice_guard.refuse_writer(written name, what bigint) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
-    IF sluice_guard.follows_publisher() THEN
-        RETURN;
+-- Refuses to take a row away that has an entry, or held units. It cannot wait instead, since it has the lock that the late write needs.
+CREATE OR REPLACE FUNCTION sluice_guard.keep(written name, what bigint, is_held boolean) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+    IF (is_held OR sluice_guard.is_kept(what)) AND NOT sluice_guard.follows_publisher() THEN
+        RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', HINT = 'Try again, or start the transaction with SELECT sluice_guard.drain_promises().',
+            MESSAGE = 'a Sluice workflow has pinned a row of ' || written || ', and awaits the answer to its deciding call';
     END IF;
-    RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', COLUMN = what, HINT = 'Try again, or start the transaction with SELECT sluice_guard.drain_promises().',
-        MESSAGE = 'a Sluice workflow has read from ' || written || ', and awaits the answer to its deciding call';
-END $$;
-
--- Returns an entry that a new promise may make, since no owed work waits for its end. Work that has met many entries keeps every promise back,
--- or it would have to learn of them one by one. It does so for a fifth of the time, since the promise in its way may be parked.
-CREATE OR REPLACE FUNCTION sluice_guard.admit_entry(entry bigint) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN
-    IF EXISTS (SELECT FROM sluice_guard.waiting w WHERE (entry = ANY (behind) OR cardinality(behind) > 3)
-        AND clock_timestamp() < until AND floor(extract(epoch FROM clock_timestamp() - since))::bigint % (5 * seconds) < seconds
-        AND (promise IS NULL OR EXISTS (SELECT FROM sluice_guard.kept WHERE promise = w.promise))) THEN
-        RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', MESSAGE = 'committed work waits for the open promises';
-    END IF;
-    RETURN entry;
-END $$;
-
--- A table's writers share an advisory lock, and a promise that reads the table takes it alone. A SQL read's entry is the table's id.
--- A search's is the negative, and lets the lanes pass, since the log knows which keys a search covers.
--- Under load a table is always kept. So a refused writer gets a turn, at most every 15 seconds: for 5, no new promise may read its table.
-CREATE OR REPLACE FUNCTION sluice_guard.admit_writer(id int, written name) RETURNS void LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    seconds bigint := floor(extract(epoch FROM clock_timestamp()));
-BEGIN
-    IF nullif(current_setting('sluice_guard.rehearsal', true), '') = 'on' THEN
-        RETURN;
-    END IF;
-    PERFORM pg_advisory_xact_lock_shared(hashtext('sluice_guard'), id);
-    IF NOT sluice_guard.is_kept(id) AND (NOT sluice_guard.is_kept(-id) OR sluice_guard.in_lane()) THEN
-        RETURN;
-    END IF;
-    PERFORM setval('sluice_guard.turn', (seconds << 31) + id) FROM sluice_guard.turn WHERE seconds - (last_value >> 31) NOT BETWEEN 0 AND 14;
-    PERFORM sluice_guard.refuse_writer(written, id);
-END $$;
-
-CREATE OR REPLACE FUNCTION sluice_guard.admit_reader(id int) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-    seconds bigint := floor(extract(epoch FROM clock_timestamp()));
-BEGIN
-    IF EXISTS (SELECT FROM sluice_guard.turn WHERE last_value & 2147483647 = id AND seconds - (last_value >> 31) BETWEEN 0 AND 4) THEN
-        RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', MESSAGE = 'the writers of a table have their turn';
-    END IF;
-    PERFORM sluice_guard.admit_entry(id);
-    PERFORM pg_advisory_xact_lock(hashtext('sluice_guard'), id);
 END $$;
 
 -- A new promise shares one advisory lock, and a migration takes it alone.
@@ -190,7 +107,6 @@ CREATE OR REPLACE FUNCTION sluice_guard.admit_promise() RETURNS boolean LANGUAGE
     IF NOT pg_try_advisory_xact_lock_shared(hashtext('sluice_guard'), 0) THEN
         RAISE serialization_failure USING CONSTRAINT = 'sluice_guard', MESSAGE = 'a migration is under way';
     END IF;
-    PERFORM sluice_guard.admit_entry(0);
     RETURN true;
 END $$;
 
@@ -262,14 +178,13 @@ BEGIN
     ELSIF cardinality(clusters) > 1 THEN
         RAISE too_many_rows USING MESSAGE = 'several clusters have such a promise; give one of these as the second argument: ' || clusters::text;
     END IF;
-    FOR pins IN SELECT DISTINCT conrelid::regclass AS name, confrelid::regclass AS pinned,
-            (SELECT attname FROM pg_trigger JOIN pg_attribute ON attrelid = tgrelid WHERE tgrelid = confrelid AND tgname = 'sluice_room_keep_update'
-                AND position(decode('00', 'hex') || convert_to(attname, getdatabaseencoding()) || decode('00', 'hex') IN tgargs) > 0) AS held,
-            (SELECT string_agg(format('t.%I = ended.key%s', attname, n), ' AND ') FROM unnest(confkey) WITH ORDINALITY k (attnum, n)
-                JOIN pg_attribute USING (attnum) WHERE attrelid = confrelid) AS is_own
-        FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_attribute first ON (first.attrelid, first.attnum) = (conrelid, conkey[1])
-        WHERE contype = 'f' AND conparentid = 0 AND starts_with(relname, 'sluice_pins_') AND first.attname = 'key1'
+    FOR pins IN SELECT to_regclass(format('%s.%I', relnamespace::regnamespace, ('sluice_pins_' || relname)::name)) AS name, tgrelid::regclass AS pinned,
+            nullif(convert_from(decode(arguments[2], 'hex'), getdatabaseencoding()), '') AS held, convert_from(decode(arguments[3], 'hex'), getdatabaseencoding()) AS is_own
+        FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid,
+            LATERAL (SELECT ARRAY(SELECT hex[1] FROM regexp_matches(encode(tgargs, 'hex'), '((?:[1-9a-f].|0[1-9a-f])*)00', 'g') hex)) one (arguments)
+        WHERE tgname = 'sluice_room_late_delete' AND tgparentid = 0
     LOOP
+        CONTINUE WHEN pins.name IS NULL;
         IF pins.held IS NOT NULL THEN
             EXECUTE format('WITH ended AS (DELETE FROM %s WHERE promise = $1 AND cluster = $2 AND held > 0 RETURNING *) '
                 || 'UPDATE %s t SET %I = t.%3$I - ended.held FROM ended WHERE %4$s', pins.name, pins.pinned, pins.held, pins.is_own) USING number, clusters[1];
@@ -279,14 +194,19 @@ BEGIN
 END $$;
 
 -- All on which a promised write may depend: the guarded tables, their parts, what those use, and what their functions mention.
--- A foreign key leads no further, or this would be the whole database.
+-- A foreign key leads no further, or this would be the whole database. Of a partition it has only the code that is its own: see keep_schema.
 CREATE OR REPLACE FUNCTION sluice_guard.guarded_objects(OUT catalog regclass, OUT object oid) RETURNS SETOF record LANGUAGE plpgsql AS $$ BEGIN
-    RETURN QUERY WITH RECURSIVE reached (class, id) AS (
-        SELECT tableoid, oid FROM pg_class WHERE oid = 'sluice_guard.kept'::regclass OR starts_with(relname, 'sluice_pins_')
-            OR oid IN (SELECT tgrelid FROM pg_trigger WHERE tgname IN ('sluice_room_keep_update', 'sluice_room_read'))
+    RETURN QUERY WITH RECURSIVE late AS (SELECT tgrelid FROM pg_trigger WHERE tgname = 'sluice_room_late'), reached (class, id) AS (
+        (SELECT tableoid, oid FROM pg_class WHERE oid = ANY (ARRAY(TABLE late) || 'sluice_guard.kept'::regclass::oid)
+            UNION ALL SELECT tableoid, oid FROM pg_class WHERE relname >= 'sluice_pins_' AND relname < 'sluice_pins`' AND relkind = 'r'
+            UNION ALL SELECT 'pg_proc'::regclass, refobjid FROM (
+                    SELECT tableoid, oid, tgrelid FROM pg_trigger WHERE tgparentid = 0 AND NOT tgisinternal AND NOT starts_with(tgname, 'sluice_room_')
+                    UNION ALL SELECT tableoid, oid, conrelid FROM pg_constraint WHERE contype = 'c' AND conislocal AND conrelid <> 0) own (class, id, part)
+                JOIN pg_depend ON (classid, objid, refclassid) = (class, id, 'pg_proc'::regclass) WHERE pg_partition_root(part) IN (SELECT pg_partition_root(tgrelid) FROM late))
         UNION SELECT next.* FROM reached, LATERAL (
             SELECT classid, objid FROM pg_depend WHERE (refclassid, refobjid) = (class, id) AND class IN ('pg_class'::regclass, 'pg_type'::regclass)
                 AND (deptype <> 'n' OR classid = 'pg_constraint'::regclass OR classid = class)
+                AND (classid = 'pg_class'::regclass AND (SELECT relispartition FROM pg_class WHERE oid = objid)) IS NOT TRUE
             UNION ALL SELECT refclassid, refobjid FROM pg_depend WHERE (classid, objid) = (class, id)
                 AND (class, refclassid) <> ('pg_constraint'::regclass, 'pg_class'::regclass)
             UNION ALL SELECT named.tableoid, named.oid FROM (SELECT lower(prosrc), regexp_split_to_array(lower(prosrc), '[^[:alnum:]_]+')
@@ -317,6 +237,7 @@ CREATE OR REPLACE FUNCTION sluice_guard.guarded_facts() RETURNS text[] LANGUAGE 
                 (attnum, attname, atttypid, atttypmod, attcollation, attnotnull, attidentity, attgenerated, attacl))
             FROM pg_attribute WHERE attrelid = object AND attnum > 0
         UNION ALL SELECT concat('+', nspname, aclexplode(coalesce(nspacl, acldefault('n', nspowner)))) FROM pg_namespace WHERE oid = object
+        UNION ALL SELECT concat('parts ', sum(inhrelid::int8)) FROM pg_inherits WHERE inhparent = object
         UNION ALL SELECT '+' || enumlabel FROM pg_enum WHERE enumtypid = object
         UNION ALL SELECT xmin::text FROM pg_constraint WHERE oid = object
         UNION ALL SELECT xmin::text FROM pg_trigger WHERE oid = object
@@ -325,16 +246,12 @@ CREATE OR REPLACE FUNCTION sluice_guard.guarded_facts() RETURNS text[] LANGUAGE 
         UNION ALL SELECT xmin::text FROM pg_proc WHERE oid = object
         UNION ALL SELECT xmin::text FROM pg_type WHERE oid = object
         UNION ALL SELECT xmin::text FROM pg_sequence WHERE seqrelid = object) facts (fact)
-        UNION ALL SELECT p::text FROM pg_publication p
-        UNION ALL SELECT concat('+pins ', oid, ' ', xmin) FROM pg_trigger WHERE tgname = 'sluice_room_pinned'
-        -- A promise may have read through any view or function, so none may be replaced.
-        UNION ALL SELECT concat('+view ', (r.oid, r.xmin, relname, relnamespace::regnamespace, relowner, reloptions)) FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class
-            WHERE r.oid >= 16384 AND relkind = 'v' AND relpersistence <> 't'
-        UNION ALL SELECT concat('+function ', (oid, xmin, pronamespace::regnamespace)) FROM pg_proc WHERE oid >= 16384 AND proname <> 'sluice_unexpected'
-            AND pronamespace NOT IN ('sluice_guard'::regnamespace, pg_my_temp_schema()) AND NOT pg_is_other_temp_schema(pronamespace));
+        UNION ALL SELECT p::text FROM pg_publication p);
 END $$;
 
--- The event trigger. It compares the facts before and after a command. One that runs CONCURRENTLY commits as it goes, so it is judged at its start, by its text.
+-- The event trigger. It compares the facts before and after a command. A command that only makes a table or a part of one needs no facts,
+-- and neither does a partition: it has changed a table if it has shut that table's writers out.
+-- One that runs CONCURRENTLY commits as it goes, and may not have written before, so it is judged at its start, by its text.
 -- Another event trigger may run commands within a command. They are all compared with the facts from before the outermost.
 CREATE OR REPLACE FUNCTION sluice_guard.keep_schema() RETURNS event_trigger LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
@@ -342,6 +259,8 @@ DECLARE
     earlier text[] := nullif(current_setting('sluice_guard.facts', true), '');
     depth int := coalesce(nullif(current_setting('sluice_guard.depth', true), ''), '0');
     present text[];
+    locked oid[];
+    changed boolean := false;
 BEGIN
     PERFORM set_config('sluice_guard.depth', (CASE tg_event WHEN 'ddl_command_start' THEN depth + 1 ELSE greatest(0, depth - 1) END)::text, true);
     IF (tg_event, depth) IN (('ddl_command_start', 0), ('ddl_command_end', 1)) THEN
@@ -351,26 +270,43 @@ BEGIN
         OR tg_tag IN ('COMMENT', 'GRANT', 'CREATE TABLE AS', 'SELECT INTO', 'REFRESH MATERIALIZED VIEW', 'REINDEX') THEN
         RETURN;
     ELSIF tg_event = 'ddl_command_start' THEN
-        IF depth = 0 OR earlier IS NULL THEN
+        IF (depth = 0 OR earlier IS NULL) AND tg_tag NOT IN ('CREATE TABLE', 'CREATE INDEX', 'DROP INDEX', 'CREATE SEQUENCE', 'CREATE SCHEMA', 'CREATE TYPE') THEN
             PERFORM set_config('sluice_guard.facts', sluice_guard.guarded_facts()::text, true);
         END IF;
-        IF current_query() !~* 'concurrently' OR NOT EXISTS (SELECT FROM sluice_guard.guarded_objects() JOIN pg_class ON oid = object
-            WHERE strpos(lower(current_query()), lower(relname)) > 0
-            AND (relname ~ '[^[:alnum:]_]' OR lower(relname) = ANY (regexp_split_to_array(lower(current_query()), '[^[:alnum:]_]+')))) THEN
+        IF current_query() !~* 'concurrently' THEN
             RETURN;
+        ELSIF NOT EXISTS (SELECT FROM pg_class WHERE strpos(lower(current_query()), lower(relname)) > 0
+            AND (relname ~ '[^[:alnum:]_]' OR lower(relname) = ANY (regexp_split_to_array(lower(current_query()), '[^[:alnum:]_]+')))
+            AND ARRAY(SELECT pg_partition_ancestors(oid)::oid) || oid && ARRAY(SELECT object FROM sluice_guard.guarded_objects())) THEN
+            RETURN;
+        ELSIF NOT EXISTS (SELECT FROM sluice_guard.kept) THEN
+            PERFORM pg_advisory_xact_lock(hashtext('sluice_guard'), 0);
+            IF NOT EXISTS (SELECT FROM sluice_guard.kept) THEN
+                RETURN;
+            END IF;
         END IF;
     ELSE
-        present := sluice_guard.guarded_facts();
-        IF earlier IS NULL OR NOT EXISTS ((SELECT unnest(earlier) EXCEPT SELECT unnest(present))
-            UNION ALL (SELECT fact FROM unnest(present) fact WHERE NOT starts_with(fact, '+') EXCEPT SELECT unnest(earlier))) THEN
+        IF earlier IS NOT NULL THEN
+            present := sluice_guard.guarded_facts();
+            changed := EXISTS ((SELECT unnest(earlier) EXCEPT SELECT unnest(present))
+                UNION ALL (SELECT fact FROM unnest(present) fact WHERE NOT starts_with(fact, '+') EXCEPT SELECT unnest(earlier)));
+        END IF;
+        locked := ARRAY(SELECT relation FROM pg_locks JOIN pg_class c ON c.oid = relation WHERE pid = pg_backend_pid()
+            AND (mode ~ '^(Share(RowExclusive)?|(Access)?Exclusive)Lock$' OR (mode, tg_tag) = ('ShareUpdateExclusiveLock', 'CREATE TABLE'))
+            AND relkind IN ('r', 'p') AND relpersistence <> 't' AND (relispartition OR earlier IS NULL AND relation NOT IN
+                (SELECT objid FROM pg_event_trigger_ddl_commands() WHERE command_tag = 'CREATE TABLE')));
+        IF NOT changed AND locked <> '{}' THEN
+            changed := locked || ARRAY(SELECT pg_partition_ancestors(unnest(locked))::oid) && ARRAY(SELECT object FROM sluice_guard.guarded_objects());
+        END IF;
+        IF NOT changed THEN
             RETURN;
         END IF;
-    END IF;
-    -- It looks before it waits too, since it may hold a lock that a second pass needs.
-    IF NOT sluice_guard.is_kept(0) THEN
-        PERFORM pg_advisory_xact_lock(hashtext('sluice_guard'), 0);
+        -- It looks before it waits too, since it may hold a lock that a second pass needs.
         IF NOT sluice_guard.is_kept(0) THEN
-            RETURN;
+            PERFORM pg_advisory_xact_lock(hashtext('sluice_guard'), 0);
+            IF NOT sluice_guard.is_kept(0) THEN
+                RETURN;
+            END IF;
         END IF;
     END IF;
     RAISE object_in_use USING CONSTRAINT = 'sluice_guard', MESSAGE = 'this change could rule out writes that Sluice has promised',
@@ -380,6 +316,13 @@ END $$;
 -- Every writer of a guarded table calls some of these.
 GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA sluice_guard TO PUBLIC;
 
+-- Breaks a deadlock between a program and a promise: see early/waiters.go. Only Sluice's role may call it.
+CREATE OR REPLACE FUNCTION sluice_guard.cancel_waiter(waiter int) RETURNS boolean LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT CASE WHEN 0 = ANY (pg_blocking_pids(pid)) THEN pg_cancel_backend(pid) END FROM pg_stat_activity WHERE pid = waiter AND datname = current_database()
+$$;
+REVOKE EXECUTE ON FUNCTION sluice_guard.cancel_waiter FROM PUBLIC;
+
+-- The event triggers. A service that says migrations_drain needs none.
 DO $$ BEGIN
     SET LOCAL client_min_messages = warning;
     DROP EVENT TRIGGER IF EXISTS sluice_guard_start, sluice_guard_end;
@@ -389,5 +332,5 @@ DO $$ BEGIN
     ALTER EVENT TRIGGER sluice_guard_start ENABLE ALWAYS;
 EXCEPTION WHEN insufficient_privilege THEN
     RAISE insufficient_privilege USING MESSAGE = 'the guard needs event triggers, or a migration could rule out the writes of a workflow whose deciding call has left',
-        HINT = 'Run this as a superuser, or as the administrator of a managed server. Otherwise give the deciding tool a hold.';
+        HINT = 'Run this as a superuser, or as the administrator of a managed server. Otherwise say migrations_drain = true, or declare no late writes.';
 END $$;

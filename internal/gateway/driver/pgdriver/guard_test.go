@@ -9,7 +9,6 @@ import (
 	"strings"
 	"testing"
 
-	"sluice/internal/gateway/driver"
 	"sluice/internal/gateway/driver/pgdriver"
 	"sluice/internal/transport/wire"
 )
@@ -42,100 +41,128 @@ func (l *lab) drainBehind(isolation string) func() string {
 	return func() string { return fmt.Sprint(<-ended) }
 }
 
-func TestWhatAPromiseHasReadIsKept(t *testing.T) {
-	order := func(l *lab) steps {
-		return steps{l.get("customers/bob"), l.get("customers/cy"), l.get("stock/b"), shared(l.add("stock/a", -1))}
-	}
-	changes := []string{"UPDATE customers SET name = 'x' WHERE k = 'bob'", "DELETE FROM customers WHERE k = 'bob'", "INSERT INTO customers VALUES ('cy')"}
+func TestASharedRowIsKept(t *testing.T) {
+	order := func(l *lab) steps { return steps{shared(l.add("stock/a", -1)), l.credit("revenue/all", 1)} }
+	const drain = "SELECT sluice_guard.drain_promises()"
+	schema, deletes := shopSchema+"INSERT INTO revenue VALUES ('other', 0);", []string{"DELETE FROM stock WHERE k = 'a'", "DELETE FROM revenue WHERE k = 'all'"}
 	checks := map[string]func(*lab){
 		"from a program with an older snapshot": func(l *lab) {
-			l.startPromising(shopSchema, shopConfig)
-			first, second := l.olderSnapshot(), l.olderSnapshot()
+			l.startPromising(schema, shopConfig)
+			first, second, third := l.olderSnapshot(), l.olderSnapshot(), l.olderSnapshot()
 			l.pass("accepted", wire.Pass_PROMISE, 1, order(l)...)
-			l.wantIn(first(changes[0]), "awaits the answer")
-			l.wantIn(second("UPDATE customers SET name = 'x' WHERE k = 'ann'"), "<nil>")
+			l.wantIn(first(deletes[0]), "40001")
+			l.wantIn(second(deletes[1]), "awaits the answer")
+			l.wantIn(third("DELETE FROM revenue WHERE k = 'other'; DELETE FROM stock WHERE k = 'b'"), "<nil>")
 		},
 		"from a program that drains with an older snapshot": func(l *lab) {
-			const drain = "SELECT sluice_guard.drain_promises()"
-			l.startPromising(shopSchema, shopConfig)
+			l.startPromising(schema, shopConfig)
 			l.pass("accepted", wire.Pass_PROMISE, 1, order(l)...)
 			during := l.olderSnapshot()
-			l.pass("accepted", wire.Pass_APPLY, 1, order(l)[3])
+			l.pass("accepted", wire.Pass_APPLY, 1, order(l)...)
 			l.wantIn(during(drain), "40001")
 			l.wantIn(l.olderSnapshot()(drain), "<nil>")
 		},
 		"from a program that drains behind another": func(l *lab) {
-			l.startPromising(shopSchema, shopConfig)
-			first := l.outsider("SELECT sluice_guard.drain_promises()")
+			l.startPromising(schema, shopConfig)
+			first := l.outsider(drain)
 			second := l.drainBehind("REPEATABLE READ")
 			l.must(first.Commit(l.Context()))
 			l.wantIn(second(), "cannot see the writes")
 		},
 		"and a serialization failure does not pass for a promise": func(l *lab) {
-			l.startPromising(shopSchema, shopConfig)
-			first := l.outsider("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SELECT sluice_guard.drain_promises()")
+			l.startPromising(schema, shopConfig)
+			first := l.outsider("SET TRANSACTION ISOLATION LEVEL SERIALIZABLE;" + drain)
 			second := l.drainBehind("SERIALIZABLE")
-			_, err := first.Exec(l.Context(), changes[0])
+			_, err := first.Exec(l.Context(), deletes[1])
 			l.must(errors.Join(err, first.Commit(l.Context())))
 			l.wantIn(second(), "40001")
 		},
-		"from a promise whose trigger changes nothing yet": func(l *lab) {
-			touch := trigger("touch", "AFTER UPDATE ON stock", "UPDATE customers SET name = name WHERE k = 'bob'")
-			l.startPromising(shopSchema+touch, strings.Replace(shopConfig, "held = {", vouched+"held = {", 1))
-			read, check := l.get("customers/bob"), shared(l.atLeast("stock/a", 1))
-			l.pass("accepted", wire.Pass_PROMISE, 1, read, check)
-			l.pass("busy", wire.Pass_PROMISE, 2, read, check)
-			l.db.Run(l, "UPDATE stock SET k = k")
-			l.pass("accepted", wire.Pass_APPLY, 1, check)
-			l.pass("accepted", wire.Pass_PROMISE, 2, read, check)
-		},
-		"but not from a hold on the row": func(l *lab) {
-			l.startPromising(shopSchema, shopConfig)
+		"from its parent's deletion": func(l *lab) {
+			l.startPromising(schema+"ALTER TABLE revenue ADD owner text DEFAULT 'ann' REFERENCES customers ON DELETE CASCADE", shopConfig)
 			l.pass("accepted", wire.Pass_PROMISE, 1, order(l)...)
-			l.pass("accepted", wire.Pass_PROMISE, 2, shared(l.atLeast("stock/b", 1)))
-			l.one("busy", l.put("customers/bob", `{"name":"x"}`))
-		},
-		"nor from what a trigger adds to the end of a hold": func(l *lab) {
-			touch := "ALTER TABLE stock ADD touched timestamptz;" + trigger("touch", "BEFORE UPDATE ON stock", "new.touched := clock_timestamp()")
-			l.startPromising(shopSchema+touch, strings.Replace(shopConfig, "held = {", vouched+"held = {", 1))
-			l.pass("accepted", wire.Pass_PROMISE, 1, shared(l.atLeast("stock/b", 1)))
-			l.pass("accepted", wire.Pass_PROMISE, 2, order(l)...)
-			l.pass("accepted", wire.Pass_APPLY, 1, shared(l.atLeast("stock/b", 1)))
+			l.wantFailure("DELETE FROM customers", "40001")
 		},
 		"in each partition": func(l *lab) {
-			l.startPromising(shopSchema+`CREATE TABLE t (k text PRIMARY KEY, n int) PARTITION BY LIST (k);
-				CREATE TABLE a PARTITION OF t FOR VALUES IN ('a'); INSERT INTO t VALUES ('a')`, shopConfig+collection("t", "n"))
-			l.pass("accepted", wire.Pass_PROMISE, 1, l.get("t/a"), order(l)[3])
-			l.wantFailure("TRUNCATE a", "40001")
+			l.startPromising(`CREATE TABLE t (k text PRIMARY KEY, n bigint NOT NULL) PARTITION BY LIST (k);
+				CREATE TABLE a PARTITION OF t FOR VALUES IN ('a'); INSERT INTO t VALUES ('a', 0)`, collection("t", "n")+"pinned = true\n"+adding("t"))
+			l.pass("accepted", wire.Pass_PROMISE, 1, l.credit("t/a", 1))
+			for _, sql := range []string{"TRUNCATE a", "DELETE FROM a"} {
+				l.wantFailure(sql, "40001")
+			}
+			for _, sql := range []string{"DROP TABLE a", "ALTER TABLE t DETACH PARTITION a", "ALTER TABLE a ADD CHECK (n < 1)", "CREATE UNIQUE INDEX ON a (n)", "CREATE TABLE b PARTITION OF t DEFAULT"} {
+				l.wantFailure(sql, "55006")
+			}
 			l.db.Run(l, forced+"CREATE TABLE b PARTITION OF t DEFAULT")
-			l.wantIn(l.unmet(), "nothing keeps the rows")
+			l.wantIn(l.unmet(), "the guard does not know")
 		},
-		"or the promise is refused": func(l *lab) {
-			l.startPromising(shopSchema, shopConfig)
-			read := order(l)
-			l.db.Run(l, "ALTER TABLE customers DISABLE TRIGGER sluice_room_keep_delete")
-			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, read...).Reason, "tools check")
-			l.wantIn(l.unmet(), "nothing keeps the rows")
+		"or its write is early": func(l *lab) {
+			l.startPromising(schema, shopConfig)
+			l.db.Run(l, "ALTER TABLE revenue DISABLE TRIGGER sluice_room_late_delete")
+			l.wantEarly("tools check", 1, order(l)...)
+			l.wantIn(l.unmet(), "the guard does not know")
 		},
 	}
 	for name, end := range map[string]func(*lab){
-		"its apply":   func(l *lab) { l.pass("accepted", wire.Pass_APPLY, 1, order(l)[3]) },
-		"its release": func(l *lab) { l.pass("accepted", wire.Pass_RELEASE, 1, order(l)[3]) },
+		"its apply":   func(l *lab) { l.pass("accepted", wire.Pass_APPLY, 1, order(l)...) },
+		"its release": func(l *lab) { l.pass("accepted", wire.Pass_RELEASE, 1, order(l)...) },
 		"a sweep":     func(l *lab) { l.driver.ReleaseOrphans(l.Context(), soon(), "c", 2) },
 	} {
 		checks["until "+name] = func(l *lab) {
-			l.startPromising(shopSchema, shopConfig)
+			l.startPromising(schema, shopConfig)
 			l.pass("accepted", wire.Pass_PROMISE, 1, order(l)...)
-			for _, sql := range append([]string{"UPDATE customers SET k = 'cy' WHERE k = 'ann'", "TRUNCATE customers CASCADE"}, changes...) {
+			for _, sql := range append(deletes[:2:2], "TRUNCATE revenue") {
 				l.wantFailure(sql, "40001")
 			}
-			l.db.Run(l, "UPDATE customers SET name = 'x' WHERE k = 'ann'")
 			end(l)
-			l.db.Run(l, strings.Join(changes, ";"))
+			l.db.Run(l, strings.Join(deletes, ";")+"; TRUNCATE stock")
 			l.want("SELECT count(*) FROM sluice_guard.kept", "0")
 		}
 	}
 	runAll(t, checks)
+}
+
+func TestTheGuardLeavesOtherProgramsAlone(t *testing.T) {
+	const parts = `CREATE TABLE t (k text PRIMARY KEY, n bigint NOT NULL) PARTITION BY LIST (k); CREATE TABLE a PARTITION OF t FOR VALUES IN ('a');
+		CREATE TABLE b PARTITION OF t DEFAULT; CREATE INDEX first ON b (n); CREATE INDEX second ON stock (n); INSERT INTO t VALUES ('a', 0);`
+	config := shopConfig + collection("t", "n") + "pinned = true\n" + adding("t") + promisableRead("TABLE customers")
+	runAll(t, map[string]func(*lab){
+		"a table that declares nothing has nothing of Sluice's": func(l *lab) {
+			l.startPromising(shopSchema+parts, config)
+			l.want("SELECT count(*) FROM pg_trigger WHERE tgrelid = 'customers'::regclass AND NOT tgisinternal", "0")
+			l.want("SELECT string_agg(conrelid::regclass::text, ' ') FROM pg_constraint WHERE confrelid = 'customers'::regclass", "orders")
+		},
+		"their jobs run while no promise is open": func(l *lab) {
+			l.startPromising(shopSchema+parts, config)
+			l.pass("accepted", wire.Pass_PROMISE, 1, l.credit("t/a", 1))
+			l.pass("accepted", wire.Pass_APPLY, 1, l.credit("t/a", 1))
+			session, err := l.db.Acquire(l.Context())
+			l.must(err)
+			defer session.Release()
+			for _, sql := range []string{
+				"SET default_transaction_isolation = 'repeatable read'", "DROP INDEX CONCURRENTLY first", "SET default_transaction_isolation = serializable",
+				"DROP INDEX CONCURRENTLY second", "CREATE INDEX CONCURRENTLY ON stock (n)", "TRUNCATE stock, revenue", "DROP TABLE a", "RESET ALL",
+			} {
+				_, err := session.Exec(l.Context(), sql)
+				l.must(err)
+			}
+		},
+		"a new table needs no look at the guarded ones": func(l *lab) {
+			l.startPromising(shopSchema+parts, config)
+			l.db.Run(l, forced+"ALTER FUNCTION sluice_guard.guarded_objects RENAME TO unused")
+			l.db.Run(l, "CREATE TEMP TABLE scratch (id serial PRIMARY KEY); CREATE INDEX ON scratch (id); CREATE TABLE other (id serial PRIMARY KEY)")
+		},
+		"row security that does not apply to the role is no obstacle": func(l *lab) {
+			l.startPromising(shopSchema+"ALTER TABLE stock ENABLE ROW LEVEL SECURITY; CREATE POLICY nobody ON stock USING (false)", shopConfig)
+			l.want("SELECT ''", l.unmet())
+			l.pass("accepted", wire.Pass_PROMISE, 1, shared(l.add("stock/a", -1)))
+		},
+		"nor is a subscription that is disabled": func(l *lab) {
+			l.startPromising(shopSchema+"CREATE SUBSCRIPTION off CONNECTION '' PUBLICATION none WITH (connect = false, slot_name = NONE);"+
+				"INSERT INTO pg_subscription_rel SELECT oid, 'stock'::regclass, 'r' FROM pg_subscription WHERE subname = 'off'", shopConfig)
+			l.want("SELECT ''", l.unmet())
+			l.pass("accepted", wire.Pass_PROMISE, 1, shared(l.add("stock/a", -1)))
+		},
+	})
 }
 
 // Every promise has an entry whose `what` is 0, and a popular row has as many. Those that have ended stay in the indexes until a vacuum.
@@ -151,7 +178,7 @@ func TestEndedPromisesDoNotSlowTheGuard(t *testing.T) {
 				Read int `json:"Shared Read Blocks"`
 			}
 		}
-		const writes, ask = 1000, "SELECT sluice_guard.keeps_row(hashint8extended(n, 3)) FROM generate_series(1, $1) n"
+		const writes, ask = 1000, "SELECT sluice_guard.is_kept(hashint8extended(n, 3)) FROM generate_series(1, $1) n"
 		l.must(l.db.QueryRow(l.Context(), "EXPLAIN (ANALYZE, BUFFERS, FORMAT JSON) "+ask, writes).Scan(&plans))
 		if pages := (plans[0].Plan.Hit + plans[0].Plan.Read) / writes; pages == 0 || pages > 10 {
 			l.Errorf("the guard reads %d pages for each write, want a few", pages)
@@ -217,7 +244,7 @@ func TestAMigrationCannotBreakAPromise(t *testing.T) {
 			l.must(<-migrated)
 			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 2, puts[1]).Reason, "23514")
 		},
-		"with no superuser there is no guard, and no promise": func(l *lab) {
+		"with no superuser there is no guard, and no late write": func(l *lab) {
 			l.start(keptSchema, keptConfig+heldUnits)
 			l.asRole("GRANT CREATE ON DATABASE " + l.db.Text(l, "SELECT current_database()") + " TO who; GRANT CREATE ON SCHEMA public TO who; ALTER TABLE t OWNER TO who")
 			asOwner := "SET LOCAL ROLE " + l.db.Text(l, "SELECT tableowner::text FROM pg_tables WHERE tablename = 't'") + ";"
@@ -228,13 +255,24 @@ func TestAMigrationCannotBreakAPromise(t *testing.T) {
 					l.db.Run(l, asOwner+sql)
 				}
 			}
-			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, shared(l.add("t/a", -1))).Reason, "as a superuser")
-			l.db.Run(l, asOwner+"CREATE SCHEMA sluice_guard; CREATE TABLE sluice_guard.kept (); CREATE TABLE sluice_guard.waiting ()")
-			l.wantFailure(pgdriver.GuardStatements("CURRENT_USER"), "belongs to another role") // who may have left code in it
+			l.wantEarly("guard is missing", 1, shared(l.add("t/a", -1)))
+			l.db.Run(l, asOwner+"CREATE SCHEMA sluice_guard; CREATE TABLE sluice_guard.kept ()")
+			l.wantFailure(pgdriver.GuardStatements("CURRENT_USER", true), "belongs to another role") // who may have left code in it
 			l.db.Run(l, "DROP SCHEMA sluice_guard CASCADE")
 			l.mend()
-			l.pass("accepted", wire.Pass_PROMISE, 2, l.get("t/b"), shared(l.add("t/a", -1)))
-			l.wantFailure("INSERT INTO t VALUES ('b', 1)", "40001")
+			l.pass("accepted", wire.Pass_PROMISE, 2, shared(l.add("t/a", -1)))
+		},
+		"unless the service says that its migrations drain": func(l *lab) {
+			l.start(keptSchema, keptConfig+heldUnits)
+			l.asRole("GRANT CREATE ON DATABASE " + l.db.Text(l, "SELECT current_database()") + " TO who; GRANT CREATE ON SCHEMA public TO who; ALTER TABLE t OWNER TO who")
+			l.catalog.Services["s"].Postgres.MigrationsDrain = true
+			for _, mistake := range l.driver.Check(l.Context(), l.catalog) {
+				_, sql, _ := strings.Cut(mistake, "run: ")
+				l.db.Run(l, "SET LOCAL ROLE "+l.db.Text(l, "SELECT tableowner::text FROM pg_tables WHERE tablename = 't'")+";"+sql)
+			}
+			l.pass("accepted", wire.Pass_PROMISE, 1, shared(l.add("t/a", -1)))
+			l.wantFailure("DELETE FROM t", "40001")
+			l.want("SELECT count(*) FROM pg_event_trigger", "0")
 		},
 	})
 }
@@ -248,7 +286,7 @@ func TestASequenceCannotRunOutBetweenThePasses(t *testing.T) {
 			l.db.Run(l, "SELECT setval('t_id_seq', 30000)")
 			l.pass("accepted", wire.Pass_PROMISE, 1, first)
 			l.db.Run(l, "SELECT setval('t_id_seq', 32760)")
-			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 2, second).Reason, "t_id_seq could run out")
+			l.wantEarly("t_id_seq could run out", 2, second)
 			l.pass("accepted", wire.Pass_APPLY, 1, first)
 		}
 	}
@@ -263,26 +301,14 @@ func TestASequenceCannotOutrunItsColumnBetweenThePasses(t *testing.T) {
 				collection("t", "n")+"own_keys = true\n")
 			l.pass("accepted", wire.Pass_PROMISE, 1, exclusive(l.put("t/a", `{"n":1}`)))
 			l.db.Run(l, "SELECT setval('ids', "+widest+" - 9)")
-			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 2, exclusive(l.put("t/b", `{"n":1}`))).Reason, "ids could run out")
+			l.wantEarly("ids could run out", 2, exclusive(l.put("t/b", `{"n":1}`)))
 		}
 	}
 	runAll(t, checks)
 }
 
-// After a restore the log has no locks for its promises.
 func TestAPromiseThatTheLogHasLost(t *testing.T) {
 	runAll(t, map[string]func(*lab){
-		"keeps its own rows from other workflows": func(l *lab) {
-			l.startPromising(shopSchema, shopConfig)
-			put := l.put("orders/o1", `{"n":1}`)
-			l.pass("accepted", wire.Pass_PROMISE, 1, exclusive(put))
-			l.pass("busy", wire.Pass_PROMISE, 2, exclusive(put))
-			l.one("busy", put)
-			l.db.Run(l, "INSERT INTO orders (k, n) VALUES ('o1', 2)") // by the operator
-			l.pass("busy", wire.Pass_PROMISE, 2, exclusive(put))
-			l.driver.ReleaseOrphans(l.Context(), soon(), "c", 2)
-			l.one("accepted", put)
-		},
 		"gives its units to the operator's write": func(l *lab) {
 			l.startPromising(shopSchema, shopConfig)
 			l.pass("accepted", wire.Pass_PROMISE, 1, l.shipment("o1", 7)...)
@@ -299,40 +325,10 @@ func TestAPromiseThatTheLogHasLost(t *testing.T) {
 // So a dump of the tables' schema can be restored by itself.
 func TestTheTriggersOutliveTheGuard(t *testing.T) {
 	runAll(t, map[string]func(*lab){"and then refuse nothing": func(l *lab) {
-		order := l.startLooking("TABLE names")
+		l.startPromising(shopSchema, shopConfig)
 		l.db.Run(l, forced+"DROP SCHEMA sluice_guard CASCADE")
-		l.want("SELECT count(*) FROM pg_trigger WHERE tgrelid = 'customers'::regclass AND NOT tgisinternal", "7")
-		l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, order...).Reason, "tools check")
-		l.wantIn(l.pass("refused", wire.Pass_PROMISE, 2, l.get("customers/bob"), order[1]).Reason, "tools check")
-		l.db.Run(l, "UPDATE customers SET name = 'x'")
+		l.want("SELECT count(*) FROM pg_trigger WHERE tgrelid = 'revenue'::regclass AND starts_with(tgname, 'sluice_room_late')", "4")
+		l.wantEarly("tools check", 1, l.credit("revenue/all", 1))
+		l.db.Run(l, "DELETE FROM revenue")
 	}})
-}
-
-func TestASubscriptionCannotChangeWhatAPromiseHasRead(t *testing.T) {
-	// This is what CREATE SUBSCRIPTION notes of a table, and how its worker writes.
-	subscribe := func(table string) string {
-		return "INSERT INTO pg_subscription_rel VALUES (1, '" + table + "'::regclass, 'r')"
-	}
-	const asWorker = "SET LOCAL session_replication_role = replica;"
-	const parts = `CREATE TABLE t (k text PRIMARY KEY, n int) PARTITION BY LIST (k); CREATE TABLE a PARTITION OF t FOR VALUES IN ('a'); INSERT INTO t VALUES ('a');`
-	checks := map[string]func(*lab){}
-	for name, read := range map[string]func(*lab) driver.Step{
-		"a get":      func(l *lab) driver.Step { return l.get("t/a") },
-		"a SQL read": func(l *lab) driver.Step { return l.read("look") },
-	} {
-		for _, table := range []string{"t", "a"} {
-			checks[name+", with a subscription to "+table] = func(l *lab) {
-				l.startPromising(shopSchema+parts, shopConfig+collection("t", "n")+promisableRead("TABLE t"))
-				l.db.Run(l, asWorker+"UPDATE t SET n = 1")
-				l.db.Run(l, subscribe(table))
-				take := func() driver.Step { return shared(l.add("stock/a", -1)) }
-				l.pass("accepted", wire.Pass_PROMISE, 2, read(l), take())
-				l.wantFailure(asWorker+"UPDATE t SET n = 2", "40001")
-				l.wantFailure(asWorker+"TRUNCATE a", "40001")
-				l.pass("accepted", wire.Pass_APPLY, 2, take())
-				l.db.Run(l, asWorker+"UPDATE t SET n = 2")
-			}
-		}
-	}
-	runAll(t, checks)
 }

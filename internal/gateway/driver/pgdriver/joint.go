@@ -103,7 +103,7 @@ func (d *Driver) newJoint(s *laneSession, batch *driver.Batch, mayAge bool) *joi
 	}
 	for i, intent := range batch.Intents[:j.size] {
 		if intent.Revoked {
-			j.foregone[i] = &wire.Verdict{Kind: wire.Verdict_REVOKED}
+			j.foregone[i] = intent.Withdrawal()
 		}
 	}
 	if first := slices.Index(j.foregone, nil); j.suspicion.singly && first >= 0 {

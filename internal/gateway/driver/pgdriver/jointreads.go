@@ -37,7 +37,7 @@ const (
 var _ driver.LockHolder = (*Driver)(nil)
 
 // exposedReads returns the steps by which an intent has only read a row that another program may write, if it writes in another database.
-// The guard keeps a promise's. A row that is absent has no lock, in one database or in several.
+// A promise has locks of its own (promisereads.go). A row that is absent has no lock, in one database or in several.
 func exposedReads(intent *driver.Intent) (reads []*driver.Step) {
 	if len(intent.Participants) == 0 || intent.Pass.Kind != wire.Pass_ORDINARY || endsStale(intent.Steps) {
 		return nil

@@ -30,6 +30,17 @@ func (d *Driver) CountPromises(ctx context.Context, deadline time.Time, cluster 
 		}
 	}
 	answer := d.inGuardAndPins(ctx, deadline, list("sluice_guard.kept"), func(p *promising) query { return list(p.Pins) })
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	prepared, err := d.books.List(ctx)
+	if err != nil {
+		return 0, d.failed(driver.Retry, err)
+	}
+	for _, t := range prepared {
+		if t.Cluster == cluster && first <= t.ID && t.ID < before {
+			found[number(t.ID)] = true
+		}
+	}
 	return uint64(len(found)), answer
 }
 

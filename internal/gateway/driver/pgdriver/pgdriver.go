@@ -21,6 +21,7 @@ import (
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/driver/pgdriver/early"
 	"sluice/internal/gotune/goroutines"
 )
 
@@ -92,8 +93,12 @@ type Driver struct {
 	background context.Context // ends at Close
 	stop       context.CancelFunc
 
-	queued   sync.Map // the keys of the calls that it has put in the guard's wait queue (guardqueue.go)
-	queueing singleflight.Group
+	// For promises' early steps.
+	books      *early.Books
+	preparers  chan *laneSession
+	markers    *catalog.Records
+	breaking   singleflight.Group // of deadlocks
+	sweptClean atomic.Bool        // no tool decides, and it has no leftovers
 }
 
 var _ driver.Decider = (*Driver)(nil)
@@ -131,6 +136,10 @@ func New(service *catalog.Service) (*Driver, error) {
 	if err != nil {
 		return nil, fmt.Errorf("services.%s: %w", service.Name, err)
 	}
+	if d.books, err = early.Open(config.Copy(), service.Name); err != nil {
+		return nil, fmt.Errorf("services.%s: %w", service.Name, err)
+	}
+	d.preparers, d.markers = newPreparers(service.Postgres.Connections), newMarkers(service)
 	d.locks.watches, d.locks.probes = map[lockName]*watch{}, make(chan struct{}, max(1, service.Postgres.Connections/4))
 	d.waiters = newWaiters()
 	d.settingReaders.statements = map[string]bool{}
@@ -146,6 +155,8 @@ func (d *Driver) Close() {
 	d.idleSessions.close()
 	d.waiters.closeIdle()
 	d.closeCanceller()
+	d.closePreparers()
+	d.books.Close()
 	d.pool.Close()
 }
 
@@ -269,7 +280,7 @@ func (d *Driver) failed(kind driver.Kind, err error) driver.Answer {
 		return driver.Answer{Kind: kind, Reason: fmt.Sprintf("%v: together they may take %v, a quarter of the timeout of service %s",
 			err, d.longLimit(), d.service.Name)}
 	}
-	if errors.Is(err, errMisfit) || errors.Is(err, errUnguarded) || errors.Is(err, errCancelUnseen) {
+	if errors.Is(err, errMisfit) || errors.Is(err, errMendable) || errors.Is(err, errNotLate) || errors.Is(err, errHalfApplied) || errors.Is(err, errCancelUnseen) {
 		return driver.Answer{Kind: kind, Reason: err.Error()}
 	}
 	if errors.Is(err, errBehind) {

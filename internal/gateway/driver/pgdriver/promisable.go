@@ -3,7 +3,6 @@ package pgdriver
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -11,7 +10,7 @@ import (
 	"sluice/internal/catalog"
 )
 
-// This file says which writes can be promised (I45): those that nothing can come to refuse, once they have been rehearsed and pinned.
+// This file says which writes can be late (I45): those that nothing can come to refuse, once they have been rehearsed and pinned.
 
 const pinsPrefix = "sluice_pins_"
 
@@ -24,42 +23,44 @@ const pinsUsableSQL = `(SELECT relpersistence = 'p' AND NOT relrowsecurity
 	AND NOT EXISTS (SELECT FROM pg_rewrite WHERE ev_class = pins) AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = pins AND NOT tgisinternal)
 	FROM pg_class WHERE oid = pins)`
 
-// pinsStampSQL changes with all that a promise needs of the pins of c, and of the guard. The pins' keys to the parents of c do not depend on c.
-const pinsStampSQL = `concat((SELECT concat(` + pinsUsableSQL + `, ARRAY(SELECT oid FROM pg_constraint WHERE conrelid = pins ORDER BY 1), ARRAY` + pinnedSQL + `)
-		FROM to_regclass(` + pinsNameSQL + `) pins WHERE pins IS NOT NULL), ' ', ` + guardUsableSQL + `,
+// pinColumnsSQL lists the columns of the table `pins`, and pinsHaveKeysSQL is true if that has a foreign key, as those of 0.4.0 do.
+const (
+	pinColumnsSQL   = `ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = pins AND attnum > 0 ORDER BY attnum)`
+	pinsHaveKeysSQL = `EXISTS (SELECT FROM pg_constraint WHERE conrelid = pins AND contype = 'f')`
+)
+
+// pinsStampSQL changes with all that a promise needs of the pins of c, and of the guard.
+const pinsStampSQL = `concat((SELECT concat(` + pinsUsableSQL + `, ARRAY(SELECT oid FROM pg_constraint WHERE conrelid = pins ORDER BY 1),
+		(SELECT relnatts FROM pg_class WHERE oid = pins))
+		FROM to_regclass(` + pinsNameSQL + `) pins WHERE pins IS NOT NULL), ' ', ` + guardUsableSQL + `, c.relrowsecurity AND row_security_active(c.oid),
 	ARRAY(SELECT xmin FROM pg_trigger WHERE tgrelid = ANY (c.oid || CASE WHEN c.relkind = 'p' THEN ARRAY` + partitionsSQL + ` END)
 		AND (tgisinternal OR ` + ownTriggerSQL + `) ORDER BY oid))`
 
 // enforcedSQL is true unless the constraint k is NOT ENFORCED.
 const enforcedSQL = `to_json(k) ->> 'conenforced' IS DISTINCT FROM 'false'`
 
-// foreignKeysSQL lists those of the table `source` that a pin can copy, each as a pinnedKey. It leaves out the copies for a parent's partitions.
+// foreignKeysSQL lists those of the table c that compare for equality, each as a foreignKey. It leaves out the copies for a parent's partitions.
 const foreignKeysSQL = `(SELECT json_agg(json_build_object('Parent', format('%s.%I', parent.relnamespace::regnamespace, parent.relname),
 	'From', ARRAY(SELECT (SELECT attname FROM pg_attribute WHERE (attrelid, attnum) = (conrelid, n)) FROM unnest(conkey) n),
 	'To', ARRAY(SELECT (SELECT attname FROM pg_attribute WHERE (attrelid, attnum) = (confrelid, n)) FROM unnest(confkey) n),
-	'Restricts', confdeltype IN ('a', 'r') AND confupdtype IN ('a', 'r') AND NOT condeferrable,
-	'Enabled', NOT EXISTS (SELECT FROM pg_trigger WHERE tgconstraint = k.oid AND tgenabled IN ('D', 'R')),
-	'Collations', ARRAY(SELECT (SELECT ' COLLATE ' || attcollation::regcollation FROM pg_attribute JOIN pg_collation o ON o.oid = attcollation
-		WHERE (attrelid, attnum) = (conrelid, n) AND NOT collisdeterministic) FROM unnest(conkey) n)) ORDER BY conname)
-	FROM pg_constraint k JOIN pg_class parent ON parent.oid = confrelid WHERE conrelid = source AND contype = 'f'
+	'Restricts', confdeltype IN ('a', 'r') AND confupdtype IN ('a', 'r')) ORDER BY conname)
+	FROM pg_constraint k JOIN pg_class parent ON parent.oid = confrelid WHERE conrelid = c.oid AND contype = 'f'
 	AND ` + enforcedSQL + ` AND ` + comparesForEqualitySQL + `
-	AND NOT EXISTS (SELECT FROM pg_constraint whole WHERE whole.oid = k.conparentid AND whole.conrelid = source))`
+	AND NOT EXISTS (SELECT FROM pg_constraint whole WHERE whole.oid = k.conparentid AND whole.conrelid = c.oid))`
 
 // promisingSQL describes the table named $1, as a promising struct in JSON. $2 lists its key's columns, and $3 its configured ones.
 const promisingSQL = `SELECT json_build_object('Pins', ` + pinsNameSQL + `, 'PinsExist', pins IS NOT NULL,
-	'PinsUsable', ` + pinsUsableSQL + `, 'Unpinned', EXISTS (SELECT FROM ` + pinnedSQL + ` triggers (made) WHERE made IS NULL),
+	'PinsUsable', ` + pinsUsableSQL + `, 'PinColumns', ` + pinColumnsSQL + `, 'PinsHaveKeys', ` + pinsHaveKeysSQL + `, 'OldTriggers', ` + oldTriggersSQL + `,
 	'Schema', c.relnamespace::regnamespace, 'GuardUsable', ` + guardUsableSQL + `, 'Keepers', ` + keepersSQL + `, 'KeepersFire', ` + keepersFireSQL + `,
 	'UpdateRule', (SELECT min(quote_ident(rulename)) FROM pg_rewrite WHERE ev_class = c.oid AND ev_type = '2' AND ev_enabled <> 'D' AND ev_action::text ~ ':commandType [1-4] '),
-	'Roomy', ` + roomySQL + `,
-	'Parents', (SELECT ` + foreignKeysSQL + ` FROM (SELECT c.oid) one (source)),
-	'PinKeys', (SELECT ` + foreignKeysSQL + ` FROM (SELECT pins) one (source)),
+	'Policed', row_security_active(c.oid), 'Roomy', ` + roomySQL + `,
+	'Parents', ` + foreignKeysSQL + `,
 	'Checks', (SELECT json_agg(json_build_object('Name', conname, 'SQL', pg_get_expr(conbin, conrelid),
 		'Columns', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = conrelid AND (attnum = ANY (conkey) OR 0 = ANY (conkey))),
 		'Whole', conrelid = c.oid)) FROM pg_constraint k WHERE conrelid = ANY (parts) AND contype = 'c' AND ` + enforcedSQL + `),
 	'Parts', ` + tablePartsSQL + `,
 	'Partitioning', ARRAY(SELECT attname FROM pg_depend JOIN pg_attribute ON (attrelid, attnum) = (objid, objsubid) WHERE classid = c.tableoid
 		AND objid = ANY (parts || ARRAY(SELECT pg_partition_ancestors(c.oid)::oid)) AND (refclassid, refobjid, refobjsubid) = (classid, objid, 0)),
-	'Filling', ` + fillingSQL + `,
 	'Unsteady', EXISTS (SELECT FROM (SELECT conbin::text FROM pg_constraint WHERE conrelid = ANY (parts) OR contypid IN (` + usersTypesSQL + `)) checks (tree)
 		WHERE tree ~ 'SQLVALUEFUNCTION' OR EXISTS (SELECT ` + callsSQL + ` WHERE provolatile <> 'i'))
 		OR EXISTS (SELECT FROM (SELECT adbin::text, adnum FROM pg_attrdef WHERE adrelid = c.oid) defaults (tree, n),
@@ -71,12 +72,13 @@ const promisingSQL = `SELECT json_build_object('Pins', ` + pinsNameSQL + `, 'Pin
 type promising struct {
 	catalog.Promising `json:"-"`
 
-	Schema                string // quoted
-	Pins                  string // the name of its table of pins, quoted
-	PinsExist, PinsUsable bool
-	Unpinned              bool         // see pinnedSQL
-	Parents, PinKeys      []*pinnedKey // the foreign keys of the two tables
-	Checks                []struct {
+	Schema                    string // quoted
+	Pins                      string // the name of its table of pins, quoted
+	PinsExist, PinsUsable     bool
+	PinColumns                []string
+	Parents                   []*foreignKey
+	PinsHaveKeys, OldTriggers bool // see level5_promises.go
+	Checks                    []struct {
 		Name, SQL string
 		Columns   []string
 		Whole     bool // it is not one partition's
@@ -88,42 +90,33 @@ type promising struct {
 	Keepers      []string
 	KeepersFire  bool
 	UpdateRule   string // one that adds a query to each update
-	Filling      filling
-	Unsteady     bool // a check or a default may give another result the next time
+	Policed      bool   // row security applies to the role
+	Unsteady     bool   // a check or a default may give another result the next time
 
 	// See judgeParts.
 	entangled      []string // the columns to which no add can be promised
 	rival, unknown string   // a part by which another row could come to rule out a put, and one of an unknown kind
 	unvalidated    bool     // a stored row may break a constraint
 
-	own        *pinnedKey // from a pin to its row
-	pinColumns []pinColumn
-	held       *column // or nil
-	floor      int64   // that the held field keeps, beside its held units
-	sql        pinStatements
+	table string  // its name in statements
+	held  *column // or nil
+	floor int64   // that the held field keeps, beside its held units
+	sql   pinStatements
 
 	unkeptRemedy string
 	bypassed     []string // how a replica's session could undo a reservation, with the remedy
 	outdated     []string // what should be changed in the schema, though promises can be made without
 
-	// Each is why something cannot be promised, with the remedy.
+	// Each is why something cannot be late, with the remedy.
 	unshared, unexclusive, unheld, unkept string
 	unadded, uncredited, roomless         map[string]string // by column
 	limits                                map[string]int64  // the greatest value of each column's type
 }
 
-// pinnedKey is a foreign key.
-type pinnedKey struct {
-	Parent             string
-	From, To           []string
-	Restricts, Enabled bool
-	Collations         []string // a clause for each of From that takes different spellings as equal
-	Pins               []string // the columns that stand for From in the table of pins
-}
-
-type pinColumn struct {
-	name string
-	like *column
+type foreignKey struct {
+	Parent    string
+	From, To  []string
+	Restricts bool // it passes no change of a parent on
 }
 
 // promisingOf asks once for each description of a table.
@@ -138,12 +131,9 @@ func promisingOf(ctx context.Context, send sender, t *table) (*promising, error)
 	if _, err := send(ctx, query{sql: "SELECT set_config('jit', 'off', true)"}, describe); err != nil {
 		return nil, err
 	}
-	p := &promising{Promising: t.records.Promising}
+	p := &promising{Promising: t.records.Promising, table: t.Qualified}
 	if err := json.Unmarshal([]byte(text), p); err != nil {
 		return nil, misfitf("there is no table %s", t.name)
-	}
-	if err := p.layOutPins(t); err != nil {
-		return nil, err
 	}
 	p.judgeParts(t)
 	p.findFloor(t)
@@ -155,57 +145,21 @@ func promisingOf(ctx context.Context, send sender, t *table) (*promising, error)
 	return p, nil
 }
 
-func (p *promising) layOutPins(t *table) error {
-	p.own = &pinnedKey{Parent: t.Qualified, From: t.records.Table.Key, To: t.records.Table.Key, Collations: make([]string, len(t.key))}
-	for _, key := range p.keys() {
-		columns, err := t.find(key.From)
-		if err != nil {
-			return err
-		}
-		for i, c := range columns {
-			name := fmt.Sprintf("ref%d_%.50s", i+1, strings.Join(key.From, "_"))
-			if key == p.own {
-				name = fmt.Sprint("key", i+1)
-			}
-			key.Pins = append(key.Pins, name)
-			if !slices.Contains(p.pinColumns, pinColumn{name, c}) {
-				p.pinColumns = append(p.pinColumns, pinColumn{name, c})
-			}
-		}
-	}
-	return nil
-}
-
-func (p *promising) keys() []*pinnedKey { return append([]*pinnedKey{p.own}, p.Parents...) }
-
 // missingPins returns the statements that make a fit table of pins, or "" if there is one.
-func (p *promising) missingPins() string {
-	list := func(names []string) string {
-		return strings.ReplaceAll(quote(strings.Join(names, "\x01")), "\x01", `", "`)
-	}
+func (p *promising) missingPins(t *table) string {
 	var ddl, clauses []string
 	if !p.PinsExist {
 		ddl = append(ddl, "CREATE TABLE "+p.Pins+" (cluster text NOT NULL, promise bigint NOT NULL, held bigint NOT NULL) WITH (vacuum_truncate = off);",
 			"CREATE INDEX ON "+p.Pins+" (promise);", "ALTER TABLE "+p.Pins+" REPLICA IDENTITY FULL;")
 	}
-	for _, key := range p.keys() {
-		if slices.ContainsFunc(p.PinKeys, func(has *pinnedKey) bool {
-			return has.Restricts && has.Enabled && has.Parent == key.Parent && slices.Equal(has.From, key.Pins) && slices.Equal(has.To, key.To)
-		}) {
-			continue
+	for i, c := range t.key {
+		if !slices.Contains(p.PinColumns, pinColumn(i)) {
+			clauses = append(clauses, "ADD COLUMN "+pinColumn(i)+" "+c.Base)
 		}
-		for _, c := range p.pinColumns {
-			if i := slices.Index(key.Pins, c.name); i >= 0 {
-				clauses = append(clauses, "ADD COLUMN IF NOT EXISTS "+quote(c.name)+" "+c.like.Base+key.Collations[i])
-			}
-		}
-		// Without RESTRICT, one statement could delete a row and insert another under its key, with no units held.
-		clauses = append(clauses, fmt.Sprintf("ADD FOREIGN KEY (%s) REFERENCES %s (%s) ON DELETE RESTRICT ON UPDATE RESTRICT",
-			list(key.Pins), key.Parent, list(key.To)))
 	}
 	switch {
 	case len(clauses) > 0:
-		return "its table of pins is missing or incomplete; run: " + strings.Join(append(ddl, "ALTER TABLE "+p.Pins+" "+strings.Join(clauses, ", ")+";", PinnedStatements(p.Schema, p.Pins)), " ")
+		return "its table of pins is missing or incomplete; run: " + strings.Join(append(ddl, "ALTER TABLE "+p.Pins+" "+strings.Join(clauses, ", ")+";"), " ")
 	case !p.PinsUsable:
 		return p.Pins + " must be a logged table with no trigger, rule or policy, on which the role has SELECT, INSERT and DELETE"
 	}
@@ -214,21 +168,18 @@ func (p *promising) missingPins() string {
 
 func (p *promising) judgeTable(t *table) {
 	var code string
-	if (t.Triggers || t.Rules || t.RowSecurity || p.Unsteady) && !p.NeverRefuses {
+	if (t.Triggers || t.Rules || p.Policed || p.Unsteady) && !p.NeverRefuses {
 		code = t.name + " has a trigger, a rule, a policy, or a check or default that is not immutable; " +
 			"declare never_refuses = true if that cannot refuse a write which it allowed a moment before"
 	}
 	if p.unknown != "" {
-		code = joinReasons(code, "Sluice cannot tell whether "+p.unknown+" could come to refuse a write; remove it, or give the deciding tool a hold instead")
+		code = joinReasons(code, "Sluice cannot tell whether "+p.unknown+" could come to refuse a write")
 	}
 	if p.UpdateRule != "" && p.HeldColumn != "" { // PostgreSQL cannot rewrite the statement that changes pins and held units together
 		code = joinReasons(code, "no units can be held beside the rule "+p.UpdateRule+", which runs on each update; replace it with a trigger")
 	}
-	if p.Unpinned {
-		p.bypassed = append(p.bypassed, "a replica's session could delete a pinned row; run: "+PinnedStatements(p.Schema, p.Pins))
-	}
-	p.unshared, p.unexclusive = joinReasons(p.missingPins(), p.unheld, code), code
-	if len(p.Parents) > 0 || p.PinsExist { // which every second pass then uses
+	p.unshared, p.unexclusive = joinReasons(p.missingPins(t), p.unheld, code), code
+	if p.PinsExist && !p.PinsUsable { // which every second pass uses
 		p.unexclusive = p.unshared
 	}
 	if p.rival != "" {
@@ -316,11 +267,11 @@ func (p *promising) refuse(reason string) error {
 	if reason == "" {
 		return nil
 	}
-	return misfitf("a write to %s cannot be promised before the deciding call: %s", p.own.Parent, reason)
+	return notLatef("in %s, %s", p.table, reason)
 }
 
 // mistakes says what keeps a table from doing what its collection declares.
-func (p *promising) mistakes(t *table) (reasons []string) {
+func (p *promising) mistakes() (reasons []string) {
 	reasons = slices.Concat([]string{p.unkept}, p.bypassed, p.outdated)
 	if p.Pinned {
 		reasons = append(reasons, p.unshared, p.unadded[p.HeldField])
@@ -335,12 +286,6 @@ func (p *promising) mistakes(t *table) (reasons []string) {
 	}
 	if p.SoleWriter || p.OwnKeys {
 		reasons = append(reasons, p.unexclusive)
-	}
-	for _, c := range t.All {
-		refers := slices.ContainsFunc(p.Parents, func(key *pinnedKey) bool { return slices.Contains(key.From, c.Name) })
-		if p.OwnKeys && refers && c.HasDefault && !t.isConfigured(c) {
-			reasons = append(reasons, "no pin can keep the row that the default of the column "+c.quoted+" refers to; list it in columns")
-		}
 	}
 	return slices.Compact(slices.Sorted(strings.FieldsFuncSeq(joinReasons(reasons...), func(r rune) bool { return r == '\n' })))
 }

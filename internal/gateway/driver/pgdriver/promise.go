@@ -12,9 +12,15 @@ import (
 
 // This file says what a driver.Pass means for a row. The stepper (promisestep.go) and a fold (promisefold.go) both follow it.
 //
-// A promise leaves **pins**: rows of Sluice's own, with foreign keys to each row that it shares, and to each that its puts refer to.
-// A shared row's pin also says how many units it has added to the row's held column, and a CHECK keeps those from other programs.
-// promisable.go has the conditions under which that is enough.
+// A promise leaves a **pin** for each row that it shares. That says how many units it has added to the row's held column, and a CHECK
+// keeps those from other programs. The guard keeps the row from being deleted. promisable.go has the conditions under which that is enough.
+
+// errNotLate refuses a first pass whose gateway must make a write early instead.
+var errNotLate = errors.New("it cannot be a late write")
+
+func notLatef(format string, args ...any) error {
+	return fmt.Errorf("%w: "+format, append([]any{errNotLate}, args...)...)
+}
 
 // errHeld says that a step's answer depends on how some promises end.
 var errHeld = errors.New("a row is promised to workflows whose deciding calls have no answer yet")
@@ -65,45 +71,30 @@ type promisedRow struct {
 
 // pin is one row of a table of pins.
 type pin struct {
-	of     *promising
-	step   int
-	held   int64
-	values map[string][]byte // by column. The others are NULL, and so refer to nothing
-
-	withPresentParents bool // see presentParentsSQL
+	step int // the first that uses its row
+	held int64
 }
 
-// pinsOf returns what a promise whose steps have all held must insert, or else an error and its step. rows needs nothing for a row that is neither reserved nor kept.
+// pinsOf returns what a promise whose steps have all held must insert, or else an error and its step. rows needs nothing for a row that is not reserved.
 func pinsOf(intent *driver.Intent, rows []promisedRow) (pins []pin, at int, err error) {
 	steps := intent.Steps
-	for i, step := range steps {
-		var next pin
-		switch r := rows[i]; {
+	for i := range steps {
+		switch r, step := rows[i], &steps[i]; {
 		case step.Reservation == wire.Reservation_SHARED && i == r.firstStep:
+			var next pin
 			next, err = r.share(steps, rows)
+			pins = append(pins, next)
 		case step.Reservation == wire.Reservation_EXCLUSIVE && record.Writes(step.Op):
-			next, err = r.pinParents(step.Op, steps, rows)
+			err = r.checkParents(step.Op, steps, rows)
+		}
+		if err == nil && steps[i].ReservesRow() {
+			err = rows[i].checkGuard(intent.Pass, &steps[i])
 		}
 		if err != nil {
 			return nil, i, err
 		}
-		if len(next.values) > 0 {
-			next.step = i
-			pins = append(pins, next)
-		}
 	}
-	at, err = checkGuard(intent, rows)
-	return pins, at, err
-}
-
-func (r promisedRow) ownPin() pin {
-	p := pin{of: r.promising, values: make(map[string][]byte, len(r.segments))}
-	for i, segment := range r.segments {
-		if r.before != nil {
-			p.values[r.own.Pins[i]] = segment
-		}
-	}
-	return p
+	return pins, 0, nil
 }
 
 // share holds the fewest units that give the steps their answers, whichever other promises are applied first.
@@ -111,14 +102,14 @@ func (r promisedRow) share(steps []driver.Step, rows []promisedRow) (pin, error)
 	if r.before == nil {
 		return pin{}, errStale
 	}
-	p, added := r.ownPin(), map[string]int64{}
+	p, added := pin{step: r.firstStep}, map[string]int64{}
 	for i, step := range steps {
 		op := step.Op
 		if rows[i].usage != r.usage {
 			continue
 		}
 		if !isModest(op.Delta) || !isModest(op.GetMin()) {
-			return pin{}, misfitf("the amount for %s is too large to be promised", r.resource())
+			return pin{}, notLatef("the amount for %s is too large", r.resource())
 		}
 		added[op.Field] += op.Delta
 		n, _ := record.Number(r.before, op.Field)
@@ -138,33 +129,52 @@ func (r promisedRow) share(steps []driver.Step, rows []promisedRow) (pin, error)
 	return p, nil
 }
 
-// pinParents also pins the row itself, if it exists, or the deletion of its present parent could take it along.
-func (r promisedRow) pinParents(op *wire.Op, steps []driver.Step, rows []promisedRow) (pin, error) {
-	if err := r.checkExclusive(r.row, r.before != nil); err != nil || len(r.Parents) == 0 {
-		return pin{}, err
+// checkParents allows an exclusive write only if each row that it refers to stays, since nothing of Sluice's keeps a row of another table.
+// A foreign key that passes on a change of the present parent would write the row, too:
+//
+//	a promise marks a load as booked     its driver is deleted, which sets the load's driver to NULL
+//	the call is accepted                 a check refuses a booked load that has no driver
+func (r promisedRow) checkParents(op *wire.Op, steps []driver.Step, rows []promisedRow) error {
+	if err := r.checkExclusive(r.row, r.before != nil); err != nil {
+		return err
 	}
-	p := r.ownPin()
-	p.withPresentParents = r.before != nil
 	for _, key := range r.Parents {
-		if op.Kind != wire.Op_PUT && r.before != nil && !slices.Contains(key.From, r.columns[r.fieldColumn(op)].Name) {
-			continue
-		}
-		values, err := r.valuesOf(op, key.From)
-		if err != nil {
-			return pin{}, err
-		}
-		for i, value := range values {
-			if !hasParent(key, values, steps, rows) {
-				p.values[key.Pins[i]] = value
-			}
+		if !r.keepsParent(key, op, steps, rows) {
+			return r.refuse(fmt.Sprintf("%s refers to a row of %s that the workflow neither adds to nor inserts", r.resource(), key.Parent))
 		}
 	}
-	return p, nil
+	return nil
 }
 
-// valuesOf returns what a write gives to some columns, with nil for NULL.
-func (r promisedRow) valuesOf(op *wire.Op, columns []string) (values [][]byte, _ error) {
-	put, _ := r.parseValue(op.Value) // it has been rehearsed
+func (r promisedRow) keepsParent(key *foreignKey, op *wire.Op, steps []driver.Step, rows []promisedRow) bool {
+	exists, isPut := r.before != nil, op.Kind == wire.Op_PUT
+	switch {
+	case exists && !key.Restricts, !isPut && slices.Contains(key.From, op.Field):
+		return false
+	case exists && (!isPut || !r.setsAnyOf(key.From)):
+		return true
+	}
+	values, known := r.valuesOf(op.Value, key.From)
+	if !known {
+		return false
+	}
+	if slices.ContainsFunc(values, func(value []byte) bool { return value == nil }) || hasParent(key, values, steps, rows) {
+		return true
+	}
+	present, _ := r.valuesOf(r.before, key.From)
+	return exists && slices.EqualFunc(values, present, slices.Equal) && !slices.ContainsFunc(steps, func(other driver.Step) bool {
+		return other.Op != op && other.Records == r.records && other.Key == steps[r.firstStep].Key && other.Op.Kind == wire.Op_PUT // which may let go of it in between
+	})
+}
+
+// setsAnyOf reports whether a put can change one of some columns.
+func (r promisedRow) setsAnyOf(columns []string) bool {
+	return slices.ContainsFunc(r.columns, func(c *column) bool { return slices.Contains(columns, c.Name) })
+}
+
+// valuesOf returns what a row that is given a record has in some columns, with nil for NULL. It reports whether that is known.
+func (r promisedRow) valuesOf(text []byte, columns []string) (values [][]byte, known bool) {
+	put, _ := r.parseValue(text) // it has been rehearsed
 	found, err := r.find(columns)
 	for _, c := range found {
 		k, i := slices.Index(r.key, c), slices.Index(r.columns, c)
@@ -173,27 +183,25 @@ func (r promisedRow) valuesOf(op *wire.Op, columns []string) (values [][]byte, _
 			values = append(values, r.segments[k])
 		case i >= 0 && put != nil && put[i] != "":
 			values = append(values, c.toText(put[i]))
-		case i < 0 && r.before != nil && len(columns) == 1: // it keeps its value, and presentParentsSQL keeps that parent
-			values = append(values, nil)
-		case !c.HasDefault && (i >= 0 && put != nil || r.before == nil && c.Name != op.Field):
+		case !c.HasDefault && r.before == nil:
 			values = append(values, nil)
 		default:
-			return nil, misfitf("a write to %s can be promised only if it puts a value in the column %s, which is part of a foreign key", r.resource(), c.quoted)
+			return nil, false
 		}
 	}
-	return values, err
+	return values, err == nil
 }
 
-// hasParent reports whether some values refer to a row that the promise has pinned as a shared one, or inserts itself. No pin can refer to the latter yet.
-func hasParent(key *pinnedKey, values [][]byte, steps []driver.Step, rows []promisedRow) bool {
+// hasParent reports whether some values refer to a row that the promise shares, or inserts itself.
+func hasParent(key *foreignKey, values [][]byte, steps []driver.Step, rows []promisedRow) bool {
 	for i, r := range rows {
 		var own [][]byte
 		switch step := steps[i]; {
-		case !step.ReservesRow() || r.own.Parent != key.Parent:
-		case step.Reservation == wire.Reservation_SHARED && slices.Equal(key.To, r.own.To):
+		case !step.ReservesRow() || r.promising == nil || r.Qualified != key.Parent:
+		case step.Reservation == wire.Reservation_SHARED && slices.Equal(key.To, r.records.Table.Key):
 			own = r.segments
-		case r.before == nil && record.Writes(step.Op):
-			own, _ = r.valuesOf(step.Op, key.To) // which is nil if they are not known
+		case r.before == nil && step.Op.Kind == wire.Op_PUT:
+			own, _ = r.valuesOf(step.Op.Value, key.To) // which is nil if they are not known
 		}
 		if slices.EqualFunc(own, values, slices.Equal) {
 			return true

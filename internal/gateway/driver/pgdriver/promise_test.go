@@ -17,7 +17,7 @@ const shopSchema = `
 	CREATE TABLE customers (k text PRIMARY KEY, name text); INSERT INTO customers VALUES ('ann'), ('bob');
 	CREATE TABLE stock (k text PRIMARY KEY, n int NOT NULL CHECK (n >= 0)); INSERT INTO stock VALUES ('a', 10), ('b', 10);
 	CREATE TABLE revenue (k text PRIMARY KEY, n bigint NOT NULL); INSERT INTO revenue VALUES ('all', 0);
-	CREATE TABLE orders (k text PRIMARY KEY, customer text REFERENCES customers ON DELETE CASCADE, n int CHECK (n < 100), id serial UNIQUE);
+	CREATE TABLE orders (k text PRIMARY KEY, customer text REFERENCES customers, n int CHECK (n < 100), id serial UNIQUE);
 	CREATE TABLE lines (k text PRIMARY KEY, of text NOT NULL REFERENCES orders);`
 
 var shopConfig = collection("customers", "name") + collection("stock", "n") + "held = { n = 'held' }\n" + collection("revenue", "n") + "pinned = true\n" +
@@ -86,20 +86,31 @@ func (l *lab) pass(want string, kind wire.Pass_Kind, promise uint64, all ...driv
 	return l.wantVerdicts(l.passes(pass(kind, promise, all...)), want)[0]
 }
 
+// wantEarly makes a first pass whose gateway must be told to prepare a write instead.
+func (l *lab) wantEarly(reason string, promise uint64, all ...driver.Step) {
+	l.Helper()
+	v := l.pass("busy", wire.Pass_PROMISE, promise, all...)
+	if l.wantIn(v.Reason, reason); v.Readiness != wire.Readiness_NEEDED {
+		l.Fatalf("got %v, which would be tried again as it is", v)
+	}
+}
+
 func (l *lab) wantFailure(sql, code string) {
 	l.Helper()
 	_, err := l.db.Exec(l.Context(), sql)
-	l.wantIn(fmt.Sprint(err), code)
+	if !strings.Contains(fmt.Sprint(err), code) {
+		l.Fatalf("%.200s: got %v, want %s", sql, err, code)
+	}
 }
 
 const shopState = `SELECT concat_ws(' ', (SELECT n || '/' || held FROM stock WHERE k = 'a'), (SELECT n FROM revenue), (SELECT count(*) FROM orders),
 	(SELECT count(*) FROM lines), (SELECT count(*) FROM (SELECT promise FROM sluice_pins_stock UNION SELECT promise FROM sluice_pins_revenue
-	UNION SELECT promise FROM sluice_pins_orders UNION SELECT promise FROM sluice_pins_lines) promises))`
+	UNION SELECT promise FROM sluice_guard.kept) promises))`
 
 func (l *lab) shipment(order string, n int64) steps {
 	return steps{
 		exclusive(l.saw("orders/"+order, "")), shared(l.atLeast("stock/a", n)), shared(l.add("stock/a", -n)), l.credit("revenue/all", n),
-		exclusive(l.put("orders/"+order, `{"customer":"ann","n":1}`)), exclusive(l.put("lines/"+order, `{"of":"`+order+`"}`)),
+		exclusive(l.put("orders/"+order, `{"n":1}`)), exclusive(l.put("lines/"+order, `{"of":"`+order+`"}`)),
 	}
 }
 
@@ -113,8 +124,8 @@ func TestPromises(t *testing.T) {
 			l.wantRows(l.pass("accepted", wire.Pass_PROMISE, 1, l.shipment("o1", 4)...), "")
 			l.want(shopState, "10/4 0 0 0 1")
 			l.wantFailure("UPDATE stock SET n = n - 7", "23514")
-			for _, sql := range []string{"DELETE FROM stock", "UPDATE stock SET k = k || 'x'", "DELETE FROM revenue", "DELETE FROM customers"} {
-				l.wantFailure(sql, "foreign key constraint \"sluice_pins_")
+			for _, sql := range []string{"DELETE FROM stock", "UPDATE stock SET k = k || 'x'", "DELETE FROM revenue", "UPDATE revenue SET k = 'x'", "TRUNCATE stock"} {
+				l.wantFailure(sql, "has pinned a row")
 			}
 			l.db.Run(l, "UPDATE stock SET n = n - 6; UPDATE revenue SET n = n + 100")
 			l.pass("accepted", wire.Pass_APPLY, 1, l.shipment("o1", 4)...)
@@ -146,7 +157,7 @@ func TestPromises(t *testing.T) {
 			l.wantVerdicts(l.passes(pass(wire.Pass_PROMISE, 1, l.shipment("o1", 6)...), pass(wire.Pass_PROMISE, 2, l.shipment("o2", 6)...)), "accepted busy")
 			l.decide("busy busy stale accepted busy", steps{l.add("stock/a", -5)}, steps{l.atLeast("stock/a", 5)}, steps{l.add("stock/a", -11)},
 				steps{l.add("stock/a", -4)}, steps{l.add("stock/a", -1)})
-			l.one("busy", l.delete("customers/ann"))
+			l.one("busy", l.delete("revenue/all"))
 			answer := l.driver.Rehearse(l.Context(), soon(), steps{l.add("stock/a", -5), l.step("stock/a", &wire.Op{})})
 			l.wantIn(string(answer.Value)+answer.Reason, `{"n":1}`)
 			l.want(shopState, "6/6 0 0 0 1")
@@ -163,24 +174,29 @@ func TestPromises(t *testing.T) {
 		"what the database would refuse is refused before the call": func(l *lab) {
 			l.startPromising(shopSchema+"INSERT INTO orders VALUES ('old', 'bob'); INSERT INTO lines VALUES ('old', 'old')", shopConfig)
 			take := shared(l.add("stock/a", -1))
+			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, take, exclusive(l.put("orders/o", `{"n":100}`))).Reason, "23514")
+			l.wantIn(l.prepare("refused", 1, l.put("orders/o", `{"customer":"nobody","n":1}`)).Reason, "23503")
 			for reason, step := range map[string]driver.Step{
-				"23514": exclusive(l.put("orders/o", `{"customer":"ann","n":100}`)), "23503": exclusive(l.put("orders/o", `{"customer":"nobody","n":1}`)),
 				"must declare sole_writer": exclusive(l.put("lines/old", `{"of":"old"}`)), "must declare own_keys": exclusive(l.add("revenue/new", 1)),
-				"make it a bigint": l.credit("stock/b", 1<<20),
+				"make it a bigint": l.credit("stock/b", 1<<20), "refers to a row of public.customers": exclusive(l.put("orders/o", `{"customer":"ann","n":1}`)),
 			} {
-				l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, take, step).Reason, reason)
+				l.wantEarly(reason, 1, take, step)
 			}
 			l.pass("stale", wire.Pass_PROMISE, 1, take, l.credit("revenue/deleted", 1))
 			l.want(shopState, "10/0 0 1 1 0")
 		},
-		"a row that changes its parent pins both": func(l *lab) {
+		"a row may keep its parent, but not change it": func(l *lab) {
 			l.startPromising(shopSchema+"INSERT INTO orders VALUES ('o', 'bob', 1)", shopConfig)
-			move := steps{exclusive(l.get("orders/o")), exclusive(l.put("orders/o", `{"customer":"ann","n":1}`))}
-			l.pass("accepted", wire.Pass_PROMISE, 1, move...)
-			l.wantFailure("DELETE FROM customers WHERE k = 'ann'", "foreign key constraint \"sluice_pins_")
-			l.wantFailure("DELETE FROM customers WHERE k = 'bob'", "foreign key constraint \"sluice_pins_")
+			put := func(value string) steps {
+				return steps{exclusive(l.get("orders/o")), exclusive(l.put("orders/o", value))}
+			}
+			l.wantEarly("refers to a row of public.customers", 1, put(`{"customer":"ann","n":1}`)...)
+			l.wantEarly("refers to a row of public.customers", 1, append(put(`{"customer":null}`), exclusive(l.put("orders/o", `{"customer":"bob"}`)))...)
+			count := put(`{"customer":"bob","n":3}`)
+			l.pass("accepted", wire.Pass_PROMISE, 1, count...)
+			l.wantFailure("DELETE FROM customers WHERE k = 'bob'", "23503")
 			l.db.Run(l, "UPDATE orders SET n = 2") // against sole_writer
-			l.pass("stale", wire.Pass_APPLY, 1, move...)
+			l.pass("stale", wire.Pass_APPLY, 1, count...)
 			l.want(shopState, "10/0 0 1 0 1")
 		},
 		"only a cluster's own orphans are released": func(l *lab) {
@@ -253,7 +269,7 @@ func TestTheConditionsOfAPromise(t *testing.T) {
 			}
 			if got := l.unmet(); c.want != "" {
 				l.wantIn(got, c.want)
-				l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, write).Reason, c.want)
+				l.wantEarly(c.want, 1, write)
 				return
 			} else if got != "" {
 				l.Fatal(got)

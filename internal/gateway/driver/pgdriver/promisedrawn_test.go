@@ -48,7 +48,7 @@ var drawnRivals = []string{
 	"ALTER TABLE x ADD note# text", "CREATE UNIQUE INDEX ON x (n)", "TRUNCATE parent CASCADE", "UPDATE limits SET n = n + #", "DELETE FROM limits WHERE n = #",
 }
 
-// Whatever is promised can be applied, and what it has read stays true, whatever other programs do meanwhile, and a fold gives the stepper's verdicts.
+// Whatever is promised can be applied, be it late, early or both, and what it has read stays true, whatever other programs do meanwhile, and a fold gives the stepper's verdicts.
 func TestPromisesOnDrawnSchemas(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
@@ -91,48 +91,68 @@ func (l *lab) playDrawn(dice *rand.Rand) (story []string) {
 			promises = append(promises, pass(wire.Pass_PROMISE, uint64(10*round+i+1), l.drawSteps(dice, key)...))
 		}
 		reader, read := dice.IntN(3*len(promises)), l.read("look")
+		prepared, ready := make([]steps, len(promises)), make([]bool, len(promises))
 		if reader < len(promises) {
-			promises[reader].Steps = slices.Insert(promises[reader].Steps, 0, read)
+			prepared[reader] = steps{read}
 		}
-		l.db.Run(l, "SELECT setval('sluice_guard.turn', 1)") // which ends the last round's writers' turn
-		verdicts := l.passes(promises...)
-		story = append(story, kinds(verdicts))
-		for range 3 {
-			rival := strings.ReplaceAll(drawnRivals[dice.IntN(len(drawnRivals))], "#", fmt.Sprint(1+dice.IntN(4)))
-			_, err := l.db.Exec(l.Context(), rival)
-			l.Logf("after %s: %s: %v", kinds(verdicts), rival, err)
-		}
-		if reader < len(promises) {
-			promises[reader].Steps = promises[reader].Steps[1:]
-			if verdicts[reader].Kind == wire.Verdict_ACCEPTED {
-				l.wantIn(string(l.read("look").Result.Value), string(read.Result.Value))
+		for i := range promises {
+			if dice.IntN(4) == 0 {
+				makePutsEarly(&promises[i], &prepared[i])
 			}
 		}
+		verdicts := l.passes(promises...)
 		for i, v := range verdicts {
-			if kind := wire.Pass_APPLY + wire.Pass_Kind(dice.IntN(4)/3); v.Kind == wire.Verdict_ACCEPTED {
-				seconds = append(seconds, pass(kind, promises[i].Pass.Promise, promises[i].Steps...))
+			if v.Readiness == wire.Readiness_NEEDED && makePutsEarly(&promises[i], &prepared[i]) { // as its gateway would
+				v = l.passes(promises[i])[0]
+			}
+			if v.Kind == wire.Verdict_ACCEPTED && prepared[i] != nil {
+				v = l.tryToPrepare(promises[i].Pass.Promise, prepared[i]...)
+			}
+			if v.Readiness == wire.Readiness_NEEDED { // which a fold may find out before a refusal that the stepper finds first
+				v.Kind = wire.Verdict_REFUSED
+			}
+			if story = append(story, v.Kind.String()); v.Kind == wire.Verdict_ACCEPTED {
+				story = append(story, fmt.Sprintf("with %d late and %d early steps", len(promises[i].Steps), len(prepared[i])))
+			}
+			if ready[i] = v.Kind == wire.Verdict_ACCEPTED; !ready[i] && prepared[i] != nil {
+				l.end("accepted", wire.Pass_RELEASE, promises[i].Pass.Promise, promises[i].Steps, prepared[i])
+			}
+		}
+		for range 3 {
+			rival := strings.ReplaceAll(drawnRivals[dice.IntN(len(drawnRivals))], "#", fmt.Sprint(1+dice.IntN(4)))
+			_, err := l.db.Exec(l.Context(), "SET LOCAL lock_timeout = 5;"+rival)
+			l.Logf("after %s: %s: %v", kinds(verdicts), rival, err)
+		}
+		if reader < len(promises) && ready[reader] {
+			l.wantIn(string(l.read("look").Result.Value), string(read.Result.Value))
+		}
+		for i, promise := range promises {
+			if kind := wire.Pass_APPLY + wire.Pass_Kind(dice.IntN(4)/3); ready[i] {
+				seconds = append(seconds, secondPass(kind, promise.Pass.Promise, promise.Steps, prepared[i]))
 			}
 		}
 		l.wantVerdicts(l.passes(seconds...), strings.TrimSpace(strings.Repeat("accepted ", len(seconds))))
+		l.awaitNothingPrepared()
 		l.want("SELECT (SELECT count(*) FROM s WHERE held <> 0) + (SELECT count(*) FROM sluice_pins_s)", "0")
 	}
 	return story
 }
 
+// makePutsEarly reports whether a promise had any that were late.
+func makePutsEarly(promise *driver.Intent, prepared *steps) bool {
+	had := len(*prepared)
+	promise.Steps = slices.DeleteFunc(promise.Steps, func(step driver.Step) bool {
+		isPut := step.Reservation == wire.Reservation_EXCLUSIVE
+		if step.Reservation = wire.Reservation_UNRESERVED; isPut {
+			*prepared = append(*prepared, step)
+		}
+		return isPut
+	})
+	return len(*prepared) > had
+}
+
 func (l *lab) drawSteps(dice *rand.Rand, key string) steps {
 	add := shared(l.add("s/"+[]string{"a", "a", "b", "odd"}[dice.IntN(4)], []int64{-3, -2, -1, 2}[dice.IntN(4)]))
 	put := exclusive(l.put("x/"+key, fmt.Sprintf(`{"n":%d,"m":%s}`, 1+dice.IntN(8), []string{"1", "2", "3", "4", "null"}[dice.IntN(5)])))
-	switch dice.IntN(4) {
-	case 0:
-		return steps{add}
-	case 1:
-		return steps{add, put}
-	case 2:
-		return steps{put}
-	}
-	found := l.driver.Rehearse(l.Context(), soon(), steps{l.put("x/"+key, string(put.Op.Value)), l.step("x/"+key, &wire.Op{})})
-	if found.Kind != driver.Done { // its run would end here
-		return steps{put}
-	}
-	return steps{put, exclusive(l.saw("x/"+key, string(found.Value)))}
+	return []steps{{add}, {add, put}, {add, put}, {put}}[dice.IntN(4)]
 }

@@ -29,12 +29,15 @@ func leastFolded(intents []driver.Intent) int {
 
 // admitPass follows admit.
 func (f *fold) admitPass(ctx context.Context, in *foldedIntent) error {
+	if in.Pass.Kind != wire.Pass_ORDINARY && onlyKeeps(in.Steps) {
+		return errUnfoldable
+	}
 	for i, r := range in.rows {
 		t, reserved := r.in, in.Steps[i].ReservesRow()
 		if t.part.driver.mindsLostPromises(in.Intent) && in.Steps[i].Records.Promising.Declared() {
 			return errUnfoldable
 		}
-		if !reserved && !r.mayBeHeld() && !keepsRow(in.Intent, i) {
+		if !reserved && !r.mayBeHeld() {
 			continue
 		}
 		if reserved && (!t.Writes || r.Triggers) {

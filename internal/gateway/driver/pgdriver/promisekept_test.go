@@ -33,7 +33,9 @@ func TestAnInsertThatWouldFailIsNotPromised(t *testing.T) {
 			}
 			small, large := exclusive(l.put("t/b", `{"n":1,"m":1}`)), exclusive(l.put("t/c", `{"n":100000,"m":100000}`))
 			verdicts := l.passes(pass(wire.Pass_PROMISE, 1, small), pass(wire.Pass_PROMISE, 2, large))
-			l.wantIn(l.wantVerdicts(verdicts[1:], "refused")[0].Reason, c.want)
+			if l.wantIn(verdicts[1].Reason, c.want); verdicts[1].Readiness != wire.Readiness_NEEDED {
+				l.wantVerdicts(verdicts[1:], "refused")
+			}
 		}
 	}
 	runAll(t, checks)
@@ -44,17 +46,13 @@ func TestAPromiseIsKept(t *testing.T) {
 		"no foreign key changes an exclusive row": func(l *lab) {
 			l.startPromising(keptSchema+"ALTER TABLE t ADD FOREIGN KEY (m) REFERENCES parent ON DELETE SET NULL ON UPDATE CASCADE", keptConfig+soleWriter)
 			for _, write := range (steps{l.add("t/a", -1), l.put("t/a", `{"n":5,"m":2}`)}) {
-				both := steps{exclusive(l.get("t/a")), exclusive(write)}
-				l.pass("accepted", wire.Pass_PROMISE, 1, both...)
-				l.wantFailure("DELETE FROM parent WHERE id = 1", "sluice_pins_t")
-				l.wantFailure("UPDATE parent SET id = 7 WHERE id = 1", "sluice_pins_t")
-				l.pass("accepted", wire.Pass_APPLY, 1, both...)
+				l.wantEarly("refers to a row of public.parent", 1, exclusive(l.get("t/a")), exclusive(write))
 			}
 		},
 		"one statement cannot replace a pinned row": func(l *lab) {
 			l.startPromising(keptSchema, keptConfig+heldUnits)
 			l.pass("accepted", wire.Pass_PROMISE, 1, shared(l.add("t/a", -5)))
-			l.wantFailure("WITH old AS (DELETE FROM t RETURNING k) INSERT INTO t SELECT k, 0 FROM old", "sluice_pins_t")
+			l.wantFailure("WITH old AS (DELETE FROM t RETURNING k) INSERT INTO t SELECT k, 0 FROM old", "has pinned a row")
 		},
 		"a migration of the held column leaves no units held": func(l *lab) {
 			l.startPromising(keptSchema, keptConfig+heldUnits)
@@ -83,10 +81,8 @@ func TestAPromiseIsKept(t *testing.T) {
 			l.pass("refused", wire.Pass_APPLY, 1, take)
 		},
 		"a check names what no promise could get past": func(l *lab) {
-			l.startPromising(keptSchema+"ALTER TABLE t ALTER n TYPE smallint, ADD site int DEFAULT 1 REFERENCES parent",
-				keptConfig+"own_keys = true\npinned = true\n")
+			l.startPromising(keptSchema+"ALTER TABLE t ALTER n TYPE smallint", keptConfig+"own_keys = true\npinned = true\n")
 			l.wantIn(l.unmet(), "make it a bigint")
-			l.wantIn(l.unmet(), `the column "site"`)
 		},
 	})
 }
@@ -103,8 +99,7 @@ func TestAPromiseGoesByTheConstraintsOfItsOwnMoment(t *testing.T) {
 		"a rule on the pins":          {keptSchema, heldUnits, "CREATE RULE keep AS ON DELETE TO sluice_pins_t DO INSTEAD NOTHING", "no trigger, rule or policy"},
 		"a trigger on the pins": {keptSchema, heldUnits, "CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no'; END $$;" +
 			"CREATE TRIGGER keep BEFORE DELETE ON sluice_pins_t EXECUTE FUNCTION keep()", "no trigger, rule or policy"},
-		"a key from the pins to a parent": {keptSchema + "ALTER TABLE t ADD FOREIGN KEY (m) REFERENCES parent", soleWriter,
-			"ALTER TABLE sluice_pins_t DROP CONSTRAINT sluice_pins_t_ref1_m_fkey", "pins is missing or incomplete"},
+		"a key to a parent": {keptSchema, soleWriter, "ALTER TABLE t ADD FOREIGN KEY (m) REFERENCES parent ON DELETE CASCADE", "refers to a row"},
 	} {
 		checks[name] = func(l *lab) {
 			l.startPromising(c.schema, keptConfig+c.declared)
@@ -115,7 +110,7 @@ func TestAPromiseGoesByTheConstraintsOfItsOwnMoment(t *testing.T) {
 			l.pass("accepted", wire.Pass_PROMISE, 1, credit...)
 			l.pass("accepted", wire.Pass_RELEASE, 1, credit...)
 			l.db.Run(l, c.migration)
-			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 2, credit...).Reason, c.want)
+			l.wantEarly(c.want, 2, credit...)
 		}
 	}
 	checks["a revoked DELETE on the pins"] = func(l *lab) {
@@ -123,7 +118,7 @@ func TestAPromiseGoesByTheConstraintsOfItsOwnMoment(t *testing.T) {
 		l.asRole("GRANT ALL ON t, sluice_pins_t, sluice_guard.kept TO PUBLIC")
 		l.pass("accepted", wire.Pass_PROMISE, 1, shared(l.add("t/a", -1)))
 		l.db.Run(l, forced+"REVOKE DELETE ON sluice_pins_t FROM PUBLIC")
-		l.wantIn(l.pass("refused", wire.Pass_PROMISE, 2, shared(l.add("t/a", -1))).Reason, "SELECT, INSERT and DELETE")
+		l.wantEarly("SELECT, INSERT and DELETE", 2, shared(l.add("t/a", -1)))
 	}
 	runAll(t, checks)
 }
@@ -168,11 +163,11 @@ func TestAPromisedCreditKeepsItsRoom(t *testing.T) {
 			l.one("busy", fill)
 			l.pass("accepted", wire.Pass_APPLY, 1, credit)
 		}
-		checks[name+", or is refused"] = func(l *lab) {
+		checks[name+", or is early"] = func(l *lab) {
 			credit := start(l)
 			l.pass("accepted", wire.Pass_PROMISE, 1, credit)
 			l.db.Run(l, forced+"ALTER TABLE t DISABLE TRIGGER USER")
-			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 2, credit).Reason, "nothing keeps room")
+			l.wantEarly("nothing keeps room", 2, credit)
 		}
 	}
 	runAll(t, checks)

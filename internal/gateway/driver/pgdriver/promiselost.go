@@ -65,7 +65,7 @@ func (s *stepper) reserversOfRow(ctx context.Context, step *driver.Step, u *usag
 	if err != nil {
 		return nil, err
 	}
-	if p.GuardUsable != nil && p.entersOwnRows(u.table) {
+	if p.GuardUsable != nil {
 		lists = append(lists, query{sql: p.sql.owners, params: u.segments})
 	}
 	if p.PinsExist && (step.Exact || step.Op.Kind == wire.Op_PUT || step.Op.Max != nil) {
@@ -77,9 +77,9 @@ func (s *stepper) reserversOfRow(ctx context.Context, step *driver.Step, u *usag
 // reserversOfTables is reserversOfRow for a SQL read or a search, which names no row and so needs all of each table that it uses.
 // The guard has only the hashes of exclusive rows, so every promise counts in a table that can have those.
 func (s *stepper) reserversOfTables(ctx context.Context, read *driver.Step) (lists []query, _ error) {
-	used, err := s.tablesOfRead(ctx, read)
+	used, err := s.driver.tablesOfRead(ctx, read)
 	if err != nil {
-		return nil, err
+		return nil, s.apart(ctx, err)
 	}
 	for _, records := range s.driver.service.Postgres.Collections {
 		name := records.Table.Name[len(records.Table.Name)-1]
@@ -105,14 +105,11 @@ func (s *stepper) reserversOfTables(ctx context.Context, read *driver.Step) (lis
 	return lists, nil
 }
 
-// entersOwnRows reports whether the guard lists the rows that promises have to themselves. A table's triggers prove that its keys can be hashed, and a document's is text.
-func (p *promising) entersOwnRows(t *table) bool { return p.unkept == "" || t.records.Documents }
-
 // pinnersSQL lists the promises that have pinned a row.
 func (p *promising) pinnersSQL(t *table) string {
 	var conditions []string
 	for i, c := range t.key {
-		conditions = append(conditions, fmt.Sprintf("%s %s $%d::text::%s", quote(p.own.Pins[i]), c.equals(), i+1, c.Base))
+		conditions = append(conditions, fmt.Sprintf("%s %s $%d::text::%s", pinColumn(i), c.equals(), i+1, c.Base))
 	}
 	return "SELECT cluster, promise FROM " + p.Pins + " WHERE " + strings.Join(conditions, " AND ")
 }

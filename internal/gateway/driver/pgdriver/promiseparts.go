@@ -3,7 +3,7 @@ package pgdriver
 import "slices"
 
 // A table's **parts** are all that PostgreSQL records as depending on it: its constraints, indexes, defaults and so on.
-// This file lists the kinds that are known not to refuse a write later which they have let through in a rehearsal. Any other rules out a promise.
+// This file lists the kinds that are known not to refuse a write later which they have let through in a rehearsal. Any other rules out a late write.
 
 // tablePartsSQL lists those of the table c and its partitions, `parts`, each as a tablePart. $2 lists its key's columns, and $3 its configured ones.
 const tablePartsSQL = `(SELECT json_agg(json_build_object('Name', coalesce(conname, r.relname, pg_describe_object(classid, objid, 0)),
@@ -35,7 +35,7 @@ type tablePart struct {
 	Columns []string // on which it depends
 
 	Unenforced, Unvalidated bool     // of a constraint
-	Outgoing, Pinnable      bool     // of a foreign key: it is the table's own, and a pin can have its like
+	Outgoing, Pinnable      bool     // of a foreign key: it is the table's own, and it is among foreignKeysSQL
 	Referred                []string // the table's columns to which a foreign key refers
 	Generates               bool     // of a default: its column is generated
 	Index                   *tableIndex

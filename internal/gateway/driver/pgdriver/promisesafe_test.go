@@ -13,16 +13,11 @@ import (
 const vouched = "never_refuses = true\n"
 
 func TestAPromiseIsMadeOnlyIfItCanBeApplied(t *testing.T) {
-	const prices = "CREATE TABLE prices AS SELECT 100 AS m;"
-	const setPrice = "new.m := (SELECT m FROM prices)"
-	readBack := func(l *lab, value string) steps {
-		return steps{exclusive(l.put("t/new", `{"n":1}`)), exclusive(l.saw("t/new", value))}
-	}
 	runAll(t, map[string]func(*lab){
 		"every insert of a batch is rehearsed": func(l *lab) {
 			l.startPromising(keptSchema+`CREATE TABLE pairs (n int, m int, PRIMARY KEY (n, m)); INSERT INTO pairs VALUES (5, 1);
-				ALTER TABLE t ADD FOREIGN KEY (n, m) REFERENCES pairs MATCH FULL`, keptConfig+soleWriter)
-			whole, half := exclusive(l.put("t/b", `{"n":5,"m":1}`)), exclusive(l.put("t/c", `{"n":5}`))
+				ALTER TABLE t ALTER n DROP NOT NULL, ADD FOREIGN KEY (n, m) REFERENCES pairs MATCH FULL`, keptConfig+soleWriter)
+			whole, half := exclusive(l.put("t/b", `{}`)), exclusive(l.put("t/c", `{"n":5}`))
 			l.wantVerdicts(l.passes(pass(wire.Pass_PROMISE, 1, whole), pass(wire.Pass_PROMISE, 2, half)), "accepted refused")
 		},
 		"a row breaks a foreign key that was never validated": func(l *lab) {
@@ -35,24 +30,15 @@ func TestAPromiseIsMadeOnlyIfItCanBeApplied(t *testing.T) {
 			l.startPromising(keptSchema+`CREATE COLLATION any_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
 				CREATE UNIQUE INDEX rival ON t (k COLLATE any_case)`, keptConfig+soleWriter)
 			l.wantIn(l.unmet(), "through rival")
-			l.pass("refused", wire.Pass_PROMISE, 1, exclusive(l.put("t/B", `{"n":1}`)))
-		},
-		"a foreign key ignores case": func(l *lab) {
-			l.startPromising(keptSchema+`CREATE COLLATION any_case (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
-				CREATE TABLE people (mail text COLLATE any_case PRIMARY KEY); INSERT INTO people VALUES ('ann');
-				ALTER TABLE t ADD mail text COLLATE any_case REFERENCES people`, collection("t", "n", "mail")+soleWriter)
-			l.want("SELECT attcollation::regcollation::text FROM pg_attribute WHERE attname = 'ref1_mail'", "any_case") // which version 18 insists on
-			l.pass("accepted", wire.Pass_PROMISE, 1, exclusive(l.put("t/b", `{"n":1,"mail":"ANN"}`)))
-			l.wantFailure("DELETE FROM people", "sluice_pins_t")
+			l.wantEarly("through rival", 1, exclusive(l.put("t/B", `{"n":1}`)))
 		},
 		"an index's condition could fail on a sum": func(l *lab) {
 			l.startPromising(keptSchema+"CREATE INDEX ON t (k) WHERE 100 / n > 1", keptConfig+heldUnits)
-			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, shared(l.add("t/a", -1))).Reason, "depends on the column")
+			l.wantEarly("depends on the column", 1, shared(l.add("t/a", -1)))
 		},
-		"a parent outside the columns is pinned": func(l *lab) {
+		"a parent outside the columns could be set to null": func(l *lab) {
 			l.startPromising(keptSchema+"ALTER TABLE t ADD FOREIGN KEY (m) REFERENCES parent ON DELETE SET NULL", collection("t", "n")+soleWriter)
-			l.pass("accepted", wire.Pass_PROMISE, 1, exclusive(l.put("t/a", `{"n":6}`)))
-			l.wantFailure("DELETE FROM parent", "sluice_pins_t")
+			l.wantEarly("refers to a row of public.parent", 1, exclusive(l.put("t/a", `{"n":6}`)))
 		},
 		"arrays have no nulls by default": func(l *lab) {
 			l.db.Run(l, "ALTER DATABASE "+l.db.Text(l, "SELECT current_database()")+" SET array_nulls = off")
@@ -61,35 +47,8 @@ func TestAPromiseIsMadeOnlyIfItCanBeApplied(t *testing.T) {
 		},
 		"a trigger skips the hold": func(l *lab) {
 			l.startPromising(keptSchema+trigger("skip", "BEFORE UPDATE ON t", "IF new.n = old.n THEN RETURN NULL; END IF"), keptConfig+heldUnits+vouched)
-			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, shared(l.add("t/a", -4))).Reason, "skips or alters")
+			l.wantEarly("skips or alters", 1, shared(l.add("t/a", -4)))
 			l.want("SELECT count(*) FROM sluice_pins_t", "0")
-		},
-		"what was read back is stored": func(l *lab) {
-			l.startPromising(keptSchema+prices+trigger("price", "BEFORE INSERT ON t", setPrice), keptConfig+soleWriter+vouched)
-			l.pass("accepted", wire.Pass_PROMISE, 1, readBack(l, `{"n":1,"m":100}`)...)
-			l.db.Run(l, "UPDATE prices SET m = 120")
-			l.pass("accepted", wire.Pass_APPLY, 1, readBack(l, `{"n":1,"m":100}`)...)
-			l.want("SELECT m FROM t WHERE k = 'new'", "100")
-		},
-		"likewise for a default": func(l *lab) {
-			l.startPromising(keptSchema+"CREATE SEQUENCE ticks; ALTER TABLE t ALTER m SET DEFAULT nextval('ticks')", keptConfig+soleWriter)
-			l.pass("accepted", wire.Pass_PROMISE, 1, readBack(l, `{"n":1,"m":1}`)...)
-			l.pass("accepted", wire.Pass_APPLY, 1, readBack(l, `{"n":1,"m":1}`)...)
-			l.want("SELECT m FROM t WHERE k = 'new'", "1")
-		},
-		"unless a trigger has copied it": func(l *lab) {
-			l.startPromising(keptSchema+prices+"CREATE TABLE log (m int);"+trigger("price", "BEFORE INSERT ON t", setPrice+"; INSERT INTO log VALUES (new.m)"), keptConfig+soleWriter+vouched)
-			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, readBack(l, `{"n":1,"m":100}`)...).Reason, "read it in a later workflow")
-		},
-		"a constant default may be copied": func(l *lab) {
-			l.startPromising(keptSchema+"CREATE TABLE log (m int); ALTER TABLE t ALTER m SET DEFAULT 7;"+trigger("audit", "AFTER INSERT ON t", "INSERT INTO log VALUES (new.m)"), keptConfig+soleWriter+vouched)
-			l.pass("accepted", wire.Pass_PROMISE, 1, readBack(l, `{"n":1,"m":7}`)...)
-			l.pass("accepted", wire.Pass_APPLY, 1, readBack(l, `{"n":1,"m":7}`)...)
-		},
-		"unless a trigger could overrule that": func(l *lab) {
-			l.startPromising(keptSchema+prices+trigger("price", "BEFORE INSERT OR UPDATE ON t", setPrice), keptConfig+soleWriter+vouched)
-			l.wantIn(l.pass("refused", wire.Pass_PROMISE, 1, readBack(l, `{"n":1,"m":100}`)...).Reason, "read it in a later workflow")
-			l.pass("accepted", wire.Pass_PROMISE, 2, readBack(l, "")[0])
 		},
 	})
 }

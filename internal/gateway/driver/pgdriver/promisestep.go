@@ -24,13 +24,13 @@ func (s *stepper) applyPass(ctx context.Context) error {
 		return s.applyAll(ctx)
 	}
 	s.step = -1
-	if s.onlyKeeps() && s.Pass.Kind != wire.Pass_PROMISE {
+	if onlyKeeps(s.Steps) {
 		return s.endKeeping(ctx)
 	}
 	rows := make([]promisedRow, len(s.Steps))
 	var changes reservations
 	for i, u := range s.uses {
-		if !s.Steps[i].ReservesRow() && !keepsRow(&s.Intent, i) {
+		if !s.Steps[i].ReservesRow() {
 			continue
 		}
 		p, err := promisingOf(ctx, s.send, u.table)
@@ -48,22 +48,6 @@ func (s *stepper) applyPass(ctx context.Context) error {
 		return err
 	}
 	return s.applyPromised(ctx, changes.endings())
-}
-
-// onlyKeeps reports whether the promise reserves no row in this database, and has the guard keep what it has read.
-func (s *stepper) onlyKeeps() bool {
-	return slices.ContainsFunc(s.Steps, func(step driver.Step) bool { return step.Reservation == wire.Reservation_KEPT })
-}
-
-// endKeeping is the second pass of such a promise. A guard that has been dropped has taken its entries along.
-func (s *stepper) endKeeping(ctx context.Context) error {
-	if guarded, err := hasGuard(ctx, s.send); err != nil || !guarded {
-		return err
-	}
-	var changes reservations
-	changes.close(s.Pass)
-	_, err := s.send(ctx, changes.endings()...)
-	return err
 }
 
 // applyPromised is the second pass after a yes.
@@ -85,7 +69,9 @@ func (s *stepper) applyPromised(ctx context.Context, endings []query) error {
 //	pg_restore --clean drops the event triggers, and then a table's key     the second pass is refused, and parked
 func (t *transaction) waitOutRestore(ctx context.Context, attempts []*attempt) error {
 	var turnedDown []*wire.Verdict
-	needsGuard := func(step driver.Step) bool { return step.Records == nil || !step.Records.Documents }
+	needsGuard := func(step driver.Step) bool {
+		return step.Reservation != wire.Reservation_UNRESERVED && (step.Records == nil || !step.Records.Documents)
+	}
 	for i, v := range t.verdicts {
 		a := attempts[i]
 		isSecond := a.Pass.Kind == wire.Pass_APPLY || a.Pass.Kind == wire.Pass_RELEASE
@@ -93,7 +79,7 @@ func (t *transaction) waitOutRestore(ctx context.Context, attempts []*attempt) e
 			turnedDown = append(turnedDown, v)
 		}
 	}
-	if len(turnedDown) == 0 {
+	if len(turnedDown) == 0 || t.driver.service.Postgres.MigrationsDrain {
 		return nil
 	}
 	var guarded string
@@ -111,11 +97,7 @@ func (t *transaction) waitOutRestore(ctx context.Context, attempts []*attempt) e
 // promise rehearses the steps, and leaves only their pins. To hold units changes their row, which a trigger
 // or a constraint can notice. So it then rehearses the whole of the second pass too.
 func (s *stepper) promise(ctx context.Context, rows []promisedRow, endings []query) error {
-	keptTables, err := s.keepTables(ctx)
-	if err != nil {
-		return err
-	}
-	if _, err := s.send(ctx, beginRehearsal, query{sql: markPromiseSQL}); err != nil {
+	if _, err := s.send(ctx, beginRehearsal); err != nil {
 		return err
 	}
 	if err := s.applyAll(ctx); err != nil {
@@ -127,9 +109,6 @@ func (s *stepper) promise(ctx context.Context, rows []promisedRow, endings []que
 		return err
 	}
 	var changes reservations
-	if s.onlyKeeps() { // and so may have no row
-		changes.open(s.Pass)
-	}
 	changes.make(&s.Intent, rows, pins)
 	holds := slices.DeleteFunc(pins, func(p pin) bool { return p.held == 0 })
 	before, held, after := make([]int64, len(holds)), make([]int64, len(holds)), make([]int64, len(holds))
@@ -139,15 +118,17 @@ func (s *stepper) promise(ctx context.Context, rows []promisedRow, endings []que
 		}
 		return reads
 	}
-	_, err = s.send(ctx, slices.Concat(endRehearsal, readHeld(before), changes.makings(), readHeld(held), keptTables)...)
-	if hasCode(err, foreignKeyViolation) { // which is no other promise's doing
-		return misfitf("a row refers to one that does not exist, and so cannot be pinned: %s", s.driver.reason(err))
+	_, err = s.send(ctx, slices.Concat(endRehearsal, readHeld(before), changes.makings(s.driver), readHeld(held))...)
+	if errors.Is(err, errNotLate) {
+		s.step = slices.IndexFunc(s.Steps, func(step driver.Step) bool { return step.ReservesRow() })
+	} else if hasCode(err, sequenceExhausted) {
+		return notLatef("%s", s.driver.reason(err))
 	}
 	if err != nil || len(holds) == 0 {
 		return err
 	}
-	if err := s.secondPass().applyPromised(ctx, slices.Concat([]query{beginRehearsal, {sql: markPromiseSQL}}, endings, readHeld(after))); errors.Is(err, errStale) {
-		return misfitf("a trigger on the held column changes a row that the workflow has read; have it ignore that column")
+	if err := s.secondPass().applyPromised(ctx, slices.Concat([]query{beginRehearsal}, endings, readHeld(after))); errors.Is(err, errStale) {
+		return notLatef("a trigger on the held column changes a row that the workflow has read; have it ignore that column")
 	} else if err != nil {
 		return err
 	}

@@ -103,7 +103,6 @@ func (d *Driver) rehearseApart(ctx context.Context, a *attempt, mode ...query) (
 	defer release()
 	err = d.readApart(ctx, d.longLimit(), func(t *transaction) (err error) {
 		t.pending, t.waiting = slices.Insert(t.pending, 1, mode...), a.turn
-		t.pending = append(t.pending, query{sql: rehearsingSQL})
 		began := time.Now()
 		value, err = t.rehearse(ctx, a)
 		if time.Since(began) >= d.longLimit() && t.mayCatchCancels(a) {

@@ -66,7 +66,7 @@ func (s *stepper) checkReplayed(ctx context.Context, w rowWrite) error {
 	u := w.u
 	found := func(value []byte) bool { return slices.Contains(s.Replay.Overwritten, digestOfRecord(u, value)) }
 	switch addCreates := u.addsUnread() && s.records[u].initial == nil; {
-	case s.Replay == nil || !s.Pass.Kind.Writes():
+	case s.Replay == nil, !s.Pass.Kind.Writes(), u.records == s.driver.markers:
 		return nil
 	case u.overwrites && len(s.Replay.Overwritten) > 0 && !found(s.records[u].initial):
 		return misfitf("%s has changed", u.resource())

@@ -15,7 +15,7 @@ import (
 //	a credit of 9 is promised, and the call is accepted      another writer takes the column to its type's limit
 //	the apply overflows                                      the call stands, and the writes are parked
 //
-// The trigger changes nothing, and fails as a pin's foreign key does. So it does not count as the user's code.
+// The trigger changes nothing, and its error means "wait". So it does not count as the user's code.
 
 // ownTriggerSQL is true for the row of such a trigger in pg_trigger, and for those of the guard, which change nothing either.
 const ownTriggerSQL = `starts_with(tgname, 'sluice_room_')`
@@ -53,7 +53,7 @@ func (r Room) Statements() string {
 func (p *promising) roomOf(t *table, c *column) Room {
 	var isOwn []string
 	for i, key := range t.key {
-		isOwn = append(isOwn, fmt.Sprintf("pin.%s %s new.%s", p.own.Pins[i], key.equals(), key.quoted))
+		isOwn = append(isOwn, fmt.Sprintf("pin.%s %s new.%s", pinColumn(i), key.equals(), key.quoted))
 	}
 	return Room{Table: t.Qualified, Pins: p.Pins, Column: c.quoted, Limit: c.greatest(), IsOwnPin: strings.Join(isOwn, " AND ")}
 }

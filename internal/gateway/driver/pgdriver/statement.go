@@ -42,7 +42,7 @@ func (d *Driver) Send(ctx context.Context, deadline time.Time, call *driver.Call
 		}
 	}
 	if call.Undo || call.Tool.Held() {
-		return d.sendOwed(ctx, call, try)
+		return d.withFreshPlans(try, func(err error) error { return err }) // its relay repeats it
 	}
 	return d.insist(ctx, deadline, try)
 }

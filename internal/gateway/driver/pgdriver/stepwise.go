@@ -414,7 +414,7 @@ func (s *stepper) apply(ctx context.Context, step *driver.Step, u *usage) error 
 	r := s.records[u]
 	if step.Exact {
 		expected, ok := u.expected(step)
-		if err := s.keepReadBack(ctx, u, expected); err != nil {
+		if err := s.restoreReadBack(ctx, u, expected); err != nil {
 			return err
 		}
 		if !ok || !matches(r.value, expected) {

@@ -209,7 +209,7 @@ func (t *transaction) admit(ctx context.Context, intents []driver.Intent) (attem
 			a.lockedFirst = slices.Clone(a.lockedFirst)
 		}
 		if intent.Revoked {
-			a.foregone = &wire.Verdict{Kind: wire.Verdict_REVOKED}
+			a.foregone = intent.Withdrawal()
 			attempts = append(attempts, a)
 			continue
 		}
@@ -437,7 +437,6 @@ func (t *transaction) fail(a *attempt, step int, err error) error {
 	case cause == causeSession:
 		return err
 	case cause == causePromise:
-		t.driver.queueSecondPass(a.Pass, err)
 		t.conclude(a, heldVerdict(step))
 	case cause == causeLock:
 		t.failOnLock(a, step, err)

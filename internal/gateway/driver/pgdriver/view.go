@@ -3,6 +3,7 @@ package pgdriver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/driver/pgdriver/early"
 )
 
 var (
@@ -50,15 +52,31 @@ func (d *Driver) OpenView(ctx context.Context, deadline time.Time) (driver.View,
 	}
 	v := &view{driver: d, lanes: map[string]driver.Progress{}, release: release, conn: conn}
 	session := conn.Conn().PgConn()
-	_, err = exchange(ctx, session, query{sql: "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"}, query{sql: waitForLocksSQL},
-		d.underOwnName().readProgress(v.lanes), query{sql: "SAVEPOINT reading"})
-	if err != nil {
+	if err := v.begin(ctx, session); err != nil {
 		v.end()
 		return nil, d.failed(driver.Retry, err)
 	}
 	answer := driver.Answer{Kind: driver.Done, Server: preparedOn(session).server}
 	v.idle = time.AfterFunc(d.service.Timeout, v.end)
 	return v, answer
+}
+
+// begin tries until it gets a state of the serial order, which one that has a promise's marker is not.
+func (v *view) begin(ctx context.Context, session *pgconn.PgConn) error {
+	for first := []query{}; ; first = []query{{sql: "ROLLBACK"}} {
+		var hasMarker string
+		clear(v.lanes)
+		queries := append(first, query{sql: "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"}, query{sql: waitForLocksSQL}, v.driver.underOwnName().readProgress(v.lanes))
+		if v.driver.service.MeetsPromises {
+			queries = append(queries, query{sql: early.HasMarkerSQL, onRow: scan(&hasMarker)})
+		}
+		if _, err := exchange(ctx, session, append(queries, query{sql: "SAVEPOINT reading"})...); err != nil || hasMarker != "t" {
+			return err
+		}
+		if !pause(ctx, time.Millisecond) {
+			return fmt.Errorf("service %s %w", v.driver.service.Name, errHalfApplied)
+		}
+	}
 }
 
 // Lanes implements driver.View.

@@ -1192,7 +1192,7 @@ class GetStatusRequest(_message.Message):
     def __init__(self, members: bool = ..., may_be_owed: bool = ...) -> None: ...
 
 class Status(_message.Message):
-    __slots__ = ("has_tokens", "leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "running_submissions", "submissions_wait_for", "asleep_submissions", "shelf_bytes", "early_signals", "dropped_signals", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "closed", "unsettled", "lacks_markers", "short_of_disk", "prepared", "has_been_at_level3")
+    __slots__ = ("has_tokens", "leader", "epoch", "clock_us", "committed", "aborted", "repairs", "open", "waiting", "held_effects", "parked", "workers", "gateways", "services", "commands", "replicas", "connected", "approvals", "submissions", "parked_submissions", "unfit_submissions", "running_submissions", "submissions_wait_for", "asleep_submissions", "shelf_bytes", "early_signals", "dropped_signals", "sole_writer_contradicted", "bounds_contradicted", "homes", "level", "closed", "unsettled", "lacks_markers", "short_of_disk", "open_promises", "oldest_promise_ms", "oldest_promise", "prepared", "has_been_at_level3")
     HAS_TOKENS_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
@@ -1228,6 +1228,9 @@ class Status(_message.Message):
     UNSETTLED_FIELD_NUMBER: _ClassVar[int]
     LACKS_MARKERS_FIELD_NUMBER: _ClassVar[int]
     SHORT_OF_DISK_FIELD_NUMBER: _ClassVar[int]
+    OPEN_PROMISES_FIELD_NUMBER: _ClassVar[int]
+    OLDEST_PROMISE_MS_FIELD_NUMBER: _ClassVar[int]
+    OLDEST_PROMISE_FIELD_NUMBER: _ClassVar[int]
     PREPARED_FIELD_NUMBER: _ClassVar[int]
     HAS_BEEN_AT_LEVEL3_FIELD_NUMBER: _ClassVar[int]
     has_tokens: bool
@@ -1265,9 +1268,12 @@ class Status(_message.Message):
     unsettled: _containers.RepeatedScalarFieldContainer[str]
     lacks_markers: bool
     short_of_disk: str
+    open_promises: int
+    oldest_promise_ms: int
+    oldest_promise: str
     prepared: _containers.RepeatedCompositeFieldContainer[PreparedTransaction]
     has_been_at_level3: bool
-    def __init__(self, has_tokens: bool = ..., leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., running_submissions: _Optional[int] = ..., submissions_wait_for: _Optional[_Iterable[str]] = ..., asleep_submissions: _Optional[int] = ..., shelf_bytes: _Optional[int] = ..., early_signals: _Optional[int] = ..., dropped_signals: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., closed: bool = ..., unsettled: _Optional[_Iterable[str]] = ..., lacks_markers: bool = ..., short_of_disk: _Optional[str] = ..., prepared: _Optional[_Iterable[_Union[PreparedTransaction, _Mapping]]] = ..., has_been_at_level3: bool = ...) -> None: ...
+    def __init__(self, has_tokens: bool = ..., leader: _Optional[int] = ..., epoch: _Optional[int] = ..., clock_us: _Optional[int] = ..., committed: _Optional[int] = ..., aborted: _Optional[int] = ..., repairs: _Optional[int] = ..., open: _Optional[int] = ..., waiting: _Optional[int] = ..., held_effects: _Optional[int] = ..., parked: _Optional[int] = ..., workers: _Optional[int] = ..., gateways: _Optional[int] = ..., services: _Optional[_Iterable[_Union[ServiceStatus, _Mapping]]] = ..., commands: _Optional[int] = ..., replicas: _Optional[_Iterable[_Union[Replica, _Mapping]]] = ..., connected: _Optional[_Iterable[_Union[Gateway, _Mapping]]] = ..., approvals: _Optional[int] = ..., submissions: _Optional[int] = ..., parked_submissions: _Optional[int] = ..., unfit_submissions: _Optional[int] = ..., running_submissions: _Optional[int] = ..., submissions_wait_for: _Optional[_Iterable[str]] = ..., asleep_submissions: _Optional[int] = ..., shelf_bytes: _Optional[int] = ..., early_signals: _Optional[int] = ..., dropped_signals: _Optional[int] = ..., sole_writer_contradicted: _Optional[_Iterable[str]] = ..., bounds_contradicted: _Optional[_Iterable[str]] = ..., homes: _Optional[_Iterable[_Union[Home, _Mapping]]] = ..., level: _Optional[int] = ..., closed: bool = ..., unsettled: _Optional[_Iterable[str]] = ..., lacks_markers: bool = ..., short_of_disk: _Optional[str] = ..., open_promises: _Optional[int] = ..., oldest_promise_ms: _Optional[int] = ..., oldest_promise: _Optional[str] = ..., prepared: _Optional[_Iterable[_Union[PreparedTransaction, _Mapping]]] = ..., has_been_at_level3: bool = ...) -> None: ...
 
 class PreparedTransaction(_message.Message):
     __slots__ = ("service", "name", "coordinator", "age_ms", "trouble")

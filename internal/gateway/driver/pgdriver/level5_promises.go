@@ -1,0 +1,59 @@
+package pgdriver
+
+import (
+	"context"
+	"slices"
+
+	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
+	"sluice/internal/txn/record"
+)
+
+// This file finishes the promises that a gateway of 0.4.0 has made, and lets new late ones rest on that release's guard until it is migrated.
+
+// oldGuardSQL is true if a database has the event triggers of any release.
+const oldGuardSQL = `(SELECT count(*) = 2 ` + eventTriggersSQL + ` AND evtenabled <> 'D')`
+
+// oldTriggersSQL is true if the table c has the triggers by which the guard of 0.4.0 knows it.
+const oldTriggersSQL = `EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'sluice_room_keep_update' AND tgenabled <> 'D')`
+
+// isKeptAsAtLevel5 reports whether that guard keeps a late row, with pins that have foreign keys.
+func (p *promising) isKeptAsAtLevel5(pass driver.Pass, step *driver.Step) bool {
+	return pass.AtLevel5 && p.OldTriggers && (step.Reservation != wire.Reservation_SHARED || p.PinsHaveKeys)
+}
+
+// onlyKeeps reports whether a promise has reserved no row in this database, and has had that guard keep what it has read.
+func onlyKeeps(steps []driver.Step) bool {
+	return slices.ContainsFunc(steps, func(step driver.Step) bool { return step.Reservation == wire.Reservation_KEPT })
+}
+
+// endKeeping is the second pass of such a promise. A guard that has been dropped has taken its entries along.
+func (s *stepper) endKeeping(ctx context.Context) error {
+	var guarded string
+	if _, err := s.send(ctx, query{sql: "SELECT " + keptSQL + " IS NOT NULL", onRow: scan(&guarded)}); err != nil || guarded != "t" {
+		return err
+	}
+	var changes reservations
+	changes.close(s.Pass)
+	_, err := s.send(ctx, changes.endings()...)
+	return err
+}
+
+// restoreReadBack stores a row as its run read it back, if a default or a trigger has now filled in something else.
+// The first pass of 0.4.0 has proved that safe. From level 6 such a row is early, and so in no apply.
+func (s *stepper) restoreReadBack(ctx context.Context, u *usage, expected value) error {
+	r := s.records[u]
+	if s.Pass.Kind != wire.Pass_APPLY || expected == nil || r.value == nil || matches(r.value, expected) {
+		return nil
+	}
+	wrote, whole := false, r.initial == nil // the run has given or seen all of it, so this overwrites nobody's change
+	for i, step := range s.Steps[:s.step] {
+		if s.uses[i] == u {
+			wrote, whole = wrote || record.Writes(step.Op), whole || step.Exact || step.Op.Kind == wire.Op_PUT
+		}
+	}
+	if !wrote || !whole {
+		return nil
+	}
+	return s.write(ctx, u, expected)
+}

@@ -1,0 +1,114 @@
+package relay
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"sluice/internal/catalog"
+	"sluice/internal/gateway/driver"
+	"sluice/internal/transport/wire"
+)
+
+// prepare makes a promise's early steps in one database after another (I52). It makes one request of each, since the
+// log has a promise that is not ready released, and its gateway then tries again.
+func (e *retryLoop) prepare(ctx context.Context, effect *wire.Effect) (*wire.Result, error) {
+	if err := e.awaitVersion(ctx, effect.ConfigurationVersion); err != nil {
+		return nil, err
+	}
+	e.Relay = e.latest.Load()
+	verdict := e.prepareEverywhere(ctx, effect)
+	return &wire.Result{Verdict: verdict}, ctx.Err()
+}
+
+// share is one database's early steps.
+type share struct {
+	service *catalog.Service
+	driver.Intent
+	places []uint32 // of its steps among all the promise's, from 1
+}
+
+func (e *retryLoop) prepareEverywhere(ctx context.Context, effect *wire.Effect) *wire.Verdict {
+	withdrawn := &wire.Verdict{Kind: wire.Verdict_REVOKED}
+	service, order := e.config.Catalog.Services[effect.Service], effect.Preparation
+	if service == nil {
+		return withdrawn
+	}
+	e.aim(service)
+	steps, err := e.stepsOf(effect.Steps, nil, order.Databases...)
+	if err != nil {
+		return withdrawn
+	}
+	verdict := &wire.Verdict{Kind: wire.Verdict_ACCEPTED, Readiness: wire.Readiness_READY}
+	for _, s := range earlyShares(steps) {
+		preparer, ok := e.config.Drivers[s.service.Name].(driver.Preparer)
+		if !ok {
+			return withdrawn
+		}
+		s.Pass, s.Lost = e.passOf(order.Pass), driver.LostPromises{Cluster: e.config.Cluster, Restores: order.LostPromises}
+		commitsLater := func(step driver.Step) bool {
+			isElsewhere, isLate := step.Service() != s.service, step.ReservesRow()
+			step.Reservation = wire.Reservation_UNRESERVED
+			return isLate || isElsewhere && step.Writes()
+		}
+		v := preparer.Prepare(ctx, e.now().Add(s.service.Timeout), &s.Intent, slices.ContainsFunc(steps, commitsLater))
+		if v.Kind == wire.Verdict_ACCEPTED {
+			continue
+		}
+		if verdict = v; v.Step > 0 {
+			v.Step = s.places[v.Step-1]
+		}
+		// A refusal is final only if no other database is stale, since a repair might not make that write.
+		if v.Kind != wire.Verdict_REFUSED || v.Retryable {
+			break
+		}
+	}
+	return verdict
+}
+
+func earlyShares(steps []driver.Step) (shares []*share) {
+	for place, step := range steps {
+		if step.Reservation != wire.Reservation_EARLY {
+			continue
+		}
+		i := slices.IndexFunc(shares, func(s *share) bool { return s.service == step.Service() })
+		if i < 0 {
+			i, shares = len(shares), append(shares, &share{service: step.Service()})
+		}
+		step.Reservation = wire.Reservation_UNRESERVED
+		shares[i].Steps, shares[i].places = append(shares[i].Steps, step), append(shares[i].places, uint32(place+1))
+	}
+	return shares
+}
+
+// sweepPromises rolls back what the log does not want (I53). It lists first, and asks second. The database must have all
+// its confirmed commits, or a prepared transaction there may be one whose COMMIT was lost, and which a replay will need.
+func (c *Relay) sweepPromises(ctx context.Context, service *catalog.Service) {
+	e := c.newRead(service)
+	preparer, ok := e.driver.(driver.Preparer)
+	if !ok || e.takesOldGuards() {
+		return
+	}
+	promises, due := preparer.Leftovers(ctx, e.deadline(), e.config.Cluster)
+	if !due {
+		return
+	}
+	asked := &wire.Query{Body: &wire.Query_Promises{Promises: &wire.PromiseList{Database: service.Name, Ids: promises}}}
+	reply, err := e.do(ctx, &wire.Command{Body: &wire.Command_Query{Query: asked}})
+	if err == nil && reply.EndedPromises != nil && e.prove(ctx).Kind == driver.Done {
+		preparer.EndLeftovers(ctx, e.deadline(), e.config.Cluster, reply.EndedPromises) // if that fails, there is the next sweep
+	}
+}
+
+// SweepPromises looks in each database at once.
+func (c *Relay) SweepPromises(ctx context.Context) {
+	var looking sync.WaitGroup
+	for _, service := range c.latest.Load().config.Catalog.Databases() {
+		looking.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, service.Timeout)
+			defer cancel()
+			c.sweepPromises(ctx, service)
+		})
+	}
+	looking.Wait()
+}

@@ -1,0 +1,4 @@
+package intents
+
+// timesCalls is false at level 5, whose replicas do not store when a promise's call left.
+func (in *Table) timesCalls() bool { return in.log.Level() >= 6 }
