@@ -31,6 +31,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [tables-with-triggers](tables-with-triggers.md) | the stepper runs against a forecast; a trigger that only logs can fold; loads leave together |
 | [several-databases](several-databases.md) | two-phase commit in which the last database decides, and lanes that take turns |
 | [reads-outlast-writes](reads-outlast-writes.md) | what a commit over several databases has only read stays locked until its last write has appeared |
+| [prepared-promises](prepared-promises.md) | a promise is a prepared transaction unless its writes are late; what was deleted of the guard; a deadlock that PostgreSQL cannot see |
 | [a-whole-guard](a-whole-guard.md) | no promise without event triggers; replicas' sessions, nested commands and restores; upgrading a guard in place |
 | [kept-promises](kept-promises.md) | a promise rests on a list of what is safe, on locks over all that its steps reach, and on a guard in its database |
 | [promises](promises.md) | beside a call that may refuse, a database promises its writes first, and applies them after the yes |

@@ -17,7 +17,7 @@ mtype:mutant = {
   SWEEP_ALL,         /* The sweep drops the pins of open promises too. */
   NO_GUARD,          /* The table has no check that keeps held units. */
   NO_PIN,            /* A credit pins nothing. */
-  NO_PARENT_PIN,     /* An insert does not pin what it refers to. */
+  NO_PARENT_PIN,     /* A late insert refers to a row that its promise does not share. */
   CEILING,           /* A credit is promised on a column that has an upper bound. */
   SECOND_UNIQUE,     /* The shipments have a unique index without their key. */
   OTHER_INSERTER,    /* Another program inserts under the workflows' keys. */

@@ -110,6 +110,11 @@ groups:
         annotations:
           summary: "A prepared transaction has kept rows locked for {{ $value | humanizeDuration }}. See `sluice status`."
           runbook: docs/runbooks.md#a-transaction-stays-prepared
+      - alert: SluicePromiseStaysOpen
+        expr: max(sluice_oldest_promise_seconds) > 60
+        annotations:
+          summary: "A deciding call has kept its rows reserved for {{ $value | humanizeDuration }}, and may stop vacuum. See `sluice status`."
+          runbook: docs/runbooks.md#a-promise-stays-open
       - alert: SluiceSubmissionsParked
         expr: max(sluice_parked_submissions) > 0
         annotations:

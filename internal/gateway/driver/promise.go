@@ -56,7 +56,7 @@ type Promiser interface {
 	CountPromises(ctx context.Context, deadline time.Time, cluster string, first, before uint64) (uint64, Answer)
 }
 
-// Preparer is a Promiser that makes a promise's early steps in a prepared transaction, which only the log's word ends (I52).
+// Preparer is a Promiser that makes a promise's early steps in a prepared transaction, which only the log's word ends (I53).
 type Preparer interface {
 	// Prepare takes this database's steps, which have no Reservation. It accepts them once they are durably prepared, by this request or
 	// by any other, or have committed. It needs no grant, and may run at any time. After any other verdict they may be prepared all the same.

@@ -10,7 +10,7 @@ import (
 	"sluice/internal/transport/wire"
 )
 
-// prepare makes a promise's early steps in one database after another (I52). It makes one request of each, since the
+// prepare makes a promise's early steps in one database after another (I53). It makes one request of each, since the
 // log has a promise that is not ready released, and its gateway then tries again.
 func (e *retryLoop) prepare(ctx context.Context, effect *wire.Effect) (*wire.Result, error) {
 	if err := e.awaitVersion(ctx, effect.ConfigurationVersion); err != nil {
@@ -81,7 +81,7 @@ func earlyShares(steps []driver.Step) (shares []*share) {
 	return shares
 }
 
-// sweepPromises rolls back what the log does not want (I53). It lists first, and asks second. The database must have all
+// sweepPromises rolls back what the log does not want (I54). It lists first, and asks second. The database must have all
 // its confirmed commits, or a prepared transaction there may be one whose COMMIT was lost, and which a replay will need.
 func (c *Relay) sweepPromises(ctx context.Context, service *catalog.Service) {
 	e := c.newRead(service)

@@ -17,7 +17,7 @@ import (
 // So its intent is a **promise**, and passes through its lane twice (I44, models/promise.pml):
 //
 //	PROMISING   the lane judges the late steps, and reserves what those need
-//	PREPARING   a relay makes the early steps in prepared transactions, if there are any (I52)
+//	PREPARING   a relay makes the early steps in prepared transactions, if there are any (I53)
 //	CALLING     the call is in the outbox. Only its answer, or an operator, ends this stage
 //	APPLYING    after a yes, the prepared transactions commit, and the lane makes the late steps. This verdict gives the epoch
 //	REMAKING    a prepared transaction was found to be gone, so it is made again
@@ -229,6 +229,8 @@ func whyBroken(seal *wire.Seal, p *wire.Promise, v *wire.Verdict) string {
 	}
 	if p.Stage == wire.Promise_APPLYING && seal.Decider.Prepares {
 		reason += ". Only its late writes may be missing: " + earlyWritesMayStand
+	} else if p.Stage == wire.Promise_REMAKING && len(seal.Decider.Databases) > 1 {
+		reason += ". Its other databases may have theirs: " + earlyWritesMayStand
 	}
 	return fmt.Sprintf("service %s has accepted its call, but the promised writes cannot be made: %s. Remove the cause and retry, "+
 		"or make the writes yourself and say done, or cancel the call yourself and give up", DecidingCall(seal).Service, reason)
@@ -328,7 +330,7 @@ func (in *Table) ExplainParked(e *wire.Effect) {
 	}
 }
 
-// EndedPromises says which of a database's prepared transactions may be rolled back (I53). It does not say that
+// EndedPromises says which of a database's prepared transactions may be rolled back (I54). It does not say that
 // of a promise that a restore has cut off, whose call may stand.
 func (in *Table) EndedPromises(asked *wire.PromiseList) *wire.PromiseList {
 	open := make(map[uint64]bool, len(in.promises))

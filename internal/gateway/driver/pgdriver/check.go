@@ -59,14 +59,13 @@ func (d *Driver) Check(ctx context.Context, c *catalog.Catalog) (mistakes []stri
 
 // checkLateWrites says what keeps the writes of a collection that is declared for promises from being late.
 func (d *Driver) checkLateWrites(ctx context.Context, c *catalog.Catalog) (mistakes []string) {
-	guarded := false
+	if !d.service.MakesPromises() {
+		return nil
+	}
 	for _, name := range slices.Sorted(maps.Keys(c.Records)) {
 		if records := c.Records[name]; records.Service == d.service && records.Promising.Declared() && !records.Documents {
-			guarded, mistakes = true, append(mistakes, d.checkPromising(ctx, records)...)
+			mistakes = append(mistakes, d.checkPromising(ctx, records)...)
 		}
-	}
-	if !guarded {
-		return nil
 	}
 	return append(d.checkGuardInstalled(ctx), mistakes...)
 }

@@ -257,6 +257,8 @@ func (s *settlement) commit(ctx context.Context, e *secondPass) *wire.Verdict {
 		case e.Replay != nil:
 			return s.remakeLost(ctx, e, database)
 		default: // the lane's verdict shows that the database has lost no commit, and the log then has this made again
+			// Its read locks keep nothing now, and a migration that waited for them would be in the way of that.
+			_ = s.briefly(ctx, database, func(ctx context.Context) error { return database.books.RollBack(ctx, state.Reads) }) // or else the next try does
 			return &wire.Verdict{Kind: wire.Verdict_BUSY, Reason: goneReason}
 		}
 	}

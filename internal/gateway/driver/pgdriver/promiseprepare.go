@@ -13,7 +13,7 @@ import (
 	"sluice/internal/transport/wire"
 )
 
-// A promise's early steps are applied as an ordinary intent is, but beside the lane, and their transaction is then prepared (I52).
+// A promise's early steps are applied as an ordinary intent is, but beside the lane, and their transaction is then prepared (I53).
 // COMMIT PREPARED checks nothing and waits for no lock, so no schema, statement or other program can come to refuse them.
 
 var _ driver.Preparer = (*Driver)(nil)

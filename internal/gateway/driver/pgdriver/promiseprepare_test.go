@@ -144,6 +144,13 @@ func TestEarlyWrites(t *testing.T) {
 			l.end("accepted", wire.Pass_APPLY, 1, take, writes)
 			l.want(invoiced, "1 2")
 		},
+		"their read locks go with them, or a migration that waits for those would keep them from being made again": func(l *lab) {
+			writes := append(l.startInvoicing(), l.get("customers/bob"))
+			l.prepare("accepted", 1, writes...)
+			l.db.Run(l, "ROLLBACK PREPARED '"+l.db.Text(l, "SELECT gid FROM pg_prepared_xacts WHERE database = current_database() AND gid ~ 'writes'")+"'")
+			l.end("busy", wire.Pass_APPLY, 1, nil, writes)
+			l.want(preparedKinds, "")
+		},
 		"a sweep ends only what the log names": func(l *lab) {
 			l.startPromising(shopSchema, shopConfig)
 			l.prepare("accepted", 1, l.add("stock/a", 1))

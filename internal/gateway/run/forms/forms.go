@@ -1,4 +1,4 @@
-// Package forms chooses which steps of a promise are late, and which are made early, in a prepared transaction (I52).
+// Package forms chooses which steps of a promise are late, and which are made early, in a prepared transaction (I53).
 //
 // A step is late only if its collection allows that, and nothing else in its run stands in the way. A late write is
 // rehearsed without the early ones, and made while its promise still has its read locks. So no early step may need it,

@@ -1,7 +1,7 @@
 // Package early keeps the books of one database's prepared promises.
 //
 // A promise has up to two prepared transactions in a database. One has its early **writes**. The other only locks its **reads**, and ends last.
-// Their names follow from the promise's number, so any relay finds what another has prepared, and only the log's word ends them (I52, I53).
+// Their names follow from the promise's number, so any relay finds what another has prepared, and only the log's word ends them (I53, I54).
 //
 // The writes include two rows of sluice_verdicts. The **receipt** tells a transaction that has committed from one that is gone, and
 // keeps a paused relay from preparing it again. The **marker** lasts until the lane has applied the promise. While a database shows

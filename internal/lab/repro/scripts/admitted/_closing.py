@@ -17,7 +17,7 @@ tier = "read"
 resources = ["account/{key}"]
 request = { sql = "SELECT open FROM customers WHERE name = $1", params = ["{key}"] }
 """
-CLOSE = """BEGIN ISOLATION LEVEL SERIALIZABLE; SELECT FROM customers WHERE name = 'ann' FOR UPDATE;
+CLOSE = """BEGIN; SELECT FROM customers WHERE name = 'ann' FOR UPDATE;
 UPDATE customers SET open = false WHERE name = 'ann' AND NOT EXISTS (SELECT FROM orders WHERE customer = 'ann'); COMMIT"""
 
 

@@ -28,10 +28,16 @@ def story(lab):
     web.slow = not lab.control
     shipment = _lab.Later(_lab.attempt, gateway.client(), "ship", ship, 50)
     assert _lab.until(lambda: shipment.value == "committed" or web.slow and web.made("book"), 30), shipment.value
-    if accounts.tries("UPDATE customers SET open = false") == "done":
-        orders.sql("DELETE FROM orders")
+
+    def close():
+        if accounts.tries("UPDATE customers SET open = false") == "done":
+            orders.sql("DELETE FROM orders")
+
+    other = _lab.Later(close)
+    other.get(2)  # it may be refused, or wait
     web.slow = False
     shipment.get(55)
+    other.get(20)
     got = accounts.one("SELECT open FROM customers"), orders.one("SELECT count(*) FROM orders")
     return got in [(True, 1), (False, 0)], "no order of a closed account", "open {}, {} order".format(*got)
 

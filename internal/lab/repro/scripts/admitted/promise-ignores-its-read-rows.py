@@ -1,6 +1,6 @@
 """A workflow reads that a customer's account is open, inserts an order and
 books a carrier that decides. While the call is out, another
-program, at SERIALIZABLE and with the row locked, closes the account if it has
+program, with the row locked, closes the account if it has
 no orders. Both commit, which neither serial order allows.
 --control: the other program runs after the workflow."""
 
