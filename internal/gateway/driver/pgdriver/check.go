@@ -60,7 +60,7 @@ func (d *Driver) Check(ctx context.Context, c *catalog.Catalog) (mistakes []stri
 // checkLateWrites says what keeps the writes of a collection that is declared for promises from being late.
 func (d *Driver) checkLateWrites(ctx context.Context, c *catalog.Catalog) (mistakes []string) {
 	if !d.service.MakesPromises() {
-		return nil
+		return d.checkNoOldGuard(ctx)
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.Records)) {
 		if records := c.Records[name]; records.Service == d.service && records.Promising.Declared() && !records.Documents {

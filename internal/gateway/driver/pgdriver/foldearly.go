@@ -116,7 +116,7 @@ func (f *fold) placeBet(all peeks) {
 func (r *foldedRow) mayBeEarly() bool {
 	t := r.in
 	return !r.shared && r.relied && r.now.given != nil && !t.InOrder && (r.start != nil || !t.Numbered) &&
-		t.promising == nil && !t.part.driver.service.MayNeedGuard()
+		t.promising == nil && !t.part.driver.service.MakesPromises()
 }
 
 // mayInsertEarly reports whether the fold inserts no row that the table's new rows could refer to.

@@ -57,3 +57,18 @@ func (s *stepper) restoreReadBack(ctx context.Context, u *usage, expected value)
 	}
 	return s.write(ctx, u, expected)
 }
+
+// checkNoOldGuard is for a database that has no late writes, and so needs no guard. One of 0.4.0 has triggers on every table that is read.
+func (d *Driver) checkNoOldGuard(ctx context.Context) []string {
+	ctx, cancel := context.WithTimeout(ctx, d.service.Timeout)
+	defer cancel()
+	var isOld string
+	const ask = `SELECT EXISTS (SELECT FROM pg_class WHERE relname = 'waiting' AND relnamespace = to_regnamespace('sluice_guard'))`
+	if d.ask(ctx, query{sql: ask, onRow: scan(&isOld)}) != nil || isOld != "t" { // Check has reported an error
+		return nil
+	}
+	const remove = `PERFORM sluice_guard.drain_promises(); SET LOCAL client_min_messages = warning; DROP SCHEMA sluice_guard CASCADE; ` +
+		`DECLARE keeper regprocedure; BEGIN FOR keeper IN SELECT oid FROM pg_proc WHERE starts_with(proname, '` + keeperPrefix + `') ` +
+		`LOOP EXECUTE 'DROP FUNCTION ' || keeper || ' CASCADE'; END LOOP; END;`
+	return []string{"services." + d.service.Name + ": it has the guard of an earlier release, and now needs none; run: " + besidePromises(remove)}
+}

@@ -32,7 +32,6 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 	}
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	batch.Close()
 	s := d.newSettlement(batch)
 	s.look(ctx)
 	s.endPrepared(ctx)
@@ -51,14 +50,14 @@ func (d *Driver) Decide(ctx context.Context, deadline time.Time, batch *driver.B
 type settlement struct {
 	lane      *Driver
 	batch     *driver.Batch
-	databases map[*Driver]*ledger
+	databases map[*Driver]*holdings
 	passes    []*secondPass
 	readers   map[int][]*Driver     // by their places in the batch
 	instead   map[int]*wire.Verdict // likewise
 }
 
-// ledger is what one database has of the batch's promises.
-type ledger struct {
+// holdings is what one database has of the batch's promises.
+type holdings struct {
 	cluster   string
 	promises  []uint64
 	isRead    bool // by an intent that must not see half of a promise
@@ -75,13 +74,13 @@ type secondPass struct {
 	verdict   *wire.Verdict
 }
 
-func isEarly(step driver.Step) bool { return step.Reservation == wire.Reservation_EARLY }
+func isEarlyStep(step driver.Step) bool { return step.Reservation == wire.Reservation_EARLY }
 
 func (d *Driver) newSettlement(batch *driver.Batch) *settlement {
-	s := &settlement{lane: d, batch: batch, databases: map[*Driver]*ledger{}, readers: map[int][]*Driver{}, instead: map[int]*wire.Verdict{}}
-	in := func(database *Driver) *ledger {
+	s := &settlement{lane: d, batch: batch, databases: map[*Driver]*holdings{}, readers: map[int][]*Driver{}, instead: map[int]*wire.Verdict{}}
+	in := func(database *Driver) *holdings {
 		if s.databases[database] == nil {
-			s.databases[database] = &ledger{}
+			s.databases[database] = &holdings{}
 		}
 		return s.databases[database]
 	}
@@ -93,7 +92,7 @@ func (d *Driver) newSettlement(batch *driver.Batch) *settlement {
 				in(database).isRead, s.readers[i] = true, append(s.readers[i], database)
 			}
 		case pass.Prepares && pass.Kind != wire.Pass_PROMISE:
-			e := &secondPass{Intent: intent, place: i, databases: s.databasesOf(intent, isEarly)}
+			e := &secondPass{Intent: intent, place: i, databases: s.databasesOf(intent, isEarlyStep)}
 			if pass.Kind == wire.Pass_RELEASE { // which has none of those steps
 				e.databases = []*Driver{d}
 				for _, name := range intent.Participants {
@@ -234,7 +233,7 @@ func (s *settlement) rollBack(ctx context.Context, e *secondPass) *wire.Verdict 
 // earlySteps returns those of one database, as Prepare takes them.
 func (e *secondPass) earlySteps(database *Driver) (steps []driver.Step) {
 	for _, step := range e.Steps {
-		if isEarly(step) && step.Service().Name == database.service.Name {
+		if isEarlyStep(step) && step.Service().Name == database.service.Name {
 			step.Reservation = wire.Reservation_UNRESERVED
 			steps = append(steps, step)
 		}
@@ -307,8 +306,8 @@ func (s *settlement) forLane() *driver.Batch {
 	batch := *s.batch
 	batch.Intents = slices.Clone(batch.Intents)
 	for _, e := range s.passes {
-		steps := slices.DeleteFunc(slices.Clone(e.Steps), isEarly)
-		for _, database := range s.databasesOf(e.Intent, isEarly) {
+		steps := slices.DeleteFunc(slices.Clone(e.Steps), isEarlyStep)
+		for _, database := range s.databasesOf(e.Intent, isEarlyStep) {
 			steps = append(steps, driver.Step{Records: database.markers, Key: early.MarkerLane + "/" + number(e.Pass.Promise), Op: &wire.Op{Kind: wire.Op_DELETE}})
 		}
 		batch.Intents[e.place].Steps = steps

@@ -115,7 +115,7 @@ const deadlockedSQL = `WITH RECURSIVE locks AS MATERIALIZED (SELECT * FROM pg_lo
 // BreakDeadlock follows a busy try at a promise's late writes to some tables. It cancels the statement of each program that is in their way, and waits
 // for the promise's read locks. Those must outlast the late writes, and the call stands, so the promise cannot give way. Otherwise:
 //
-//	a program updates the stock, and then the price that a promise has read     the late take waits for the program, and the program for the promise
+//	a program updates a late row, and then one that the promise has read     the late write waits for the program, and the program for the promise
 func (b *Books) BreakDeadlock(ctx context.Context, reads string, tables []string) error {
 	rows, _ := b.pool.Query(ctx, deadlockedSQL, reads, tables) // which keep the error
 	victims, err := pgx.CollectRows(rows, pgx.RowTo[int32])

@@ -4,26 +4,15 @@ of the last release must not take the new guard's triggers for the user's, or it
 that writes a row and books.
 --control: the SQL is not run."""
 
-import subprocess
-
 import _lab
 import _shop
-from launch import CHECKOUT
+from _releases import build_old
 
-OLD = "30ebb663"  # release 0.4.0
 SCHEMA = "CREATE TABLE orders (id text PRIMARY KEY, sku text)"
 CONFIG = """
 [records]
 orders = { service = "a", table = "orders", key_columns = ["id"], columns = ["sku"], own_keys = true }
 """ + _shop.record_tools("orders")
-
-
-def build_old(folder):
-    folder.mkdir()
-    source = subprocess.check_output(["git", "-C", CHECKOUT, "archive", OLD])
-    subprocess.run(["tar", "-x", "-C", folder], input=source, check=True)
-    subprocess.run(["go", "build", "-buildvcs=false", "-trimpath", "./cmd/sluice"], cwd=folder, check=True)
-    return str(folder / "sluice")
 
 
 def story(lab):

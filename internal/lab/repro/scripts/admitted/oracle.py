@@ -259,7 +259,7 @@ class Shop:
         import sluice
 
         with contextlib.suppress(sluice.SluiceError):
-            gap = self.clients[0].run(lambda tx: tx.call("lag", {})["rows"][0]["gap"], id=f"lag/{time.time()}", give_up_after=5)
+            gap = self.clients[0].run(lambda tx: tx.call("lag", {})["rows"][0]["gap"], id=f"lag/{time.time()}", give_up_after=5).value
             self.counts["report"] += 1
             self.violations += [f"a report saw the revenue off by {gap}"] * (gap != 0)
 

@@ -1,0 +1,97 @@
+# A promise is a prepared transaction, unless its writes are late
+
+## The problem
+
+A shop that already existed could put only its stock table beside a carrier that may refuse. [Promises](promises.md) refused a serial id with child rows, a deferred trigger and any SQL that writes. Orders and money became a saga with four hand-written undos.
+
+[The guard](kept-promises.md) harmed the shop's own jobs. A bulk update at REPEATABLE READ went from 0.06 s to over 60. `TRUNCATE` and dropping a partition failed with no promise open, because of the pins' foreign keys. Beside 180 partitions, `CREATE TEMP TABLE` took 150 ms.
+
+Both have one cause. A late write must be proved unable to fail, and a read must be kept by triggers, since no transaction is open during the call. PostgreSQL already has the tool for both, which is an open transaction.
+
+## The options
+
+A prototype ran these on PostgreSQL 18 and eight shared cores, with two durable servers and no log, in the shape of `refusing-carrier.toml`.
+
+| form | commits a second | median and p99 wait, ms | multixact members for each |
+| --- | --- | --- | --- |
+| all late, with no guard | 2,847 of 2,850 | 21, 32 | 0 |
+| only adds are late | 866 | a backlog | 568 |
+| adds and plain inserts are late | 2,838 to 2,854, at three times the CPU | 28 to 39, 45 to 68 | 0 |
+| an ordinary shop, offered 100 | 95 | 20, 29 | 229 |
+| offered 300 | 275 | 292, 923 | 339 |
+| offered 600 | 462 | a backlog | 495 |
+
+A call in doubt stops vacuum. With 100,000 dead versions of a busy row the benchmark fell to 1,200, or to nothing if the revenue had them too, while the shop kept up at 100 a second.
+So **both forms stay.** The prepared one is the default, since it needs no declaration. A workflow whose writes are all late, and which reads nothing else, has no prepared transaction at all.
+
+Two prepared transactions both passed a trigger's limit of one. `SERIALIZABLE` caught that, but cut the shop from 95 orders a second to 3, and `pg_locks` cannot tell a trigger that balances from one that counts. So such code has its database to itself, unless it says `own_rows`.
+
+## Where the early steps run
+
+| option | verdict |
+| --- | --- |
+| in the lane's first pass | Not built. Each takes about ten round trips and a sync, and must follow the batch's earlier intents. 100 bookings a second would cut every batch |
+| in the relay that sends the call | Not built. A resend could not tell "never prepared" from "prepared, sent and lost" |
+| a stage before the lane's pass | Not built. A database that has lost commits would take the promise, whose locks then block the replay, which bars the release |
+| **a stage after the lane's pass, as an effect in the outbox** | Chosen. The lane's verdict shows that the database has its history and all earlier intents, and an empty shelf prepares nothing |
+
+The commit is in the lane's request, just before its transaction. So a replay gets it for nothing, and the lane's own files know nothing of it.
+
+**The name follows from the promise.** The prototype had a name for each try, which the verdict would have had to store. With one name, a relay takes over what it finds. That is safe only if no relay rolls back on its own, so every failure to prepare is followed by a release through the log.
+The price is that `RETURNING` cannot be quoted: whoever takes over cannot read it.
+
+**The database says what cannot be late.** To ask its catalog at each seal would race with migrations. The first pass already judges that, so its refusal has become "seal again, with this collection early". It costs a wrongly declared table one more pass for each workflow, and nobody a refusal.
+
+## What the model found
+
+The design ended the read locks before the late writes. `READS_END_FIRST` in [the model](../models/prepared.pml) closes the account in between. To end them last makes two deadlocks, and PostgreSQL sees neither, since a prepared transaction waits for nobody.
+
+1. **A program has a late row, and waits for one that the promise has read.** A queued `ALTER` of a table with both is the same. No way of ordering locks avoids it.
+
+   | who gives way | verdict |
+   | --- | --- |
+   | the read lock | Wrong: the program closes the account, and the order comes after |
+   | nobody, by making every write early beside a read | A shop that reads a price gets two bookings a second on each product |
+   | **the program** | Chosen, as PostgreSQL would. Its statement is cancelled after `deadlock_timeout` |
+
+   The first version also cancelled a bystander that the migration was waiting behind. Those that hold a late table themselves now go first. A program that holds a row in one database and waits in another cannot be seen.
+2. **A promise's writes are gone, its read lock is not, and a migration waits for that.** The writes can then never be made again. An apply that finds them gone now rolls the lock back.
+
+## Half a promise
+
+The design accepted that others see late writes a moment after the rest: under faults, 45% of its audits saw the revenue behind its postings. For Sluice's own snapshots that would be a wrong answer.
+
+To have reports wait in the log would stall every booking for a call, [as it once did](bugs/report-stalls-orders.md). So the early writes include a marker, which the lane's transaction deletes. A snapshot that finds one starts again, and a SQL read is busy.
+The delete is an ordinary step on a collection of Sluice's own. That also gives each database a record of the commit, by which a loss is found.
+
+## Pins without foreign keys
+
+A foreign key refuses `TRUNCATE` before any trigger runs, so the keys had to go. What they did for free was to stop a delete whose snapshot is older than the pin.
+
+| option | verdict |
+| --- | --- |
+| refuse such a delete while any promise is open | Under load a program at REPEATABLE READ could never delete |
+| update each credited row in the first pass | It fires the user's audit triggers |
+| an entry in the guard for each pin | Exact, but three more inserts into an exclusion index for each booking |
+| **an entry only where no units are held** | Chosen. A hold updates its row, so PostgreSQL itself fails the older snapshot, and a newer one sees `held` |
+
+Parents are no longer pinned, since a table that declares nothing must carry nothing. A put that gives its row a new parent is early, unless the promise shares or inserts that parent.
+
+## The event trigger
+
+It compared facts about every guarded object, every partition and every function of the database, before and after each command. It now leaves out partitions, views and other functions, and computes nothing for a command that only makes something.
+A command has changed a partition if it has shut that partition's writers out, which `pg_locks` shows.
+
+MEASURES
+
+## The upgrade
+
+A promise of 0.4.0 finishes under a new gateway, since its second pass needs only its pins and entries, and 20 lines that store a row as it was read back. Late promises go on beside the old guard until the level is raised.
+One that needs a prepared transaction is turned away at level 5, and may be run again. To serve it would have kept all the guard's code for reads, or needed a stage that old replicas lack.
+
+## What is left
+
+- A call cannot quote an id that a statement has returned.
+- A row that the promise has read and also written is free once its database has committed. So is a table that it has read with SQL and written, if a second database is like that too.
+- A program above READ COMMITTED that waits for a read lock goes on with its older snapshot. The guard used to refuse it.
+- A committed statement that deletes a pinned row, or needs held units, no longer has a queue, and can wait for as long as promises keep coming.
