@@ -82,8 +82,6 @@ Parents are no longer pinned, since a table that declares nothing must carry not
 It compared facts about every guarded object, every partition and every function of the database, before and after each command. It now leaves out partitions, views and other functions, and computes nothing for a command that only makes something.
 A command has changed a partition if it has shut that partition's writers out, which `pg_locks` shows.
 
-MEASURES
-
 ## The upgrade
 
 A promise of 0.4.0 finishes under a new gateway, since its second pass needs only its pins and entries, and 20 lines that store a row as it was read back. Late promises go on beside the old guard until the level is raised.

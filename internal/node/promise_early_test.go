@@ -179,7 +179,10 @@ func TestASweepEndsWhatAPausedRelayHasPrepared(t *testing.T) {
 	words := strings.Fields(open)
 	words[1] = "1" // a promise that has long ended
 	c.db.Run(t, "BEGIN; INSERT INTO invoices (request) VALUES ('orphan'); PREPARE TRANSACTION '"+strings.Join(words, " ")+"'")
-	c.await("only the open promise is prepared", func() bool { return c.db.Text(t, listPrepared) == open })
+	c.await("the orphan has been ended", func() bool { return !strings.Contains(c.db.Text(t, listPrepared), "sluice-promise 1 ") })
+	if left := c.db.Text(t, listPrepared); left != open { // which is the older of the two
+		t.Fatalf("%q is prepared, want %q", left, open)
+	}
 	(<-answer()).has("outcome.state", "COMMITTED")
 	c.awaitInvoices("first ref-7 14.49")
 }

@@ -217,7 +217,7 @@ func (p *preparation) verdictFor(err error) *wire.Verdict {
 
 func (d *Driver) cannotPrepare() string {
 	return "service " + d.service.Name + " has max_prepared_transactions = 0, and a promise is a prepared transaction unless its writes are late and it reads " +
-		"nothing else; set that to 16 more than twice the deciding calls that may be out at once, on standbys first, and restart"
+		"nothing else; set max_prepared_transactions to 16 more than twice the deciding calls that may be out at once, on standbys first, and restart"
 }
 
 // Leftovers implements driver.Preparer.
