@@ -14,8 +14,8 @@ if TYPE_CHECKING:
 
 Standby = Literal["sync", "async"] | None
 AS_OWNER = ["setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups", "--pdeathsig=KILL"]
-SETTINGS = ["max_connections=300", "log_min_messages=fatal", "log_checkpoints=off"]
-JOINT_SETTINGS = ["max_prepared_transactions=16", "track_commit_timestamp=on"]
+SETTINGS = ["max_connections=300", "log_min_messages=fatal", "log_checkpoints=off", "max_prepared_transactions=100"]
+JOINT_SETTINGS = ["track_commit_timestamp=on"]
 
 # The second database has the first one's schema. Its keys end in "b", and its tools start with "pg2_".
 SECOND = {

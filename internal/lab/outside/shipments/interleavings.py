@@ -26,18 +26,21 @@ def eventually(condition: Callable[[], Any]) -> Any:
 
 
 class Shipment:
-    """Takes three of ten from rows of its own. The carrier keeps its answer until `answer`."""
+    """Takes three of ten from rows of its own. The carrier keeps its answer until `answer`.
+
+    Its parcel is prepared, unless it is `late`, and so has no depot."""
 
     numbers = itertools.count()
 
-    def __init__(self, shop: Shop, book: str = "book", refuse: bool = False) -> None:
+    def __init__(self, shop: Shop, book: str = "book", refuse: bool = False, late: bool = False) -> None:
         self.shop, self.desk, self.key = shop, Desk(shop.c), f"p{next(self.numbers)}"
         for table in ("goods", "accounts", "revenue", "depots"):
             eventually(lambda: not self.sql(table, "INSERT INTO THAT VALUES (KEY, 10) ON CONFLICT DO NOTHING"))
         shop.carrier.stalled.add(self.key)
         self.attempt = a = eventually(lambda: "failed" not in (a := self.desk.open(self.key)).reply and a)
         told = [a.call(tool, self.key, n=3) for tool in ("goods_take", "accounts_take", "revenue_give")]
-        told += [a.call(tool, self.key, value={"depot": self.key}) for tool in ("parcels_get", "parcels_put")]
+        parcel = {"depot": None if late else self.key}
+        told += [a.call(tool, self.key, value=parcel) for tool in ("parcels_get", "parcels_put")]
         expect(told + [a.call(book, self.key, refuse=refuse), a.call("mail", self.key)], 5 * ["OK"] + 2 * ["HELD"])
 
     def sql(self, table: str, text: str) -> str:
@@ -94,13 +97,16 @@ def waits(*rivals: Future[str]) -> None:
 
 def another_program_cannot_spoil_a_promise(shop: Shop) -> None:
     s = Shipment(shop).call_out()
-    for table, text in [
-        *((table, "UPDATE THAT SET n = 2 WHERE key = KEY") for table in ("goods", "accounts")),
-        *((table, "DELETE FROM THAT WHERE key = KEY") for table in ("goods", "accounts", "revenue", "depots")),
-        ("depots", "UPDATE THAT SET key = 'other' WHERE key = KEY"),
-        ("goods", "WITH old AS (DELETE FROM THAT WHERE key = KEY RETURNING key) INSERT INTO THAT SELECT *, 0 FROM old"),
+    replace = "WITH old AS (DELETE FROM THAT WHERE key = KEY RETURNING key) INSERT INTO THAT SELECT *, 0 FROM old"
+    for table, text, error in [
+        *((table, "UPDATE THAT SET n = 2 WHERE key = KEY", "violates") for table in ("goods", "accounts")),
+        *((table, "DELETE FROM THAT WHERE key = KEY", "pinned") for table in ("goods", "accounts", "revenue")),
+        ("depots", "DELETE FROM THAT WHERE key = KEY", "lock timeout"),
+        ("depots", "UPDATE THAT SET key = 'other' WHERE key = KEY", "lock timeout"),
+        ("parcels", "INSERT INTO THAT VALUES (KEY)", "lock timeout"),
+        ("goods", replace, "pinned"),
     ]:
-        assert "violates" in s.sql(table, text), text
+        assert error in s.sql(table, "SET lock_timeout = 200;" + text), text
     expect(s.sql("goods", "UPDATE THAT SET n = n - 7 WHERE key = KEY; ALTER TABLE THAT ADD colour text"), "")
     s.ends("COMMITTED", "0|0 7|0 1 booking mail")
 
@@ -190,7 +196,7 @@ def an_operator_settles_a_broken_promise(shop: Shop) -> None:
         ("DONE", "COMMITTED", SHIPPED),
         ("GIVE_UP", "ABORTED", UNTOUCHED + " booking"),
     ):
-        s = Shipment(shop).call_out()
+        s = Shipment(shop, late=True).call_out()
         expect(s.sql("parcels", "INSERT INTO THAT VALUES (KEY)"), "")  # against own_keys
         s.answer()
         parked = s.parked("the promised writes cannot be made")

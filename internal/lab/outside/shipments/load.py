@@ -36,7 +36,7 @@ def meddle(shop: Shop, end: float) -> None:
             script += [(LOGGED % random.choice(CHANGES)).format(table=table, key=key), "SELECT pg_sleep(0.03);"]
         script += [f"BEGIN; DELETE FROM depots WHERE key = '{key}'; INSERT INTO depots VALUES ('{key}'); COMMIT;"]
         said = shop.database(table).sql("\n".join(script)).stderr
-        shop.c.log("meddled", pinned=said.count("violates foreign key"), checked=said.count("violates check"))
+        shop.c.log("meddled", pinned=said.count("has pinned a row"), checked=said.count("violates check"))
         time.sleep(0.1)
 
 

@@ -93,7 +93,8 @@ class Shop:
 
     def reserved(self) -> list[str]:
         """Lists every pin, and every row that has held units."""
-        pins = [self.sql(table, f"TABLE sluice_pins_{table}") for table in ("goods", "accounts", "revenue", "parcels")]
+        pins = [self.sql(table, f"TABLE sluice_pins_{table}") for table in ("goods", "accounts", "revenue")]
+        pins += [self.sql(table, "SELECT promise FROM sluice_guard.kept") for table in ("goods", "accounts")]
         held = [self.sql(table, f"SELECT * FROM {table} WHERE held <> 0") for table in ("goods", "accounts")]
         return "\n".join(pins + held).split()
 
