@@ -1321,7 +1321,8 @@ type Shortcut struct {
 	Amount      string          `protobuf:"bytes,8,opt,name=amount,proto3" json:"amount,omitempty"`                                 // for an add, the argument that a Headroom limits
 	NeedsNoLoad bool            `protobuf:"varint,9,opt,name=needs_no_load,json=needsNoLoad,proto3" json:"needs_no_load,omitempty"` // the write commits without its record's value, so it need not be asked even before that
 	// Only in Answer.shortcut. The call is answered OK with the tag 0, if this is among the editions of the run's last
-	// answer from a gateway, and its arguments do not contain the text \u0000.
+	// answer from a gateway, and its arguments do not contain the text \u0000. Without needs_no_load, the run's last call
+	// on the record must also have found its row: that call's value is an object.
 	Edition       uint64          `protobuf:"fixed64,10,opt,name=edition,proto3" json:"edition,omitempty"`
 	Members       []*ArgumentRule `protobuf:"bytes,11,rep,name=members,proto3" json:"members,omitempty"` // if there are any, an argument of the type "object" may have these and no other
 	unknownFields protoimpl.UnknownFields
@@ -1439,7 +1440,7 @@ func (x *Shortcut) GetMembers() []*ArgumentRule {
 type ArgumentRule struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Type          string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"` // as in JSON Schema; empty for any
+	Type          string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"` // as in JSON Schema, or "uuid" for such a string in lower case; empty for any
 	Required      bool                   `protobuf:"varint,3,opt,name=required,proto3" json:"required,omitempty"`
 	Minimum       int64                  `protobuf:"zigzag64,4,opt,name=minimum,proto3" json:"minimum,omitempty"` // of an integer
 	Maximum       int64                  `protobuf:"zigzag64,5,opt,name=maximum,proto3" json:"maximum,omitempty"`

@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"strings"
 
 	"sluice/api"
 	"sluice/internal/catalog/fastcheck"
@@ -17,14 +18,15 @@ func (r *run) takeShortcut(c *call) {
 		return
 	}
 	switch shortcut, offer := s.shortcuts[c.tool], s.offer(c.tool); {
-	case offer != nil && slices.Contains(r.editions(), offer.Edition) && offer.Accepts(c.arguments, r.referable):
+	case offer != nil && slices.Contains(r.editions(), offer.Edition) && offer.Accepts(c.arguments, r.referable) &&
+		(offer.NeedsNoLoad || strings.HasPrefix(r.lastAnswerOn(offer.Record(c.arguments)).GetValueJson(), "{")):
 		c.answer = blindOK
 	case shortcut == nil || !shortcut.Accepts(c.arguments, r.referable):
 		return
 	case shortcut.Tool.Held:
 		c.answer = held(t.prefix, c.index, 0)
 	case shortcut.Amount != "":
-		c.answer = shortcut.Within(r.headroom(shortcut.Record(c.arguments)), r.editions(), c.arguments)
+		c.answer = shortcut.Within(r.lastAnswerOn(shortcut.Record(c.arguments)).GetHeadroom(), r.editions(), c.arguments)
 	case shortcut.NeedsNoLoad, r.loaded(shortcut.Record(c.arguments)):
 		c.answer = blindOK
 	}
@@ -56,19 +58,19 @@ func (s *stream) keepOffer(tool string, offered *api.Shortcut) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if known := s.offers[tool]; known == nil || known.Edition != offered.Edition {
+	if known := s.offers[tool]; known == nil || known.Edition != offered.Edition || known.NeedsNoLoad != offered.NeedsNoLoad {
 		s.offers[tool] = fastcheck.NewShortcut(&api.Tool{Name: tool}, offered)
 	}
 }
 
-// headroom returns what the run's last call on a record was told of it. Any later write would have used some up.
-func (r *run) headroom(record string) []*api.Headroom {
+// lastAnswerOn returns what the run's last call on a record was told, or nil if it is unclear which call that was.
+func (r *run) lastAnswerOn(record string) *api.Answer {
 	for _, earlier := range slices.Backward(r.calls[:len(r.calls)-1]) {
 		switch shortcut := r.attempt.stream.shortcuts[earlier.tool]; {
 		case shortcut == nil:
 			return nil
 		case shortcut.Record(earlier.arguments) == record:
-			return earlier.answer.Headroom
+			return earlier.answer
 		case shortcut.RecordKey == "" && shortcut.Tool.Tier == "bufferable": // it may be a write to this record
 			return nil
 		}

@@ -26,16 +26,20 @@ func (o *Outline) Column(name string) *api.ArgumentRule {
 }
 
 // TableShortcut is Shortcut for a put, a delete or an unbounded add in a table, or nil.
-// One call of the tool must have been found to fit any row. So will all that the shortcut accepts.
-func (t *Tool) TableShortcut(outline *Outline) *api.Shortcut {
+// anyRow says that a call of the tool has been found to fit any row, and even none. So will all that the shortcut accepts.
+// Otherwise it is only for a put of a row that its run has found.
+func (t *Tool) TableShortcut(outline *Outline, anyRow bool) *api.Shortcut {
 	prefix, key, ok := t.op.key.Tail()
-	if !ok || !key.Whole() || outline.Key == nil || t.schema.flat == nil || t.Request != nil || t.Undo != nil {
+	if !ok || !key.Whole() || t.schema.flat == nil || t.Request != nil || t.Undo != nil {
 		return nil
 	}
-	s := &api.Shortcut{MaxBytes: uint32(min(t.maxArguments, maxShortcutBytes))}
+	s := &api.Shortcut{MaxBytes: uint32(min(t.maxArguments, maxShortcutBytes)), RecordPrefix: t.Records.Name + "/" + prefix, RecordKey: key.Name}
 	wanted := []*api.ArgumentRule{keyRule(key.Name, prefix, outline.Key)}
+	if s.NeedsNoLoad = anyRow && wanted[0] != nil; !s.NeedsNoLoad {
+		wanted[0] = fastcheck.Any(key.Name, "") // the load has taken it
+	}
 	switch amount := t.op.amount; {
-	case t.op.min != nil || t.op.max != nil:
+	case t.op.min != nil || t.op.max != nil, !s.NeedsNoLoad && t.op.kind != wire.Op_PUT:
 		return nil
 	case t.op.kind == wire.Op_PUT && (!outline.Whole || len(outline.Columns) == 0):
 		return nil
@@ -49,7 +53,7 @@ func (t *Tool) TableShortcut(outline *Outline) *api.Shortcut {
 	}
 	// An argument with a dot in its name is a path into an object, which the rules would take for a name.
 	isOdd := func(r *api.ArgumentRule) bool {
-		return r == nil || !plainField.MatchString(r.Name) || strings.Contains(r.Name, ".")
+		return !plainField.MatchString(r.Name) || strings.Contains(r.Name, ".")
 	}
 	if slices.ContainsFunc(wanted, isOdd) || len(wanted) > 1 && wanted[0].Name == wanted[1].Name {
 		return nil
@@ -62,9 +66,11 @@ func (t *Tool) TableShortcut(outline *Outline) *api.Shortcut {
 
 // keyRule returns the rule for an argument that follows a prefix in a key's column, or nil.
 func keyRule(argument, prefix string, column *api.ArgumentRule) *api.ArgumentRule {
-	rule := fastcheck.Any(argument, column.Type)
+	rule := fastcheck.Any(argument, column.GetType())
 	switch {
-	case column.Type == "integer" && prefix == "":
+	case column == nil:
+		return nil
+	case (column.Type == "integer" || column.Type == "uuid") && prefix == "":
 		rule.Minimum, rule.Maximum = column.Minimum, column.Maximum
 	case column.Type != "string":
 		return nil

@@ -5,8 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"sluice/api"
 	"sluice/internal/catalog/unset"
 	"sluice/internal/gateway/run"
@@ -176,8 +174,11 @@ func (g *Gateway) Take(ctx context.Context, r *api.Take, owner string) ([]*api.A
 	if err := checkHandlers(r); err != nil {
 		return nil, err
 	}
-	logged := proto.CloneOf(r)
-	logged.ReadsUnset = false // which is this gateway's business
+	logged := r
+	if r.ReadsUnset { // which is this gateway's business
+		logged = wire.Copy(r)
+		logged.ReadsUnset = false
+	}
 	take := &wire.Take{Request: logged, Owner: owner, TimeoutUs: g.Catalog().Runtime.Timeout.Microseconds()}
 	take.Id = g.Runner.ID + g.takes.Add(1)
 	reply, err := wire.UnlessRefused(g.LeaderClient.Do(ctx, &wire.Command{Body: &wire.Command_Take{Take: take}}))

@@ -3,6 +3,7 @@ package fastcheck
 import (
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,6 +34,8 @@ type rule struct {
 	items   *rule   // of a list
 	orNull  *rule   // for any value but null
 }
+
+var uuid = regexp.MustCompile(`^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$`)
 
 // maxDepth is well within the nesting that the full check allows.
 const maxDepth = 16
@@ -142,7 +145,7 @@ func (p *rule) accepts(value gjson.Result) bool {
 	}
 	switch value.Type {
 	case gjson.String:
-		return p.allows("string") && p.acceptsLength(value.Str)
+		return (p.allows("string") || p.kind == "uuid" && uuid.MatchString(value.Str)) && p.acceptsLength(value.Str)
 	case gjson.Number:
 		return p.acceptsNumber(value)
 	case gjson.True, gjson.False:
@@ -257,7 +260,7 @@ func (p *rule) intersect(w *api.ArgumentRule) *api.ArgumentRule {
 	both := p.describe(w.Name)
 	switch both.Required = true; {
 	case w.Type == "":
-	case p.allows(w.Type), w.Type == "integer" && p.allows("number"):
+	case p.allows(w.Type), w.Type == "integer" && p.allows("number"), w.Type == "uuid" && p.allows("string"):
 		both.Type = w.Type
 	default:
 		return nil

@@ -73,11 +73,16 @@ const densestBatch = 16 << 20
 type screenedConn struct {
 	*workstream.Conn
 	batch charge // the last that was read, if admit has counted it
+	in    codec.Screened
+	out   codec.Mended
 }
 
 func (c *screenedConn) Read(m workstream.Message) error {
 	c.batch.release()
-	return c.Conn.Read(codec.Screened{Message: m.(codec.Message), Admit: c.admit})
+	if c.in.Message = m.(codec.Message); c.in.Admit == nil {
+		c.in.Admit = c.admit
+	}
+	return c.Conn.Read(&c.in)
 }
 
 // admit keeps a token's streams from each decoding a million empty elements at once. Its error ends the stream.
@@ -89,7 +94,8 @@ func (c *screenedConn) admit(size, memory int) error {
 }
 
 func (c *screenedConn) Write(m workstream.Message) error {
-	return c.Conn.Write(codec.Mended{Message: m.(codec.Message)})
+	c.out.Message = m.(codec.Message)
+	return c.Conn.Write(&c.out)
 }
 
 // awaitStreams returns once every stream has noticed that the gateway's life is over.

@@ -50,6 +50,9 @@ type Call struct {
 	shown, latest *api.Answer
 }
 
+// usualCalls is room for most runs, which spares copying their list four times.
+const usualCalls = 16
+
 // request is a call as its workflow made it.
 type request struct{ tool, arguments, unset string }
 
@@ -159,6 +162,9 @@ func (t *Attempt) place(index uint32, asked request, told tag) (*Call, *api.Erro
 	}
 	if int(index) < len(t.calls) {
 		t.calls = slices.Clone(t.calls) // a mark may share them
+	}
+	if t.calls == nil {
+		t.calls = make([]*Call, 0, usualCalls)
 	}
 	for len(t.calls) <= int(index) {
 		t.calls = append(t.calls, nil)

@@ -41,17 +41,24 @@ type signature [signatureBytes]byte
 // callName identifies an opaque read or a reversible call from one run of an attempt to the next.
 type callName = signature
 
+// signer is kept in a pool, with the memory that it needs.
+type signer struct {
+	mac    hash.Hash
+	buffer []byte
+}
+
 func (rn *Runner) sign(p purpose, workflow string, attempt uint32, body []byte) signature {
-	mac, reused := rn.macs.Get().(hash.Hash)
+	s, reused := rn.macs.Get().(*signer)
 	if !reused {
-		mac = hmac.New(sha256.New, rn.Secret)
+		s = &signer{mac: hmac.New(sha256.New, rn.Secret)}
 	}
-	defer rn.macs.Put(mac)
-	mac.Reset()
-	buffer := append(make([]byte, 0, max(len(workflow)+6, sha256.Size)), workflow...)
-	mac.Write(binary.BigEndian.AppendUint32(append(buffer, 0, byte(p)), attempt)) // a workflow id has no NUL
-	mac.Write(body)
-	return signature(mac.Sum(buffer[:0]))
+	defer rn.macs.Put(s)
+	s.mac.Reset()
+	s.buffer = binary.BigEndian.AppendUint32(append(append(s.buffer[:0], workflow...), 0, byte(p)), attempt) // a workflow id has no NUL
+	s.mac.Write(s.buffer)
+	s.mac.Write(body)
+	s.buffer = s.mac.Sum(s.buffer[:0])
+	return signature(s.buffer)
 }
 
 func (t *Attempt) sign(p purpose, body []byte) signature {

@@ -8,6 +8,7 @@ import (
 	"sluice/internal/catalog"
 	"sluice/internal/gateway/driver"
 	"sluice/internal/transport/wire"
+	"sluice/internal/txn/record"
 )
 
 // Whether a write fits a table is known only from the database's description of it. So the gateway **offers** a shortcut with
@@ -53,28 +54,31 @@ func (t *Attempt) editions(c *Call) (editions []uint64) {
 // offered is what a gateway offers for a tool under one edition. Its shortcut may be nil.
 type offered struct {
 	edition  uint64
+	anyRow   bool
 	shortcut *api.Shortcut
 }
 
-// offer returns nil unless a write would have had its answer whatever its row holds.
+// offer returns the shortcut for the tool of a write that has been answered, or nil.
 func (t *Attempt) offer(c *Call) *api.Shortcut {
 	edition := t.runner.Relay.Edition(c.Tool.Service)
-	if c.version != t.runner.View.Catalog().Version {
+	if !record.Blind(c.Op) || c.Tool.Records.Documents || c.version != t.runner.View.Catalog().Version {
 		return nil
 	}
-	if known, ok := t.runner.offers.Load(c.Tool.Name); ok && known.(offered).edition == edition {
-		return known.(offered).shortcut
+	last, _ := t.runner.offers.Load(c.Tool.Name)
+	known, _ := last.(offered)
+	if known.edition == edition && (known.anyRow || !t.needsNoBase(c)) {
+		return known.shortcut
 	}
 	outline := t.runner.Relay.Outline(c.Tool.Records)
-	if outline == nil || !t.needsNoBase(c) {
+	if outline == nil {
 		return nil
 	}
-	shortcut := c.Tool.TableShortcut(outline)
-	if shortcut != nil {
-		shortcut.Edition = edition
+	next := offered{edition: edition, anyRow: t.needsNoBase(c)}
+	if next.shortcut = c.Tool.TableShortcut(outline, next.anyRow); next.shortcut != nil {
+		next.shortcut.Edition = edition
 	}
-	t.runner.offers.Store(c.Tool.Name, offered{edition, shortcut})
-	return shortcut
+	t.runner.offers.Store(c.Tool.Name, next)
+	return next.shortcut
 }
 
 // tagOfOffer returns the tag that a client means by 0. It cannot know that of an add, which is not blind.

@@ -185,5 +185,8 @@ func (c *Call) opAsTold() *wire.Op {
 	if c.unfit || c.Expects() && !c.stands() {
 		return &wire.Op{Kind: wire.Op_GET} // which is all that it did
 	}
-	return &wire.Op{Kind: c.Op.Kind, Field: c.Op.Field, Value: c.Op.Value, Delta: c.Op.Delta, Min: c.Op.Min, Max: c.Op.Max, Refused: !c.stands()}
+	if c.stands() {
+		return c.Op // no operation is changed once it is bound
+	}
+	return &wire.Op{Kind: c.Op.Kind, Field: c.Op.Field, Value: c.Op.Value, Delta: c.Op.Delta, Min: c.Op.Min, Max: c.Op.Max, Refused: true}
 }

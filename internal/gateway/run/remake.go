@@ -38,6 +38,9 @@ func (t *Attempt) resolveAgain(ctx context.Context, c *Call, unchanged bool) (*a
 	}
 	remake := unchanged && c.reversible != nil && (t.ending.phase == remaking || t.answerWasNotLogged(c))
 	answer, err := t.resolveAndVet(ctx, c, remake)
+	if err == nil {
+		return answer, nil
+	}
 	var failure *api.Error
 	if remake && t.outcome == nil && errors.As(err, &failure) && failure.Code != api.Error_UNAVAILABLE {
 		// A call that fails is the workflow's to handle, and need not cost the attempt its yes.

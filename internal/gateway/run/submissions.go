@@ -8,8 +8,6 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
-
 	"sluice/api"
 	"sluice/internal/catalog/unset"
 	"sluice/internal/gateway/valid"
@@ -22,7 +20,7 @@ func (rn *Runner) PrepareSubmission(r *api.SubmitRequest) (*wire.Submit, *api.Er
 	if err := valid.Submission(rn.View.Catalog(), r); err != nil {
 		return nil, err
 	}
-	stored := proto.CloneOf(r)
+	stored := wire.Copy(r)
 	stored.InputJson, stored.UnsetJson = unset.Join(r.InputJson, r.UnsetJson), ""
 	submit := &wire.Submit{Request: stored}
 	submit.Digest, submit.ExactDigest = rn.InputDigests(r.Workflow, r.Name, r.InputJson)

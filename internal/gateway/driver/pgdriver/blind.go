@@ -37,8 +37,10 @@ func (t *table) isPlainKey(key string) bool {
 	segments, err := t.records.Table.Segments(key)
 	for i, segment := range segments {
 		c, member := t.key[i], `"`+segment+`"`
-		if n, _ := strconv.ParseInt(segment, 10, 64); c.integerBits() > 0 && strconv.FormatInt(n, 10) == segment {
-			member = segment
+		if c.integerBits() > 0 {
+			if n, _ := strconv.ParseInt(segment, 10, 64); strconv.FormatInt(n, 10) == segment {
+				member = segment
+			}
 		}
 		if !c.storesAsWritten(member) || !plainlyFits(c.OID, c.Modifier, segment) {
 			return false

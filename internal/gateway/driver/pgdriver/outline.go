@@ -48,6 +48,8 @@ func (c *column) rule() (rule *api.ArgumentRule) {
 	case bits > 0:
 		rule = fastcheck.Any(c.Name, "integer")
 		rule.Minimum, rule.Maximum = math.MinInt64>>(64-bits), math.MaxInt64>>(64-bits)
+	case c.OID == pgtype.UUIDOID:
+		rule = fastcheck.Any(c.Name, "uuid")
 	case c.OID == pgtype.BoolOID:
 		rule = fastcheck.Any(c.Name, "boolean")
 	case c.OID == pgtype.TextOID, c.OID == pgtype.VarcharOID:

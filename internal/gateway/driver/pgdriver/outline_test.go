@@ -32,13 +32,13 @@ func TestATablesShortcutAcceptsOnlyWritesThatFitAnyRow(t *testing.T) {
 			tool, key := l.catalog.Tools["put_"+name], map[string]string{"tagged": "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11"}
 			key["numbered"], key["short"], key["named"], key["priced"] = "1", "1", "1", "1"
 			l.load(name + "/" + key[name])
-			offered := tool.TableShortcut(l.driver.Outline(tool.Records))
+			offered := tool.TableShortcut(l.driver.Outline(tool.Records), true)
 			if offered == nil {
 				continue
 			}
 			offered.Edition = l.driver.Edition()
 			shortcut := fastcheck.NewShortcut(&api.Tool{}, offered)
-			for _, k := range strings.Fields(`1 -7 2147483648 1.0 "1" "01" "ab" "abc" "a/b" "" true null`) {
+			for _, k := range strings.Fields(`"a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11" "A0EEBC99-9c0b-4ef8-bb6d-6bb9bd380a11" 1 -7 2147483648 1.0 "1" "01" "ab" "abc" "a/b" "" true null`) {
 				for _, n := range strings.Fields(`1 32768 -32769 1.5 "1" "ab" "éé" "abc" "\u0000" true null {} 1,"m":1`) {
 					arguments := fmt.Sprintf(`{"k":%s,"row":{"n":%s}}`, k, n)
 					if !shortcut.Accepts(arguments, func(placeholder.Placeholder) bool { return false }) {
@@ -52,7 +52,7 @@ func TestATablesShortcutAcceptsOnlyWritesThatFitAnyRow(t *testing.T) {
 				}
 			}
 		}
-		if got := fmt.Sprint(accepted); got != "map[named:7 numbered:2 short:9]" {
+		if got := fmt.Sprint(accepted); got != "map[named:9 numbered:2 short:9 tagged:3]" {
 			l.Errorf("the shortcuts accept %s", got)
 		}
 	}, "an edition ends only with a change": func(l *lab) {

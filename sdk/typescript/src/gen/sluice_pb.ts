@@ -148,7 +148,8 @@ export type Shortcut = Message<"sluice.v1.Shortcut"> & {
 
   /**
    * Only in Answer.shortcut. The call is answered OK with the tag 0, if this is among the editions of the run's last
-   * answer from a gateway, and its arguments do not contain the text \u0000.
+   * answer from a gateway, and its arguments do not contain the text \u0000. Without needs_no_load, the run's last call
+   * on the record must also have found its row: that call's value is an object.
    *
    * @generated from field: fixed64 edition = 10;
    */
@@ -181,7 +182,7 @@ export type ArgumentRule = Message<"sluice.v1.ArgumentRule"> & {
   name: string;
 
   /**
-   * as in JSON Schema; empty for any
+   * as in JSON Schema, or "uuid" for such a string in lower case; empty for any
    *
    * @generated from field: string type = 2;
    */

@@ -7,6 +7,7 @@ import { held, ok, type Signature } from "./transcript.js";
 const maxNameBytes = 128;
 const marker = /\{\{sluice:/gi;
 const placeholder = /^\{\{sluice:([\w-]+:)(\d{1,9})(?:\.[\w-]+)*\}\}/;
+const uuid = /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/;
 const oddInAPath = /[{\p{Cc}]|(^|\/)\.{0,2}(\/|$)/u; // a brace, a control, or a segment that is empty, "." or ".."
 // JSON.parse would hide a fraction, an exponent or the sign of a zero, and accepts half of a surrogate pair.
 const oddlySpelled = /":(-0|-?\d+[.eE])|\\ud[89a-f]/;
@@ -31,7 +32,7 @@ export class Shortcuts {
   answer(call: Answered, earlier: Answered[], prefix: string, editions: bigint[]): pb.Answer | undefined {
     if (earlier.length >= this.welcome.maxCalls || earlier.some(({ answer }) => !answer)) return undefined;
     const offer = this.#offers.get(call.tool);
-    if (offer && editions.includes(offer.edition)) return fitsTable(offer, call.argumentsJson) ? ok(0n) : undefined;
+    if (offer && editions.includes(offer.edition)) return this.#fitsTable(offer, call, earlier) ? ok(0n) : undefined;
     const [tool, shortcut] = this.#find(call);
     if (!shortcut?.maxBytes) return undefined;
     const args = accepted(shortcut, call.argumentsJson);
@@ -45,6 +46,13 @@ export class Shortcuts {
     const amount = args[shortcut.amount];
     const room = last.headroom.find((room) => room.tool === call.tool && (!room.edition || editions.includes(room.edition)));
     return room && typeof amount === "number" && amount >= 1 && amount <= room.maxAmount ? ok(room.tag) : undefined;
+  }
+
+  /** PostgreSQL cannot store U+0000, and a row takes no placeholder. Some puts cannot make a row, so the run must have found it. */
+  #fitsTable(offer: pb.Shortcut, { argumentsJson: json }: Answered, earlier: Answered[]): boolean {
+    const args = accepted(offer, json);
+    if (!args || json.includes("\\u0000") || !referencesOnly(json, "", () => false)) return false;
+    return offer.needsNoLoad || !!this.#lastAnswerOn(recordOf(offer, args), earlier)?.valueJson.startsWith("{");
   }
 
   #find({ tool: name }: Signature): [pb.Tool, pb.Shortcut | undefined] | [undefined, undefined] {
@@ -83,11 +91,6 @@ function accepted(shortcut: pb.Shortcut, json: string): Arguments | undefined {
   return valid ? args : undefined;
 }
 
-/** PostgreSQL cannot store U+0000, and a row takes no placeholder. */
-function fitsTable(offer: pb.Shortcut, json: string): boolean {
-  return !json.includes("\\u0000") && !!accepted(offer, json) && referencesOnly(json, "", () => false);
-}
-
 function membersFit(rules: pb.ArgumentRule[], object: object, inner: pb.ArgumentRule[] = []): boolean {
   return (
     Object.entries(object).every(([name, value]) => rules.some((rule) => rule.name === name && fits(rule, value, inner))) &&
@@ -101,7 +104,7 @@ function fits({ type, minimum, maximum, minLength, maxLength }: pb.ArgumentRule,
       return type === "object" && members.length > 0 && value !== null && !Array.isArray(value) && membersFit(members, value);
     case "string":
       // A code point is one or two of the units that length counts.
-      return (!type || type === "string") && minLength <= Math.ceil(value.length / 2) && value.length <= maxLength;
+      return (!type || type === "string" || (type === "uuid" && uuid.test(value))) && minLength <= Math.ceil(value.length / 2) && value.length <= maxLength;
     case "number":
       return (!type || type === "integer" || type === "number") && Number.isSafeInteger(value) && minimum <= value && value <= maximum;
     default:

@@ -201,10 +201,12 @@ class Run:
         if shortcut is None or not shortcut.max_bytes:
             return None
         earlier, last = self.calls[:-1], None
-        if not (shortcut.held or shortcut.needs_no_load or shortcut.edition):
+        if not shortcut.held and not shortcut.needs_no_load:
             last = _last_answer_on(shortcut.record(call.arguments_json), earlier, shortcuts)
             if last is None:
                 return None  # the gateway may not have loaded the record, and the commit would wait for that
+            if shortcut.edition and not last.value_json.startswith("{"):
+                return None  # the put may be unable to make its row
 
         def referable(its_prefix: str, index: int) -> bool:
             """Leaves out bufferable calls, which on some services have no result of their own."""

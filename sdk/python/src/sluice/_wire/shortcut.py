@@ -14,6 +14,7 @@ from .. import sluice_pb2 as pb
 _MAX_NAME_BYTES = 128
 _MARKER = re.compile(r"\{\{sluice:", re.IGNORECASE)
 _PLACEHOLDER = re.compile(r"\{\{sluice:([\w-]+:)(\d{1,9})(?:\.[\w-]+)*\}\}", re.ASCII)
+_UUID = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}")
 _ODD_IN_A_NAME = re.compile(r"[{\x00-\x1f\x7f-\x9f]")
 
 
@@ -35,7 +36,8 @@ class _Members:
             return False
         kind, minimum, maximum, min_length, max_length = self._rules[name]
         if isinstance(value, str):
-            return kind in ("", "string") and min_length <= len(value) <= max_length
+            is_allowed = kind in ("", "string") or (kind == "uuid" and _UUID.fullmatch(value) is not None)
+            return is_allowed and min_length <= len(value) <= max_length
         if kind == "object":
             return self._inner is not None and self._inner.accepts(value)
         if isinstance(value, bool):
