@@ -2,6 +2,7 @@ package run
 
 import (
 	"context"
+	"hash"
 
 	"sluice/api"
 	"sluice/internal/gateway/relay"
@@ -22,7 +23,9 @@ const (
 var Conditions, MaxAmount = conditions, maxAmount
 
 func (rn *Runner) FetchWrites(ctx context.Context) error { return rn.fetchWrites(ctx) }
-func (rn *Runner) SignWith(newMAC func() any)            { rn.macs.New = newMAC }
+func (rn *Runner) SignWith(newMAC func() any) {
+	rn.macs.New = func() any { return &signer{mac: newMAC().(hash.Hash)} }
+}
 func (rn *Runner) LoggedAttempt() *Attempt {
 	return &Attempt{runner: rn, id: &wire.Attempt{}, logged: true}
 }

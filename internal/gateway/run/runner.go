@@ -61,7 +61,7 @@ type Runner struct {
 	recentWrites recentWrites
 	contention   contention
 	unpromised   unpromisedQuotes
-	macs         sync.Pool // of hash.Hash, keyed with the cluster's secret
+	macs         sync.Pool // of signers, keyed with the cluster's secret
 }
 
 // New returns a Runner that works until life ends.
