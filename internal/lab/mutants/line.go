@@ -15,7 +15,9 @@ func init() {
 		one("follower-shares-no-row", postgres+"foldbehind.go", "row.shared = r.place.Shares(", "row.shared = false && r.place.Shares("),
 		one("bet-is-not-checked", postgres+"foldearly.go", "if isEarly(r) && !slices.Equal(", "if false && !slices.Equal("),
 		one("numbered-row-is-early", postgres+"foldearly.go", "(r.start != nil || !t.Numbered)", "true"),
-		one("logged-row-is-early", postgres+"foldearly.go", "!t.InOrder && ", ""),
+		one("second-try-meets-its-follower", postgres+"lane.go", "if batch.Place().GoAlone(ctx); len", "if len"),
+		one("local-commit-passes-a-new-standby", postgres+"localcommits.go", "session.isLocal && len(names) > 0", "false"),
+		one("counter-is-not-checked", postgres+"foldcounter.go", "range counters {", "range counters[:0] {"),
 		one("frozen-follower-keeps-its-rows", postgres+"lane.go", "d.evictFollowers(batch)", "_ = d.evictFollowers"),
 	)
 }

@@ -61,6 +61,7 @@ type foldedRow struct {
 	writes     bool // some intent means to
 	putBlindly bool // its first step is a put
 	unread     bool // see foldfresh.go
+	counter    bool // see foldcounter.go
 
 	shared bool     // a batch ahead uses it (foldbehind.go)
 	early  *version // as it has been written before the fold's turn (foldearly.go), or nil

@@ -99,12 +99,13 @@ type folding struct {
 		Free             bool // no key, foreign key or generated column depends on it, so its updates fold
 	}
 
-	reads     bool     // may be folded
-	free      []bool   // by configured column
-	loggers   *loggers // or nil
-	sql       foldStatements
-	upserted  atomic.Bool  // the last put of a record that its run had not read found a row there
-	freshPuts atomic.Int64 // how many such puts have found none since one did
+	reads        bool     // may be folded
+	free         []bool   // by configured column
+	onlyIntegers bool     // are configured
+	loggers      *loggers // or nil
+	sql          foldStatements
+	upserted     atomic.Bool  // the last put of a record that its run had not read found a row there
+	freshPuts    atomic.Int64 // how many such puts have found none since one did
 }
 
 // reference is a foreign key.
@@ -156,6 +157,7 @@ func (f *folding) narrow(t *table) {
 	for _, c := range t.columns {
 		f.free = append(f.free, f.Columns[c.Name].Free)
 	}
+	f.onlyIntegers = !slices.ContainsFunc(t.columns, func(c *column) bool { return c.integerBits() == 0 })
 }
 
 func (t *table) isConfigured(c *column) bool {

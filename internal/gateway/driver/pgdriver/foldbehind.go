@@ -18,13 +18,13 @@ import (
 
 const (
 	// worthStarting is how many intents are worth the two more round trips of a follower that starts ahead of its turn.
-	worthStarting = 128
+	worthStarting = 48
 	// longestEarly is how long a follower keeps its rows for a turn that does not come.
 	longestEarly = 500 * time.Millisecond
 	// longestHandOver is how long it waits in the server for a batch that is committing.
 	longestHandOver = 10 * laneLockTimeout
 	// behindFactor times as many intents fit in a follower as in a batch that is alone, since only its turn keeps busy rows locked.
-	behindFactor = 3
+	behindFactor = 2
 
 	// followerSQL takes an advisory lock by which evictSQL knows a follower of the lane $1.
 	followerSQL = `SELECT pg_advisory_xact_lock_shared(hashtext('sluice follower'), hashtext($1))`

@@ -87,7 +87,7 @@ func (all peeks) isSteady(r *foldedRow) bool {
 func (f *fold) placeBet(all peeks) {
 	late := map[*foldedRow]bool{}
 	for _, d := range f.doubts {
-		late[d.row] = late[d.row] || d.guessed || d.row.flawed
+		late[d.row] = late[d.row] || d.guessed || d.row.flawed || d.row.counter
 	}
 	for i, in := range f.intents {
 		unsure := i >= len(f.verdicts)

@@ -5,6 +5,7 @@ package pgdriver_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -34,6 +35,14 @@ func TestFoldsAcrossDatabases(t *testing.T) {
 			if left := r.preparedIn("p"); len(left) > 0 {
 				t.Fatalf("got %+v", left)
 			}
+		},
+		"a counter is refused between two versions that are flawless": func(t *testing.T, all databases) {
+			all["p"].Run(t, "ALTER TABLE stock ADD CHECK (n <> 105)")
+			r := all.relay(t, 1, nil)
+			add := steps{r.add("s/a", 1), r.add("p/a", 1)}
+			r.fold(strings.Repeat("accepted ", 4)+"refused "+strings.Repeat("accepted ", 4)+"accepted",
+				slices.Concat(slices.Repeat([]steps{add}, 5), []steps{{r.add("p/a", 2)}}, slices.Repeat([]steps{add}, 4))...)
+			r.wantStock("p", "a,110;b,100")
 		},
 		"a batch has one transaction, whose intents see each other": func(t *testing.T, all databases) {
 			r := all.relay(t, 1, nil)

@@ -202,8 +202,9 @@ func (d *doubt) learn(result [][]byte) {
 //
 // Deletes come last. An insert then meets every row that it would have met in its own place, and perhaps more.
 func (p *foldPart) write(doubts []doubt, logged []loggedWrite, takes func(*foldedRow) bool) (queries []query) {
+	queries, doubts = p.checkCounters(doubts)
 	if probes := p.probe(doubts); len(probes) > 0 {
-		queries = slices.Concat([]query{{sql: forgetSurprisesSQL}}, probes, []query{{sql: unsurprisedSQL, guards: errSurprised}})
+		queries = slices.Concat(queries, []query{{sql: forgetSurprisesSQL}}, probes, []query{{sql: unsurprisedSQL, guards: errSurprised}})
 	}
 	queries = append(queries, p.reservations.endings()...)
 	var inserts, deletes, guards []query

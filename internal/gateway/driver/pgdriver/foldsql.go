@@ -33,6 +33,7 @@ const (
 type foldStatements struct {
 	probe                          map[string]string // by its lock
 	insert, update, delete, absent string
+	flawless                       string // see foldcounter.go
 	updateInOrder, deleteInOrder   string // of their arrays, which no plan can change
 }
 
@@ -68,6 +69,7 @@ func foldStatementsOf(t *table, f *folding) foldStatements {
 	for _, lock := range []string{noLock, readLock, writeLock, readLock + skipLocked, writeLock + skipLocked} {
 		s.probe[lock] = probeSQL(t, f, rows, hasKey, lock)
 	}
+	s.flawless = flawlessSQL(t, f, rows, hasKey)
 	return s
 }
 
@@ -124,13 +126,27 @@ const (
 	probeValues
 )
 
+// flawsSQL returns the branches of a CASE that give the flaw of the version t.
+func (f *folding) flawsSQL() (branches string) {
+	if !f.Writes {
+		return ""
+	}
+	for i, check := range f.Checks {
+		branches += fmt.Sprintf(" WHEN NOT (%s) THEN %d", check.SQL, i+1)
+	}
+	for _, size := range f.IndexEntries {
+		branches += fmt.Sprintf(" WHEN %s > %d THEN %d", size, maxIndexEntry, doubtful)
+	}
+	return branches
+}
+
 // probeSQL locks and reads rows, and evaluates a version of each without storing it.
 //
 // A probe expects a flawless version, and a row that has the values `expected`: any if that is NULL, and no row if it is empty.
 // If `bounded` names a column, it also expects that to hold an integer from `low` to `high`.
 func probeSQL(t *table, f *folding, inputs []string, hasKey, lock string) string {
 	var read, version, spelled, members []string
-	held, bounds, flaws, room := "0", "", "", t.records.Service.MaxAnswer
+	held, bounds, room := "0", "", t.records.Service.MaxAnswer
 	for _, c := range t.All {
 		value := "r." + c.quoted
 		if k := slices.Index(t.key, c); k >= 0 {
@@ -154,14 +170,6 @@ func probeSQL(t *table, f *folding, inputs []string, hasKey, lock string) string
 	}
 	text := "(" + strings.Join(members, " || ',' || ") + `) COLLATE "C"`
 	tooLong := fmt.Sprintf("octet_length(%s) > %d", text, room)
-	if f.Writes {
-		for i, check := range f.Checks {
-			flaws += fmt.Sprintf(" WHEN NOT (%s) THEN %d", check.SQL, i+1)
-		}
-		for _, size := range f.IndexEntries {
-			flaws += fmt.Sprintf(" WHEN %s > %d THEN %d", size, maxIndexEntry, doubtful)
-		}
-	}
 	unlocked := rowUnfit // the state of a row that the probe sees and does not get
 	if strings.HasSuffix(lock, skipLocked) {
 		unlocked = rowBusy
@@ -182,7 +190,7 @@ func probeSQL(t *table, f *folding, inputs []string, hasKey, lock string) string
 				CASE WHEN r.ctid IS NULL THEN u.expected = '' ELSE coalesce(u.expected = ` + text + `, true) END AS expected
 			FROM (SELECT ` + t.values + ` FROM (SELECT r.*) t OFFSET 0) members) s,
 		LATERAL (SELECT *, CASE WHEN ` + tooLong + ` THEN ` + strconv.Itoa(doubtful) + ` ELSE broken END AS flaw
-			FROM (SELECT CASE WHEN NOT u.written THEN 0` + flaws + ` ELSE 0 END AS broken, ` + t.values + `
+			FROM (SELECT CASE WHEN NOT u.written THEN 0` + f.flawsSQL() + ` ELSE 0 END AS broken, ` + t.values + `
 				FROM (SELECT ` + strings.Join(version, ", ") + ` OFFSET 0) t OFFSET 0) members) v`
 }
 
