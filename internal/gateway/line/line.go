@@ -43,10 +43,10 @@ type Place struct {
 	dismissed bool // a batch ahead has broken
 }
 
-// Follows reports whether a batch was in flight when this one joined. It never changes.
+// Follows reports whether a batch was in flight when this one joined. That stands until it leaves.
 func (p *Place) Follows() bool { return len(p.sharing) > 0 }
 
-// Shares reports whether one of those uses a row. It never changes.
+// Shares reports whether one of those uses a row. That too stands until it leaves.
 func (p *Place) Shares(row Row) bool {
 	return slices.ContainsFunc(p.sharing, func(uses func(Row) bool) bool { return uses(row) })
 }
@@ -147,6 +147,7 @@ func (l *Line) MayReport(p *Place) (now, dismissed bool) { return l.places[0] ==
 
 // Leave follows the report, or the dismissal, of a batch that has ended.
 func (l *Line) Leave(p *Place) {
+	p.ahead, p.sharing = nil, nil // or a line that is never empty would keep all its batches in memory
 	l.places = slices.DeleteFunc(l.places, func(other *Place) bool { return other == p })
 	for _, other := range l.places {
 		if other.ahead == p {
