@@ -17,7 +17,7 @@ import (
 func (m *Machine) decide(t *attempts.Attempt, gateway uint64, seal *wire.Seal, mayRepair bool) (*wire.Reply, *claims.Blocker) {
 	switch {
 	case t.HasIntent:
-		return nil, awaitVerdict(seal)
+		return nil, m.awaitVerdict(seal)
 	case m.approvals.Request(t) != nil:
 		return nil, m.suspendForApproval(t)
 	case approvals.Undone(t, seal):

@@ -44,6 +44,8 @@ type Attempt struct {
 	Woken, Stale bool
 	// Claimant says that package claims has a row for it, which few attempts have.
 	Claimant bool
+	// VerdictPlace is its place in that package's list of the seals that wait for verdicts.
+	VerdictPlace int32
 
 	nearDeadline bool
 	hash         table.Hash // of its workflow id

@@ -52,6 +52,7 @@ type waits struct {
 	byReconciliation waitSets[uint64]
 	byResource       waitSets[string]
 	followers        waitSets[string] // by resource too, but nothing wakes these all at once
+	forVerdicts      []Waiter         // see ForVerdict
 
 	byCaller       waitSets[string]                 // snapshots' reads that name a holder, by the workflows that wait for them
 	serviceQueues  map[string]*btree.BTreeG[Waiter] // by service
@@ -59,6 +60,8 @@ type waits struct {
 	sealQueues     map[string]*btree.BTreeG[Waiter] // by record
 	queued         map[uint64]int                   // by gateway: see Queued
 	lockWaits      int                              // the waits for another attempt's pending call
+
+	verdict Blocker // as last returned
 
 	// Empty between commands.
 	woken, stale runQueue
@@ -95,7 +98,10 @@ func (s waitSets[K]) update(key K, t *attempts.Attempt, w *wire.Wait, n int) {
 // If it then names a holder, the caller asks for the Victim of a deadlock.
 func (c *Table) Enqueue(t *attempts.Attempt, w *wire.Wait, o *Blocker) {
 	cluster.Assert(w.Kept, "a command that waits does not borrow from its entry")
-	w.Resource, w.AtGate, w.InServiceQueue = strings.Clone(o.Resource), o.AtGate, o.InServiceQueue
+	w.Resource, w.AtGate, w.InServiceQueue = o.Resource, o.AtGate, o.InServiceQueue
+	if o != &c.verdict {
+		w.Resource = strings.Clone(o.Resource)
+	}
 	w.Need, w.Behind, w.Urgent, w.Reconciliation = o.Need, o.Behind, o.Urgent, o.Reconciliation
 	w.InReadQueue, w.InOverflow = o.InReadQueue, o.InOverflow
 	w.ForEverything = o.AtGate && o.Holder != nil && c.claimsEverything(o.Holder)
@@ -144,6 +150,8 @@ func (c *Table) Dequeue(t *attempts.Attempt, w *wire.Wait) {
 
 func (c *Table) count(t *attempts.Attempt, w *wire.Wait, n int) {
 	switch {
+	case isForVerdict(w):
+		c.countForVerdict(t, w, n)
 	case w.Holder != 0:
 		c.byHolder.update(w.Holder, t, w, n)
 		if caller := w.Command.GetOpaqueRead().GetCaller(); caller != nil {
@@ -240,6 +248,11 @@ func (c *Table) wakeAll(waits map[*wire.Wait]*attempts.Attempt) {
 // Waiting yields, in no order, the waits that are not in a service's queue.
 func (c *Table) Waiting() iter.Seq2[*wire.Wait, *attempts.Attempt] {
 	return func(yield func(*wire.Wait, *attempts.Attempt) bool) {
+		for _, w := range c.forVerdicts {
+			if !yield(w.Wait, w.Attempt) {
+				return
+			}
+		}
 		_ = c.byHolder.each(yield) && c.byReconciliation.each(yield) && c.byResource.each(yield) && c.followers.each(yield)
 	}
 }
@@ -258,6 +271,6 @@ func (s waitSets[K]) each(yield func(*wire.Wait, *attempts.Attempt) bool) bool {
 // Empty reports whether nothing is claimed and nobody waits.
 func (c *Table) Empty() bool {
 	return c.frontier.Empty() && c.rows.Len()+len(c.byTimestamp)+c.budgets.Len()+len(c.byHolder)+len(c.byReconciliation)+
-		len(c.byResource)+len(c.followers)+len(c.serviceQueues)+len(c.sealQueues)+len(c.queued)+c.lockWaits+
+		len(c.byResource)+len(c.forVerdicts)+len(c.followers)+len(c.serviceQueues)+len(c.sealQueues)+len(c.queued)+c.lockWaits+
 		len(c.readQueues)+c.readers.Len() == 0
 }
