@@ -234,7 +234,7 @@ var mutants = []mutant{
 	{name: "later-balance-passes-an-intent", file: "internal/txn/intents/locks.go", edits: []edit{
 		{"!bytes.Equal(read.Base.Value, a.Base.Value)", "!bytes.Equal(nil, nil)"},
 	}},
-	{name: "escrow-counts-pending-credits", file: "internal/txn/intents/locks.go", edits: []edit{
+	{name: "escrow-counts-pending-credits", file: "internal/txn/intents/escrow.go", edits: []edit{
 		{"if op.Delta < 0 {", "if true {"},
 	}},
 	{name: "no-lock-on-the-ordering-key", file: "internal/txn/intents/locks.go", edits: []edit{

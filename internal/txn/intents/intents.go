@@ -78,7 +78,7 @@ type Table struct {
 	purchases   map[string]int64   // by service
 	children    map[string]child   // by id
 	byTimestamp map[frontier.Timestamp]*attempts.Attempt
-	byLaneKey   map[string][]*attempts.Attempt // by the ordering keys of their statements in a lane
+	byLaneKey   map[string]keyHolders // by the ordering keys of their statements in a lane
 	// embeddedVersions counts the intents that use embedded records, by the version of their configuration.
 	embeddedVersions map[uint64]int
 	// unsealed is the attempts whose intents have lost their seals, oldest first: see Damage.
@@ -93,7 +93,7 @@ func Load(set *table.Set, log *cluster.State, owner Owner, parts Parts) *Table {
 		rows: table.Resident[uint64, wire.PendingIntent](set, 'i').Recycle(), lanes: table.Resident[string, lane](set, 'n'),
 		children: map[string]child{}, purchases: map[string]int64{},
 		escrow: map[string]*escrow{}, byTimestamp: map[frontier.Timestamp]*attempts.Attempt{}, embeddedVersions: map[uint64]int{},
-		byLaneKey: map[string][]*attempts.Attempt{}, returning: map[string][]*attempts.Attempt{},
+		byLaneKey: map[string]keyHolders{}, returning: map[string][]*attempts.Attempt{},
 		phaseRows: table.Resident[uint64, wire.PhaseRow](set, 'j'), callees: table.Resident[string, wire.CalleeRow](set, 'z'),
 		phases: phases{promises: map[uint64]*attempts.Attempt{}, waiters: map[frontier.Timestamp]*attempts.Attempt{}},
 	}

@@ -2,7 +2,6 @@ package intents
 
 import (
 	"iter"
-	"slices"
 
 	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
@@ -43,21 +42,46 @@ func laneKeys(seal *wire.Seal) iter.Seq[string] {
 	}
 }
 
+// keyHolders is the intents whose statements have one ordering key, by lane. A seal need not look at those of its own.
+type keyHolders map[string]map[*attempts.Attempt]bool
+
 func (in *Table) lockLaneKeys(t *attempts.Attempt, seal *wire.Seal) {
 	for key := range laneKeys(seal) {
-		if holders := in.byLaneKey[key]; len(holders) == 0 || holders[len(holders)-1] != t {
-			in.byLaneKey[key] = append(holders, t)
+		if in.byLaneKey[key] == nil {
+			in.byLaneKey[key] = keyHolders{}
 		}
+		if in.byLaneKey[key][laneOf(seal)] == nil {
+			in.byLaneKey[key][laneOf(seal)] = map[*attempts.Attempt]bool{}
+		}
+		in.byLaneKey[key][laneOf(seal)][t] = true
 	}
 }
 
 func (in *Table) unlockLaneKeys(t *attempts.Attempt, seal *wire.Seal) {
 	for key := range laneKeys(seal) {
-		in.byLaneKey[key] = slices.DeleteFunc(in.byLaneKey[key], func(holder *attempts.Attempt) bool { return holder == t })
-		if len(in.byLaneKey[key]) == 0 {
+		holders := in.byLaneKey[key]
+		delete(holders[laneOf(seal)], t)
+		if len(holders[laneOf(seal)]) == 0 {
+			delete(holders, laneOf(seal))
+		}
+		if len(holders) == 0 {
 			delete(in.byLaneKey, key)
 		}
 	}
+}
+
+func (h keyHolders) youngestOutside(own string) (youngest *attempts.Attempt) {
+	for lane, holders := range h {
+		if lane == own {
+			continue
+		}
+		for t := range holders {
+			if youngest == nil || t.Born > youngest.Born {
+				youngest = t
+			}
+		}
+	}
+	return youngest
 }
 
 // AwaitOrder returns what a seal must wait for by those two rules. owed reports whether an effect with a key is undelivered.
@@ -76,12 +100,7 @@ func (in *Table) AwaitOrder(t *attempts.Attempt, seal *wire.Seal, owed func(key 
 		if o := in.claims.Blocker(t, resource, mode); o != nil {
 			return o
 		}
-		var holder *attempts.Attempt
-		for _, other := range in.byLaneKey[held.OrderingKey] {
-			if laneOf(other.Seal()) != laneOf(seal) && (holder == nil || other.Born > holder.Born) {
-				holder = other
-			}
-		}
+		holder := in.byLaneKey[held.OrderingKey].youngestOutside(laneOf(seal))
 		if holder == nil && first { // an intent may have yet to release an effect with the key
 			holder = in.byTimestamp[in.locks.Blocker(frontier.Claim{Timestamp: frontier.Newest, Resource: resource, Mode: mode})]
 		}

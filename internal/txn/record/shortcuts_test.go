@@ -1,7 +1,10 @@
 package record
 
 import (
+	"bytes"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -45,6 +48,66 @@ func TestALeadingNumberIsWhatTheParserFinds(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A margin may say no where a replay says yes, but only for what is unusual, or after a run has left.
+func TestAMarginCoversWhatAReplayDoes(t *testing.T) {
+	replayCovers := func(runs [][]*wire.Op, lowest, highest []byte) bool {
+		for _, op := range slices.Concat(runs...) {
+			extreme := &highest
+			if op.Delta < 0 {
+				extreme = &lowest
+			}
+			if Writes(op) {
+				after, refused := Apply(*extreme, plus(op.Field, op.Delta))
+				if *extreme = after; refused {
+					return false
+				}
+			}
+		}
+		return !slices.ContainsFunc(runs, func(ops []*wire.Op) bool { return !StillValid(nil, lowest, ops) || !StillValid(nil, highest, ops) })
+	}
+	random, covered := rand.New(rand.NewPCG(1, 2)), 0
+	bound := func(n int) *int64 {
+		if random.IntN(2) == 0 {
+			return nil
+		}
+		return new(int64(n + random.IntN(12)))
+	}
+	for range 100_000 {
+		value := []byte([]string{``, `9`, `{"n":9,"m":7}`, `{"n":4}`, `{"m":14,"n":9}`, `{"n":"9"}`, `{"n":9223372036854775806}`}[random.IntN(7)])
+		runs, usual := make([][]*wire.Op, 1+random.IntN(3)), !bytes.Contains(value, []byte("92233"))
+		for i := range runs {
+			for range 1 + random.IntN(2) {
+				field := []string{"n", "n", "n", "n", "m", "m", "", "n.m"}[random.IntN(8)]
+				op := &wire.Op{Kind: []wire.Op_Kind{wire.Op_CHECK, wire.Op_ADD}[random.IntN(2)], Field: field, Delta: int64(random.IntN(7) - 3), Min: bound(0), Max: bound(8)}
+				runs[i] = append(runs[i], op)
+			}
+			runs[i] = Answers(value, runs[i])
+			usual = usual && isUsual(runs[i]) && !slices.ContainsFunc(runs[i], func(op *wire.Op) bool { return op.Field == "" || !HasNumber(value, op.Field) })
+		}
+		var margin Margin
+		for _, ops := range runs[1:] {
+			margin.Count(ops, +1)
+		}
+		for left := false; ; left = true {
+			got, want := margin.Covers(runs[0], value, value), replayCovers(runs, value, value)
+			if got && !want || want && !got && usual && !left {
+				t.Fatalf("on %s, whether %v are covered is %t, not %t", value, runs, want, got)
+			}
+			if got {
+				covered++
+			}
+			if len(runs) == 1 {
+				break
+			}
+			margin.Count(runs[len(runs)-1], -1)
+			runs = runs[:len(runs)-1]
+		}
+	}
+	if covered < 10_000 {
+		t.Errorf("only %d were covered", covered)
+	}
 }
 
 func TestShortcutsAgreeWithAReplay(t *testing.T) {
