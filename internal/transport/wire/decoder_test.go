@@ -143,7 +143,7 @@ func TestAppendAgreesWithTheGeneratedCode(t *testing.T) {
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 1000 {
-		for _, m := range []message{&Reply{}, &Lookup{}, &Base{}, &PendingCall{}, &Job{}, &Item{}, &Effect{}, &Links{}, &Write{}} {
+		for _, m := range []message{&Reply{}, &Lookup{}, &Base{}, &PendingCall{}, &Job{}, &Intent{}, &Item{}, &Effect{}, &Links{}, &Write{}} {
 			fill(random, m.ProtoReflect(), 2)
 			thin(random, m.ProtoReflect(), 1+random.IntN(40))
 			want, _ := m.MarshalVT()
