@@ -58,7 +58,7 @@ func (m *Machine) awaitRoom(t *attempts.Attempt, w *wire.Wait) *claims.Blocker {
 		isNew := t.Repairs == 0 && body.Seal.Ask == nil
 		if decider := body.Seal.Decider; decider != nil && decider.Kind == wire.Decider_LANE && isNew {
 			for _, service := range decider.Databases {
-				if m.intents.State(service).Halted() {
+				if m.intents.Halted(service) {
 					return m.awaitRecovery(t, w, service)
 				}
 			}
@@ -78,7 +78,7 @@ func (m *Machine) isFullFor(t *attempts.Attempt, service string) bool {
 
 func (m *Machine) movingLanes() (lanes []submissions.Lane) {
 	for _, service := range m.intents.Lanes() {
-		if !m.intents.State(service).Halted() {
+		if !m.intents.Halted(service) {
 			lane := submissions.Lane{Service: service, Waiting: m.intents.WaitingFor(service)}
 			lane.WaitUs, lane.TurnUs = m.intents.Pace(service)
 			lanes = append(lanes, lane)
@@ -107,7 +107,7 @@ func (m *Machine) awaitCall(t *attempts.Attempt, w *wire.Wait, queue string) *cl
 }
 
 func (m *Machine) awaitRecovery(t *attempts.Attempt, w *wire.Wait, service string) *claims.Blocker {
-	if !m.intents.State(service).Halted() {
+	if !m.intents.Halted(service) {
 		return nil
 	}
 	if queue := laneOverflow + service; !m.mayWait(t, w, queue) {
@@ -213,7 +213,7 @@ func (m *Machine) paceOf(queue string) (pace overflow.Pace) {
 		pace.FullUs = m.log.Settings.QueueUs
 		return pace
 	}
-	pace.Halted = m.intents.State(service).Halted()
+	pace.Halted = m.intents.Halted(service)
 	pace.WaitUs, pace.TurnUs = m.intents.Pace(service)
 	pace.FullUs = m.log.Settings.QueueUs / shortQueueDivisor
 	pace.Closed = m.intents.FilledWithin(service, closedForQueues*m.log.Settings.QueueUs)

@@ -18,9 +18,6 @@ const (
 	Stopped       // for an operator
 )
 
-// Halted reports whether the lane does not move.
-func (s State) Halted() bool { return s == Stalled || s == Stopped }
-
 // State says whether a database's lane takes new work.
 func (in *Table) State(service string) State {
 	l := in.lanes.Get(service)
@@ -36,6 +33,12 @@ func (in *Table) State(service string) State {
 		return Full
 	}
 	return Open
+}
+
+// Halted reports whether a lane does not move: it is stalled or stopped.
+func (in *Table) Halted(service string) bool {
+	l := in.lanes.Get(service)
+	return l != nil && (l.Stopped || in.silentUs(l) > in.log.Settings.QueueUs)
 }
 
 // Pace returns how long a new seal can expect to wait for room in a lane, and how long the lane takes for each intent.
