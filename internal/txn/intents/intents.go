@@ -69,7 +69,7 @@ type Table struct {
 	// Indexes.
 	phases
 	returning   map[string][]*attempts.Attempt // the second passes that wait for each lane, oldest first
-	locks       lockIndex
+	locks       frontier.Table
 	holdings    []*holding // by the attempt's number
 	after       replays
 	orderLocks  frontier.Table     // see orderLocksOf
@@ -97,7 +97,6 @@ func Load(set *table.Set, log *cluster.State, owner Owner, parts Parts) *Table {
 		phaseRows: table.Resident[uint64, wire.PhaseRow](set, 'j'), callees: table.Resident[string, wire.CalleeRow](set, 'z'),
 		phases: phases{promises: map[uint64]*attempts.Attempt{}, waiters: map[frontier.Timestamp]*attempts.Attempt{}},
 	}
-	in.locks = newLockIndex(in.enterAllLocks)
 	byNumber := func(a, b *wire.PendingIntent) int { return cmp.Compare(a.Number, b.Number) }
 	for _, intent := range slices.SortedFunc(in.rows.All(), byNumber) {
 		t := in.attempts.BornAt(intent.Attempt)
@@ -354,7 +353,7 @@ func (in *Table) discardUnsealed(t *attempts.Attempt) {
 // Empty reports whether no intent is pending.
 func (in *Table) Empty() bool {
 	return in.rows.Len()+len(in.byTimestamp)+len(in.escrow)+len(in.byLaneKey)+len(in.returning) == 0 &&
-		in.locks.table.Empty() && in.late.Empty() && in.promised.Empty() && in.overdue.Empty() && in.waiting.Empty()
+		in.locks.Empty() && in.late.Empty() && in.promised.Empty() && in.overdue.Empty() && in.waiting.Empty()
 }
 
 // SealedBefore names the oldest few workflows whose intents were sealed under a configuration before a version.

@@ -22,8 +22,8 @@ func (in *Table) CheckInvariants() error {
 		}
 		intents, locks = intents+1, locks+held
 	}
-	if intents != in.rows.Len() || locks != in.locks.table.Len() {
-		return fmt.Errorf("the attempts have %d intents with %d locks, but the table has %d with %d", intents, locks, in.rows.Len(), in.locks.table.Len())
+	if intents != in.rows.Len() || locks != in.locks.Len() {
+		return fmt.Errorf("the attempts have %d intents with %d locks, but the table has %d with %d", intents, locks, in.rows.Len(), in.locks.Len())
 	}
 	for resource, kept := range in.after {
 		if got, want := kept.to.Value(), in.replayAll(resource, kept.from).to.Value(); !bytes.Equal(got, want) {
@@ -58,10 +58,10 @@ func (in *Table) checkIntent(t *attempts.Attempt) (locks int, _ error) {
 		return 0, fmt.Errorf("it has no pin on %s", name[0])
 	}
 	for _, u := range in.footprint.of(t, seal) {
-		if u.locks == frontier.LogCall || !in.locks.wants(u.resource, u.locks) {
+		if u.locks == frontier.LogCall {
 			continue
 		}
-		if !in.locks.table.Holds(frontier.Claim{Timestamp: t.Age(), Resource: u.resource, Mode: u.locks}) {
+		if !in.locks.Holds(frontier.Claim{Timestamp: t.Age(), Resource: u.resource, Mode: u.locks}) {
 			return 0, fmt.Errorf("it has no lock on %s", u.resource)
 		}
 		locks++
