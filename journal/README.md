@@ -72,6 +72,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [latency](latency.md) | where the added wait goes |
 | [state-machine-cost](state-machine-cost.md), [replica-cost](replica-cost.md), [gateway-cost](gateway-cost.md), [stream](stream.md), [http-client](http-client.md) | CPU |
 | [flat-rows](flat-rows.md) | flat rows and express handlers against cheaper coding and reused rows; the rig; why a full orderer commits less |
+| [lean-seals](lean-seals.md) | what a seal and its verdict cost the applying thread; why there is no second path, and why every hint is kept; what was quadratic in a lane's window |
 | [lean-submissions](lean-submissions.md) | what submissions, steps, outcomes and checkpoints cost the applying thread; why a live leader is slower than a replay; why none of it moved to another thread |
 | [websocket](websocket.md) | one stream for all SDKs: gRPC, plain frames or a WebSocket |
 | [threads](threads.md), [reads](reads.md) | as many threads as the load needs; a read that did not wait for the leader, since deleted |

@@ -237,6 +237,9 @@ var mutants = []mutant{
 	{name: "escrow-counts-pending-credits", file: "internal/txn/intents/escrow.go", edits: []edit{
 		{"if op.Delta < 0 {", "if true {"},
 	}},
+	{name: "margin-counts-pending-credits", file: "internal/txn/record/margin.go", edits: []edit{
+		{"holds(f, lowest, f.down)", "holds(f, lowest, f.down+f.up)"},
+	}},
 	{name: "no-lock-on-the-ordering-key", file: "internal/txn/intents/locks.go", edits: []edit{
 		{"key = frontier.Write", "key = frontier.Add"},
 	}},

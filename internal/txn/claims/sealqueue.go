@@ -41,7 +41,10 @@ func (c *Table) MostCrowded(seal *wire.Seal) (resource string, seals int) {
 		return "", 0
 	}
 	for _, a := range seal.Records {
-		if queue := c.sealQueues[a.Base.Resource]; queue != nil && queue.Len() > seals && a.Decided && overwrites(a) {
+		if !a.Decided || !overwrites(a) {
+			continue
+		}
+		if queue := c.sealQueues[a.Base.Resource]; queue != nil && queue.Len() > seals {
 			resource, seals = a.Base.Resource, queue.Len()
 		}
 	}

@@ -132,10 +132,14 @@ func (in *Table) IsContested(t *attempts.Attempt) bool {
 // It leaves out a floor that is in the lane itself, whose own count and votes prove more.
 func (in *Table) floorsFor(l *lane, attempts []*attempts.Attempt) (floors []*wire.Floor) {
 	isElsewhere := func(r *wire.Reach) bool { return r.Lane != l.Service || r.Incarnation != l.Incarnation }
+	seen := make([]string, 0, 4)
 	for _, t := range attempts {
 		for _, database := range databasesOf(t.Seal().Decider) {
-			floor := in.owner.Floor(database)
-			if wire.FloorOf(floors, database) == nil && (len(floor.GetStatements())+len(floor.GetFormer()) > 0 || slices.ContainsFunc(floor.GetReaches(), isElsewhere)) {
+			if slices.Contains(seen, database) {
+				continue
+			}
+			seen = append(seen, database)
+			if floor := in.owner.Floor(database); len(floor.GetStatements())+len(floor.GetFormer()) > 0 || slices.ContainsFunc(floor.GetReaches(), isElsewhere) {
 				floors = append(floors, wire.Copy(floor))
 			}
 		}
