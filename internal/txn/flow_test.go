@@ -74,6 +74,9 @@ func (f *flow) step(verb string, a arguments) {
 		f.do(&wire.Command{Body: &wire.Command_Begin{Begin: &wire.Begin{Scope: scope}}}, f.begun)
 	case "get", "put", "delete", "add", "take", "check":
 		f.access(verb, a)
+	case "gives-way":
+		giveWay := &wire.GiveWay{To: a.words[0], Reason: a.words[0] + " is sick"}
+		f.do(&wire.Command{Body: &wire.Command_GiveWay{GiveWay: giveWay}}, func(*wire.Reply) { f.say("waits on") })
 	case "uses":
 		f.do(&wire.Command{Body: &wire.Command_UseLane{UseLane: a.words[0]}}, func(*wire.Reply) { f.say("may use %s", a.words[0]) })
 	case "find":

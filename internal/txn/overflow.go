@@ -149,6 +149,9 @@ func (m *Machine) turnAway(t *attempts.Attempt, queue string) {
 		m.submissions.NoteHalted(t.Id.Workflow, queue)
 	}
 	reason := tooManyOverwrites(queue)
+	if obstacle, is := strings.CutPrefix(queue, obstacleOverflow); is {
+		reason = api.Errorf(api.Error_OVERLOADED, "it waits for %s", obstacle)
+	}
 	if service, isLane := strings.CutPrefix(queue, laneOverflow); isLane {
 		reason = m.intents.Refusal(service)
 		reason.RetryAfterMs = max(reason.RetryAfterMs, m.patienceForMs(service))
@@ -207,6 +210,9 @@ func (m *Machine) wakeThoseThatWaitedEnough() {
 }
 
 func (m *Machine) paceOf(queue string) (pace overflow.Pace) {
+	if obstacle, is := strings.CutPrefix(queue, obstacleOverflow); is {
+		return m.paceOfObstacle(obstacle)
+	}
 	service, isLane := strings.CutPrefix(queue, laneOverflow)
 	if !isLane {
 		pace.WaitUs, pace.TurnUs = m.claims.Pace(queue)
@@ -221,8 +227,6 @@ func (m *Machine) paceOf(queue string) (pace overflow.Pace) {
 }
 
 func (m owner) PaceOf(queue string) overflow.Pace { return m.paceOf(queue) }
-
-func (m owner) IsHalted(queue string) bool { return m.paceOf(queue).Halted }
 
 func (m owner) Present(workflow string) bool {
 	return len(m.attempts.Branches(workflow)) > 0 || m.submissions.Get(workflow) != nil

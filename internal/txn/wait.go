@@ -152,6 +152,11 @@ func (m *Machine) advance(t *attempts.Attempt, w *wire.Wait, waited, mayRepair b
 		return m.begin(t, body.Begin), nil
 	case *wire.Command_UseLane:
 		return m.blank(), nil
+	case *wire.Command_GiveWay:
+		if m.giveWay(t, body.GiveWay) {
+			return nil, nil
+		}
+		return m.blank(), nil
 	case *wire.Command_Read:
 		return m.read(t, body.Read)
 	case *wire.Command_OpaqueRead:

@@ -182,9 +182,10 @@ func (c *Relay) Varies(ctx context.Context, service *catalog.Service, steps []*w
 }
 
 // AwaitUnlocked returns when a workflow that met another program's lock, for the given number of times,
-// should ask again. It backs off, and then waits for the record to be free, unless resource is "".
-func (c *Relay) AwaitUnlocked(ctx context.Context, service *catalog.Service, resource string, times int) *api.Error {
+// should ask again. It backs off, and then waits for the record to be free, unless resource is "". It fails after about most.
+func (c *Relay) AwaitUnlocked(ctx context.Context, service *catalog.Service, resource string, times int, most time.Duration) *api.Error {
 	e := c.newRead(service)
+	e.giveUp = e.now().Add(most)
 	if err := e.config.Clock.Sleep(ctx, e.jitter(min(firstBackoff<<min(times, 16)/8, maxBackoff))); err != nil {
 		return e.failed(true, "%v", err)
 	}
@@ -195,7 +196,7 @@ func (c *Relay) AwaitUnlocked(ctx context.Context, service *catalog.Service, res
 	}
 	// This goes past the breaker, since a locked row says nothing of its database.
 	for {
-		if answer := decider.AwaitUnlocked(ctx, e.deadline(), records, key); answer.Kind == driver.Done || answer.Particular {
+		if answer := decider.AwaitUnlocked(ctx, e.now().Add(min(service.Timeout, most)), records, key); answer.Kind == driver.Done || answer.Particular {
 			return nil
 		}
 		if e.sleep(ctx, firstBackoff) != nil {

@@ -320,7 +320,7 @@ func (t *Attempt) Answer(ctx context.Context, c *Call) (*api.CallResponse, error
 	return &api.CallResponse{Answer: answer}, nil
 }
 
-func (t *Attempt) make(ctx context.Context, c *Call) (*api.Answer, error) {
+func (t *Attempt) make(ctx context.Context, c *Call) (answer *api.Answer, err error) {
 	switch {
 	case t.outcome != nil:
 		return nil, errDecided
@@ -347,7 +347,13 @@ func (t *Attempt) make(ctx context.Context, c *Call) (*api.Answer, error) {
 	if c.reversible != nil && t.pendingCall(c).GetResult() != nil {
 		t.peek(ctx) // an earlier run made it, so nothing will be logged, and an abort may have undone it since
 	}
-	answer, err := t.makeLatched(ctx, c, shared)
+	if tool := t.askedTool(c); tool != nil {
+		if err := t.beginAsking(ctx, tool); err != nil {
+			return nil, err
+		}
+		defer func() { t.endAsking(tool, err == nil) }()
+	}
+	answer, err = t.makeLatched(ctx, c, shared)
 	if errors.Is(err, errNeedsExclusiveLatch) {
 		return t.makeLatched(ctx, c, exclusive)
 	}

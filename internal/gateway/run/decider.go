@@ -478,17 +478,20 @@ func (t *Attempt) awaitUnlocked(ctx context.Context, v *wire.Verdict, c *Call, s
 	if c != nil && c.Op != nil {
 		resource = c.Resources[0]
 	}
-	var err *api.Error
 	began := t.runner.Clock.Now()
-	t.unlocked(func() { err = t.runner.Relay.AwaitUnlocked(ctx, service, resource, t.verdicts.busy) })
+	locked := resource
+	if v.AwaitsShare {
+		locked = ""
+	}
+	err := t.awaitLock(ctx, locked, service.RetryTimeout, func(most time.Duration) (err *api.Error) {
+		t.unlocked(func() { err = t.runner.Relay.AwaitUnlocked(ctx, service, resource, t.verdicts.busy, most) })
+		return err
+	})
 	if !v.AwaitsShare {
 		t.verdicts.blocked += t.runner.Clock.Now().Sub(began)
 	}
-	switch {
-	case ctx.Err() != nil:
+	if ctx.Err() != nil {
 		return unavailable(ctx.Err())
-	case err != nil:
-		return err
 	}
-	return nil
+	return err
 }

@@ -58,6 +58,7 @@ type Runner struct {
 	begun        atomic.Uint64 // counts the Begins
 	offers       sync.Map      // by tool: see offer.go
 	laneReads    laneReads
+	obstacles    obstacles
 	recentWrites recentWrites
 	contention   contention
 	unpromised   unpromisedQuotes

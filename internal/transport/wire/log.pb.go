@@ -273,7 +273,7 @@ func (x Decider_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Decider_Kind.Descriptor instead.
 func (Decider_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51, 0}
 }
 
 type Verdict_Kind int32
@@ -331,7 +331,7 @@ func (x Verdict_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict_Kind.Descriptor instead.
 func (Verdict_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60, 0}
 }
 
 // What a json or jsonb parameter of its statement, or of its undo, makes of a string.
@@ -381,7 +381,7 @@ func (x Payload_Strings) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Payload_Strings.Descriptor instead.
 func (Payload_Strings) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88, 0}
 }
 
 type Links_Followers int32
@@ -430,7 +430,7 @@ func (x Links_Followers) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Links_Followers.Descriptor instead.
 func (Links_Followers) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90, 0}
 }
 
 type AskPermit_Need int32
@@ -482,7 +482,7 @@ func (x AskPermit_Need) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use AskPermit_Need.Descriptor instead.
 func (AskPermit_Need) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96, 0}
 }
 
 type ShutoutNews_Event int32
@@ -531,7 +531,7 @@ func (x ShutoutNews_Event) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShutoutNews_Event.Descriptor instead.
 func (ShutoutNews_Event) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97, 0}
 }
 
 type Result_Kind int32
@@ -583,7 +583,7 @@ func (x Result_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Result_Kind.Descriptor instead.
 func (Result_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{102, 0}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{103, 0}
 }
 
 // Entry is the payload of one Raft entry, and the only way that time reaches
@@ -742,6 +742,7 @@ type Command struct {
 	//	*Command_KeepAlive
 	//	*Command_Abort
 	//	*Command_UseLane
+	//	*Command_GiveWay
 	//	*Command_Submit
 	//	*Command_Watch
 	//	*Command_Steer
@@ -948,6 +949,15 @@ func (x *Command) GetUseLane() string {
 		}
 	}
 	return ""
+}
+
+func (x *Command) GetGiveWay() *GiveWay {
+	if x != nil {
+		if x, ok := x.Body.(*Command_GiveWay); ok {
+			return x.GiveWay
+		}
+	}
+	return nil
 }
 
 func (x *Command) GetSubmit() *Submit {
@@ -1377,6 +1387,10 @@ type Command_UseLane struct {
 	UseLane string `protobuf:"bytes,1130,opt,name=use_lane,json=useLane,proto3,oneof"` // a database that the run needs: it is answered once that lane would take the run
 }
 
+type Command_GiveWay struct {
+	GiveWay *GiveWay `protobuf:"bytes,12200,opt,name=give_way,json=giveWay,proto3,oneof"` // from level 6. The reply is empty if the attempt is to wait after all
+}
+
 type Command_Submit struct {
 	Submit *Submit `protobuf:"bytes,400,opt,name=submit,proto3,oneof"` // with an attempt that has only the id and the digest
 }
@@ -1566,6 +1580,8 @@ func (*Command_KeepAlive) isCommand_Body() {}
 func (*Command_Abort) isCommand_Body() {}
 
 func (*Command_UseLane) isCommand_Body() {}
+
+func (*Command_GiveWay) isCommand_Body() {}
 
 func (*Command_Submit) isCommand_Body() {}
 
@@ -6145,6 +6161,59 @@ func (x *Refusal) GetWorkflow() string {
 }
 
 // KeepAlive says that an attempt is making calls that need no logging, or that its unary caller has gone or is back.
+// GiveWay says that a submitted workflow would wait long: see txn/giveway.go.
+type GiveWay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	To            string                 `protobuf:"bytes,1,opt,name=to,proto3" json:"to,omitempty"` // names the obstacle
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GiveWay) Reset() {
+	*x = GiveWay{}
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GiveWay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GiveWay) ProtoMessage() {}
+
+func (x *GiveWay) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GiveWay.ProtoReflect.Descriptor instead.
+func (*GiveWay) Descriptor() ([]byte, []int) {
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *GiveWay) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *GiveWay) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type KeepAlive struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Absent        bool                   `protobuf:"varint,1,opt,name=absent,proto3" json:"absent,omitempty"`                             // the caller has shown no sign of life for the idle limit
@@ -6156,7 +6225,7 @@ type KeepAlive struct {
 
 func (x *KeepAlive) Reset() {
 	*x = KeepAlive{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6168,7 +6237,7 @@ func (x *KeepAlive) String() string {
 func (*KeepAlive) ProtoMessage() {}
 
 func (x *KeepAlive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[41]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6181,7 +6250,7 @@ func (x *KeepAlive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeepAlive.ProtoReflect.Descriptor instead.
 func (*KeepAlive) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{41}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *KeepAlive) GetAbsent() bool {
@@ -6217,7 +6286,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6229,7 +6298,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[42]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6242,7 +6311,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{42}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Abort) GetReason() *api.Error {
@@ -6283,7 +6352,7 @@ type WorkflowLimits struct {
 
 func (x *WorkflowLimits) Reset() {
 	*x = WorkflowLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6295,7 +6364,7 @@ func (x *WorkflowLimits) String() string {
 func (*WorkflowLimits) ProtoMessage() {}
 
 func (x *WorkflowLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[43]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6308,7 +6377,7 @@ func (x *WorkflowLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkflowLimits.ProtoReflect.Descriptor instead.
 func (*WorkflowLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{43}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WorkflowLimits) GetName() string {
@@ -6339,7 +6408,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6351,7 +6420,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[44]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6364,7 +6433,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{44}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Submit) GetRequest() *api.SubmitRequest {
@@ -6412,7 +6481,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6424,7 +6493,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[45]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6437,7 +6506,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{45}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Signal) GetValueJson() string {
@@ -6466,7 +6535,7 @@ type Excuse struct {
 
 func (x *Excuse) Reset() {
 	*x = Excuse{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6478,7 +6547,7 @@ func (x *Excuse) String() string {
 func (*Excuse) ProtoMessage() {}
 
 func (x *Excuse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[46]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6491,7 +6560,7 @@ func (x *Excuse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Excuse.ProtoReflect.Descriptor instead.
 func (*Excuse) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{46}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Excuse) GetWorkflow() string {
@@ -6526,7 +6595,7 @@ type PauseWithReads struct {
 
 func (x *PauseWithReads) Reset() {
 	*x = PauseWithReads{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6538,7 +6607,7 @@ func (x *PauseWithReads) String() string {
 func (*PauseWithReads) ProtoMessage() {}
 
 func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[47]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6551,7 +6620,7 @@ func (x *PauseWithReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PauseWithReads.ProtoReflect.Descriptor instead.
 func (*PauseWithReads) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{47}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PauseWithReads) GetRelease() *api.Release {
@@ -6583,7 +6652,7 @@ type BuriedRead struct {
 
 func (x *BuriedRead) Reset() {
 	*x = BuriedRead{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6595,7 +6664,7 @@ func (x *BuriedRead) String() string {
 func (*BuriedRead) ProtoMessage() {}
 
 func (x *BuriedRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[48]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6608,7 +6677,7 @@ func (x *BuriedRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuriedRead.ProtoReflect.Descriptor instead.
 func (*BuriedRead) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{48}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BuriedRead) GetName() []byte {
@@ -6660,7 +6729,7 @@ type Take struct {
 
 func (x *Take) Reset() {
 	*x = Take{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6672,7 +6741,7 @@ func (x *Take) String() string {
 func (*Take) ProtoMessage() {}
 
 func (x *Take) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[49]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6685,7 +6754,7 @@ func (x *Take) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Take.ProtoReflect.Descriptor instead.
 func (*Take) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{49}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Take) GetRequest() *api.Take {
@@ -6747,7 +6816,7 @@ type Decider struct {
 
 func (x *Decider) Reset() {
 	*x = Decider{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6759,7 +6828,7 @@ func (x *Decider) String() string {
 func (*Decider) ProtoMessage() {}
 
 func (x *Decider) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[50]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6772,7 +6841,7 @@ func (x *Decider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decider.ProtoReflect.Descriptor instead.
 func (*Decider) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{50}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Decider) GetKind() Decider_Kind {
@@ -6881,7 +6950,7 @@ type Intents struct {
 
 func (x *Intents) Reset() {
 	*x = Intents{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6893,7 +6962,7 @@ func (x *Intents) String() string {
 func (*Intents) ProtoMessage() {}
 
 func (x *Intents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[51]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6906,7 +6975,7 @@ func (x *Intents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intents.ProtoReflect.Descriptor instead.
 func (*Intents) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{51}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Intents) GetService() string {
@@ -7012,7 +7081,7 @@ type ParticipantMark struct {
 
 func (x *ParticipantMark) Reset() {
 	*x = ParticipantMark{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7024,7 +7093,7 @@ func (x *ParticipantMark) String() string {
 func (*ParticipantMark) ProtoMessage() {}
 
 func (x *ParticipantMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[52]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7037,7 +7106,7 @@ func (x *ParticipantMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantMark.ProtoReflect.Descriptor instead.
 func (*ParticipantMark) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{52}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ParticipantMark) GetService() string {
@@ -7079,7 +7148,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7091,7 +7160,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[53]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7104,7 +7173,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{53}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Intent) GetNumber() uint64 {
@@ -7185,7 +7254,7 @@ type StoppedIntent struct {
 
 func (x *StoppedIntent) Reset() {
 	*x = StoppedIntent{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7197,7 +7266,7 @@ func (x *StoppedIntent) String() string {
 func (*StoppedIntent) ProtoMessage() {}
 
 func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[54]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7210,7 +7279,7 @@ func (x *StoppedIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoppedIntent.ProtoReflect.Descriptor instead.
 func (*StoppedIntent) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{54}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *StoppedIntent) GetService() string {
@@ -7277,7 +7346,7 @@ type Verdicts struct {
 
 func (x *Verdicts) Reset() {
 	*x = Verdicts{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7289,7 +7358,7 @@ func (x *Verdicts) String() string {
 func (*Verdicts) ProtoMessage() {}
 
 func (x *Verdicts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[55]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7302,7 +7371,7 @@ func (x *Verdicts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdicts.ProtoReflect.Descriptor instead.
 func (*Verdicts) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{55}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Verdicts) GetService() string {
@@ -7400,7 +7469,7 @@ type Steps struct {
 
 func (x *Steps) Reset() {
 	*x = Steps{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7412,7 +7481,7 @@ func (x *Steps) String() string {
 func (*Steps) ProtoMessage() {}
 
 func (x *Steps) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[56]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7425,7 +7494,7 @@ func (x *Steps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Steps.ProtoReflect.Descriptor instead.
 func (*Steps) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{56}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Steps) GetSteps() []*Step {
@@ -7467,7 +7536,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7479,7 +7548,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[57]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7492,7 +7561,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{57}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Step) GetResource() string {
@@ -7582,7 +7651,7 @@ type TableNames struct {
 
 func (x *TableNames) Reset() {
 	*x = TableNames{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7594,7 +7663,7 @@ func (x *TableNames) String() string {
 func (*TableNames) ProtoMessage() {}
 
 func (x *TableNames) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[58]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7607,7 +7676,7 @@ func (x *TableNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableNames.ProtoReflect.Descriptor instead.
 func (*TableNames) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{58}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *TableNames) GetNames() []string {
@@ -7642,7 +7711,7 @@ type Verdict struct {
 
 func (x *Verdict) Reset() {
 	*x = Verdict{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7654,7 +7723,7 @@ func (x *Verdict) String() string {
 func (*Verdict) ProtoMessage() {}
 
 func (x *Verdict) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[59]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7667,7 +7736,7 @@ func (x *Verdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verdict.ProtoReflect.Descriptor instead.
 func (*Verdict) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{59}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Verdict) GetKind() Verdict_Kind {
@@ -7771,7 +7840,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7783,7 +7852,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[60]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7796,7 +7865,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{60}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Row) GetResource() string {
@@ -7826,7 +7895,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7838,7 +7907,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[61]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7851,7 +7920,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{61}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Join) GetSettings() *Settings {
@@ -7896,7 +7965,7 @@ type Configure struct {
 
 func (x *Configure) Reset() {
 	*x = Configure{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7908,7 +7977,7 @@ func (x *Configure) String() string {
 func (*Configure) ProtoMessage() {}
 
 func (x *Configure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[62]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7921,7 +7990,7 @@ func (x *Configure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configure.ProtoReflect.Descriptor instead.
 func (*Configure) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{62}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Configure) GetRequest() *api.ConfigureRequest {
@@ -7973,7 +8042,7 @@ type EarlierSchema struct {
 
 func (x *EarlierSchema) Reset() {
 	*x = EarlierSchema{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7985,7 +8054,7 @@ func (x *EarlierSchema) String() string {
 func (*EarlierSchema) ProtoMessage() {}
 
 func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[63]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7998,7 +8067,7 @@ func (x *EarlierSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierSchema.ProtoReflect.Descriptor instead.
 func (*EarlierSchema) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{63}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *EarlierSchema) GetTool() string {
@@ -8047,7 +8116,7 @@ type EarlierRequests struct {
 
 func (x *EarlierRequests) Reset() {
 	*x = EarlierRequests{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8059,7 +8128,7 @@ func (x *EarlierRequests) String() string {
 func (*EarlierRequests) ProtoMessage() {}
 
 func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[64]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8072,7 +8141,7 @@ func (x *EarlierRequests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierRequests.ProtoReflect.Descriptor instead.
 func (*EarlierRequests) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{64}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *EarlierRequests) GetRequest() []string {
@@ -8100,7 +8169,7 @@ type EarlierOutcomeMemory struct {
 
 func (x *EarlierOutcomeMemory) Reset() {
 	*x = EarlierOutcomeMemory{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8112,7 +8181,7 @@ func (x *EarlierOutcomeMemory) String() string {
 func (*EarlierOutcomeMemory) ProtoMessage() {}
 
 func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[65]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8125,7 +8194,7 @@ func (x *EarlierOutcomeMemory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierOutcomeMemory.ProtoReflect.Descriptor instead.
 func (*EarlierOutcomeMemory) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{65}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *EarlierOutcomeMemory) GetRaisedWallMs() int64 {
@@ -8168,7 +8237,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8180,7 +8249,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[66]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8193,7 +8262,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{66}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Configuration) GetVersion() uint64 {
@@ -8328,7 +8397,7 @@ type Callers struct {
 
 func (x *Callers) Reset() {
 	*x = Callers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8340,7 +8409,7 @@ func (x *Callers) String() string {
 func (*Callers) ProtoMessage() {}
 
 func (x *Callers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[67]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8353,7 +8422,7 @@ func (x *Callers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Callers.ProtoReflect.Descriptor instead.
 func (*Callers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{67}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Callers) GetAnyone() bool {
@@ -8396,7 +8465,7 @@ type TokenOwner struct {
 
 func (x *TokenOwner) Reset() {
 	*x = TokenOwner{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8408,7 +8477,7 @@ func (x *TokenOwner) String() string {
 func (*TokenOwner) ProtoMessage() {}
 
 func (x *TokenOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[68]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8421,7 +8490,7 @@ func (x *TokenOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenOwner.ProtoReflect.Descriptor instead.
 func (*TokenOwner) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{68}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *TokenOwner) GetFingerprint() string {
@@ -8463,7 +8532,7 @@ type Original struct {
 
 func (x *Original) Reset() {
 	*x = Original{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8475,7 +8544,7 @@ func (x *Original) String() string {
 func (*Original) ProtoMessage() {}
 
 func (x *Original) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[69]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8488,7 +8557,7 @@ func (x *Original) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Original.ProtoReflect.Descriptor instead.
 func (*Original) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{69}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Original) GetName() string {
@@ -8523,7 +8592,7 @@ type Declare struct {
 
 func (x *Declare) Reset() {
 	*x = Declare{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8535,7 +8604,7 @@ func (x *Declare) String() string {
 func (*Declare) ProtoMessage() {}
 
 func (x *Declare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[70]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8548,7 +8617,7 @@ func (x *Declare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Declare.ProtoReflect.Descriptor instead.
 func (*Declare) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{70}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Declare) GetReplaces() uint64 {
@@ -8625,7 +8694,7 @@ type DroppedTool struct {
 
 func (x *DroppedTool) Reset() {
 	*x = DroppedTool{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8637,7 +8706,7 @@ func (x *DroppedTool) String() string {
 func (*DroppedTool) ProtoMessage() {}
 
 func (x *DroppedTool) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[71]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8650,7 +8719,7 @@ func (x *DroppedTool) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DroppedTool.ProtoReflect.Descriptor instead.
 func (*DroppedTool) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{71}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *DroppedTool) GetName() string {
@@ -8728,7 +8797,7 @@ type EarlierLifetime struct {
 
 func (x *EarlierLifetime) Reset() {
 	*x = EarlierLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8740,7 +8809,7 @@ func (x *EarlierLifetime) String() string {
 func (*EarlierLifetime) ProtoMessage() {}
 
 func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[72]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8753,7 +8822,7 @@ func (x *EarlierLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EarlierLifetime.ProtoReflect.Descriptor instead.
 func (*EarlierLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{72}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *EarlierLifetime) GetService() string {
@@ -8789,7 +8858,7 @@ type LoweredLifetime struct {
 
 func (x *LoweredLifetime) Reset() {
 	*x = LoweredLifetime{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8801,7 +8870,7 @@ func (x *LoweredLifetime) String() string {
 func (*LoweredLifetime) ProtoMessage() {}
 
 func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[73]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8814,7 +8883,7 @@ func (x *LoweredLifetime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoweredLifetime.ProtoReflect.Descriptor instead.
 func (*LoweredLifetime) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{73}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *LoweredLifetime) GetRoute() string {
@@ -8847,7 +8916,7 @@ type Leave struct {
 
 func (x *Leave) Reset() {
 	*x = Leave{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8859,7 +8928,7 @@ func (x *Leave) String() string {
 func (*Leave) ProtoMessage() {}
 
 func (x *Leave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[74]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8872,7 +8941,7 @@ func (x *Leave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leave.ProtoReflect.Descriptor instead.
 func (*Leave) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{74}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
 }
 
 type Identity struct {
@@ -8886,7 +8955,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8898,7 +8967,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[75]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8911,7 +8980,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{75}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Identity) GetCluster() string {
@@ -8962,7 +9031,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -8974,7 +9043,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[76]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -8987,7 +9056,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{76}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Settings) GetLeaseUs() int64 {
@@ -9136,7 +9205,7 @@ type OutcomeExtension struct {
 
 func (x *OutcomeExtension) Reset() {
 	*x = OutcomeExtension{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9148,7 +9217,7 @@ func (x *OutcomeExtension) String() string {
 func (*OutcomeExtension) ProtoMessage() {}
 
 func (x *OutcomeExtension) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[77]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9161,7 +9230,7 @@ func (x *OutcomeExtension) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeExtension.ProtoReflect.Descriptor instead.
 func (*OutcomeExtension) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{77}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *OutcomeExtension) GetPosition() uint64 {
@@ -9203,7 +9272,7 @@ type EmbeddedCollection struct {
 
 func (x *EmbeddedCollection) Reset() {
 	*x = EmbeddedCollection{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9215,7 +9284,7 @@ func (x *EmbeddedCollection) String() string {
 func (*EmbeddedCollection) ProtoMessage() {}
 
 func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[78]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9228,7 +9297,7 @@ func (x *EmbeddedCollection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmbeddedCollection.ProtoReflect.Descriptor instead.
 func (*EmbeddedCollection) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{78}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *EmbeddedCollection) GetName() string {
@@ -9261,7 +9330,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9273,7 +9342,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[79]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9286,7 +9355,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{79}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Route) GetName() string {
@@ -9356,7 +9425,7 @@ type ServiceLimits struct {
 
 func (x *ServiceLimits) Reset() {
 	*x = ServiceLimits{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9368,7 +9437,7 @@ func (x *ServiceLimits) String() string {
 func (*ServiceLimits) ProtoMessage() {}
 
 func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[80]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9381,7 +9450,7 @@ func (x *ServiceLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceLimits.ProtoReflect.Descriptor instead.
 func (*ServiceLimits) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{80}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ServiceLimits) GetName() string {
@@ -9474,7 +9543,7 @@ type HeartbeatBatch struct {
 
 func (x *HeartbeatBatch) Reset() {
 	*x = HeartbeatBatch{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9486,7 +9555,7 @@ func (x *HeartbeatBatch) String() string {
 func (*HeartbeatBatch) ProtoMessage() {}
 
 func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[81]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9499,7 +9568,7 @@ func (x *HeartbeatBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatBatch.ProtoReflect.Descriptor instead.
 func (*HeartbeatBatch) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{81}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *HeartbeatBatch) GetLeases() []uint64 {
@@ -9583,7 +9652,7 @@ type Offers struct {
 
 func (x *Offers) Reset() {
 	*x = Offers{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9595,7 +9664,7 @@ func (x *Offers) String() string {
 func (*Offers) ProtoMessage() {}
 
 func (x *Offers) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[82]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9608,7 +9677,7 @@ func (x *Offers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offers.ProtoReflect.Descriptor instead.
 func (*Offers) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{82}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *Offers) GetNumber() uint64 {
@@ -9635,7 +9704,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9647,7 +9716,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[83]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9660,7 +9729,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{83}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Offer) GetService() string {
@@ -9694,7 +9763,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9706,7 +9775,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[84]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9719,7 +9788,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{84}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Forward) GetFrom() uint64 {
@@ -9782,7 +9851,7 @@ type Ticket struct {
 
 func (x *Ticket) Reset() {
 	*x = Ticket{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9794,7 +9863,7 @@ func (x *Ticket) String() string {
 func (*Ticket) ProtoMessage() {}
 
 func (x *Ticket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[85]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9807,7 +9876,7 @@ func (x *Ticket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ticket.ProtoReflect.Descriptor instead.
 func (*Ticket) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{85}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Ticket) GetReport() *Report {
@@ -9835,7 +9904,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9847,7 +9916,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[86]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9860,7 +9929,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{86}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Grant) GetWorker() string {
@@ -9894,7 +9963,7 @@ type Payload struct {
 
 func (x *Payload) Reset() {
 	*x = Payload{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -9906,7 +9975,7 @@ func (x *Payload) String() string {
 func (*Payload) ProtoMessage() {}
 
 func (x *Payload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[87]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -9919,7 +9988,7 @@ func (x *Payload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payload.ProtoReflect.Descriptor instead.
 func (*Payload) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{87}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Payload) GetTool() string {
@@ -10026,7 +10095,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10038,7 +10107,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[88]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10051,7 +10120,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{88}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Effect) GetId() uint64 {
@@ -10384,7 +10453,7 @@ type Links struct {
 
 func (x *Links) Reset() {
 	*x = Links{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10396,7 +10465,7 @@ func (x *Links) String() string {
 func (*Links) ProtoMessage() {}
 
 func (x *Links) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[89]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10409,7 +10478,7 @@ func (x *Links) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Links.ProtoReflect.Descriptor instead.
 func (*Links) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{89}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Links) GetLost() *Confirmed {
@@ -10851,7 +10920,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10863,7 +10932,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[90]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10876,7 +10945,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{90}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *Write) GetResource() string {
@@ -10912,7 +10981,7 @@ type Reference struct {
 
 func (x *Reference) Reset() {
 	*x = Reference{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10924,7 +10993,7 @@ func (x *Reference) String() string {
 func (*Reference) ProtoMessage() {}
 
 func (x *Reference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[91]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -10937,7 +11006,7 @@ func (x *Reference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reference.ProtoReflect.Descriptor instead.
 func (*Reference) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{91}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Reference) GetIndex() uint32 {
@@ -10984,7 +11053,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -10996,7 +11065,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[92]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11009,7 +11078,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{92}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Job) GetGrant() uint64 {
@@ -11066,7 +11135,7 @@ type Assigned struct {
 
 func (x *Assigned) Reset() {
 	*x = Assigned{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11078,7 +11147,7 @@ func (x *Assigned) String() string {
 func (*Assigned) ProtoMessage() {}
 
 func (x *Assigned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[93]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11091,7 +11160,7 @@ func (x *Assigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assigned.ProtoReflect.Descriptor instead.
 func (*Assigned) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{93}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Assigned) GetGateway() uint64 {
@@ -11131,7 +11200,7 @@ type Send struct {
 
 func (x *Send) Reset() {
 	*x = Send{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11143,7 +11212,7 @@ func (x *Send) String() string {
 func (*Send) ProtoMessage() {}
 
 func (x *Send) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[94]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11156,7 +11225,7 @@ func (x *Send) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Send.ProtoReflect.Descriptor instead.
 func (*Send) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{94}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *Send) GetEffect() uint64 {
@@ -11219,7 +11288,7 @@ type AskPermit struct {
 
 func (x *AskPermit) Reset() {
 	*x = AskPermit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11231,7 +11300,7 @@ func (x *AskPermit) String() string {
 func (*AskPermit) ProtoMessage() {}
 
 func (x *AskPermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[95]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11244,7 +11313,7 @@ func (x *AskPermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskPermit.ProtoReflect.Descriptor instead.
 func (*AskPermit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{95}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *AskPermit) GetService() string {
@@ -11325,7 +11394,7 @@ type ShutoutNews struct {
 
 func (x *ShutoutNews) Reset() {
 	*x = ShutoutNews{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11337,7 +11406,7 @@ func (x *ShutoutNews) String() string {
 func (*ShutoutNews) ProtoMessage() {}
 
 func (x *ShutoutNews) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[96]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11350,7 +11419,7 @@ func (x *ShutoutNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShutoutNews.ProtoReflect.Descriptor instead.
 func (*ShutoutNews) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{96}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *ShutoutNews) GetEvent() ShutoutNews_Event {
@@ -11407,7 +11476,7 @@ type Throttled struct {
 
 func (x *Throttled) Reset() {
 	*x = Throttled{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11419,7 +11488,7 @@ func (x *Throttled) String() string {
 func (*Throttled) ProtoMessage() {}
 
 func (x *Throttled) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[97]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11432,7 +11501,7 @@ func (x *Throttled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Throttled.ProtoReflect.Descriptor instead.
 func (*Throttled) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{97}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{98}
 }
 
 func (x *Throttled) GetSlowedUs() int64 {
@@ -11470,7 +11539,7 @@ type Permit struct {
 
 func (x *Permit) Reset() {
 	*x = Permit{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11482,7 +11551,7 @@ func (x *Permit) String() string {
 func (*Permit) ProtoMessage() {}
 
 func (x *Permit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[98]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11495,7 +11564,7 @@ func (x *Permit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Permit.ProtoReflect.Descriptor instead.
 func (*Permit) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{98}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99}
 }
 
 func (x *Permit) GetGranted() bool {
@@ -11550,7 +11619,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11562,7 +11631,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[99]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11575,7 +11644,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{99}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100}
 }
 
 func (x *Report) GetEffect() uint64 {
@@ -11650,7 +11719,7 @@ type Postponement struct {
 
 func (x *Postponement) Reset() {
 	*x = Postponement{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11662,7 +11731,7 @@ func (x *Postponement) String() string {
 func (*Postponement) ProtoMessage() {}
 
 func (x *Postponement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[100]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11675,7 +11744,7 @@ func (x *Postponement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Postponement.ProtoReflect.Descriptor instead.
 func (*Postponement) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{100}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{101}
 }
 
 func (x *Postponement) GetPauseUs() int64 {
@@ -11749,7 +11818,7 @@ type Failing struct {
 
 func (x *Failing) Reset() {
 	*x = Failing{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11761,7 +11830,7 @@ func (x *Failing) String() string {
 func (*Failing) ProtoMessage() {}
 
 func (x *Failing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[101]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11774,7 +11843,7 @@ func (x *Failing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failing.ProtoReflect.Descriptor instead.
 func (*Failing) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{101}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{102}
 }
 
 func (x *Failing) GetCount() uint32 {
@@ -11890,7 +11959,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -11902,7 +11971,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[102]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -11915,7 +11984,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{102}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{103}
 }
 
 func (x *Result) GetKind() Result_Kind {
@@ -12059,7 +12128,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12071,7 +12140,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[103]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12084,7 +12153,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{103}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{104}
 }
 
 func (x *Receipt) GetBase() *Base {
@@ -12141,7 +12210,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12153,7 +12222,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[104]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12166,7 +12235,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{104}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{105}
 }
 
 func (x *Digest) GetLeadership() uint64 {
@@ -12201,7 +12270,7 @@ type ServiceError struct {
 
 func (x *ServiceError) Reset() {
 	*x = ServiceError{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[106]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12213,7 +12282,7 @@ func (x *ServiceError) String() string {
 func (*ServiceError) ProtoMessage() {}
 
 func (x *ServiceError) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[105]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[106]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12226,7 +12295,7 @@ func (x *ServiceError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServiceError.ProtoReflect.Descriptor instead.
 func (*ServiceError) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{105}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{106}
 }
 
 func (x *ServiceError) GetService() string {
@@ -12255,7 +12324,7 @@ type OwedTo struct {
 
 func (x *OwedTo) Reset() {
 	*x = OwedTo{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[106]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[107]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12267,7 +12336,7 @@ func (x *OwedTo) String() string {
 func (*OwedTo) ProtoMessage() {}
 
 func (x *OwedTo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[106]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[107]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12280,7 +12349,7 @@ func (x *OwedTo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OwedTo.ProtoReflect.Descriptor instead.
 func (*OwedTo) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{106}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{107}
 }
 
 func (x *OwedTo) GetWorkflow() string {
@@ -12315,7 +12384,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_internal_transport_wire_log_proto_msgTypes[107]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[108]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -12327,7 +12396,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_transport_wire_log_proto_msgTypes[107]
+	mi := &file_internal_transport_wire_log_proto_msgTypes[108]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -12340,7 +12409,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{107}
+	return file_internal_transport_wire_log_proto_rawDescGZIP(), []int{108}
 }
 
 func (x *Wake) GetAsleep() []uint64 {
@@ -12373,7 +12442,7 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\tcommitted\x18\xb0; \x01(\x04R\tcommitted\"S\n" +
 	"\x05Batch\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\x06R\agateway\x120\n" +
-	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\xeb\x17\n" +
+	"\bcommands\x18\x02 \x03(\v2\x14.sluice.wire.CommandR\bcommands\"\x9f\x18\n" +
 	"\aCommand\x12 \n" +
 	"\vstops_clock\x18\x94\n" +
 	" \x01(\bR\n" +
@@ -12395,7 +12464,8 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"keep_alive\x18\t \x01(\v2\x16.sluice.wire.KeepAliveH\x00R\tkeepAlive\x12*\n" +
 	"\x05abort\x18\n" +
 	" \x01(\v2\x12.sluice.wire.AbortH\x00R\x05abort\x12\x1c\n" +
-	"\buse_lane\x18\xea\b \x01(\tH\x00R\auseLane\x12.\n" +
+	"\buse_lane\x18\xea\b \x01(\tH\x00R\auseLane\x122\n" +
+	"\bgive_way\x18\xa8_ \x01(\v2\x14.sluice.wire.GiveWayH\x00R\agiveWay\x12.\n" +
 	"\x06submit\x18\x90\x03 \x01(\v2\x13.sluice.wire.SubmitH\x00R\x06submit\x128\n" +
 	"\x05watch\x18\x91\x03 \x01(\v2\x1f.sluice.v1.GetSubmissionRequestH\x00R\x05watch\x120\n" +
 	"\x05steer\x18\x92\x03 \x01(\v2\x17.sluice.v1.SteerRequestH\x00R\x05steer\x12.\n" +
@@ -12941,7 +13011,10 @@ const file_internal_transport_wire_log_proto_rawDesc = "" +
 	"\x02to\x18\xaa\v \x01(\fR\x02to\";\n" +
 	"\aRefusal\x12\x14\n" +
 	"\x05bound\x18\x01 \x01(\tR\x05bound\x12\x1a\n" +
-	"\bworkflow\x18\x02 \x01(\tR\bworkflow\"v\n" +
+	"\bworkflow\x18\x02 \x01(\tR\bworkflow\"1\n" +
+	"\aGiveWay\x12\x0e\n" +
+	"\x02to\x18\x01 \x01(\tR\x02to\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"v\n" +
 	"\tKeepAlive\x12\x16\n" +
 	"\x06absent\x18\x01 \x01(\bR\x06absent\x12\x19\n" +
 	"\astalled\x18\xaa\x06 \x01(\bR\astalled\x126\n" +
@@ -13612,7 +13685,7 @@ func file_internal_transport_wire_log_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_transport_wire_log_proto_enumTypes = make([]protoimpl.EnumInfo, 11)
-var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 110)
+var file_internal_transport_wire_log_proto_msgTypes = make([]protoimpl.MessageInfo, 111)
 var file_internal_transport_wire_log_proto_goTypes = []any{
 	(KeyForm)(0),                        // 0: sluice.wire.KeyForm
 	(Base_State)(0),                     // 1: sluice.wire.Base.State
@@ -13666,393 +13739,395 @@ var file_internal_transport_wire_log_proto_goTypes = []any{
 	(*Stale)(nil),                       // 49: sluice.wire.Stale
 	(*Changing)(nil),                    // 50: sluice.wire.Changing
 	(*Refusal)(nil),                     // 51: sluice.wire.Refusal
-	(*KeepAlive)(nil),                   // 52: sluice.wire.KeepAlive
-	(*Abort)(nil),                       // 53: sluice.wire.Abort
-	(*WorkflowLimits)(nil),              // 54: sluice.wire.WorkflowLimits
-	(*Submit)(nil),                      // 55: sluice.wire.Submit
-	(*Signal)(nil),                      // 56: sluice.wire.Signal
-	(*Excuse)(nil),                      // 57: sluice.wire.Excuse
-	(*PauseWithReads)(nil),              // 58: sluice.wire.PauseWithReads
-	(*BuriedRead)(nil),                  // 59: sluice.wire.BuriedRead
-	(*Take)(nil),                        // 60: sluice.wire.Take
-	(*Decider)(nil),                     // 61: sluice.wire.Decider
-	(*Intents)(nil),                     // 62: sluice.wire.Intents
-	(*ParticipantMark)(nil),             // 63: sluice.wire.ParticipantMark
-	(*Intent)(nil),                      // 64: sluice.wire.Intent
-	(*StoppedIntent)(nil),               // 65: sluice.wire.StoppedIntent
-	(*Verdicts)(nil),                    // 66: sluice.wire.Verdicts
-	(*Steps)(nil),                       // 67: sluice.wire.Steps
-	(*Step)(nil),                        // 68: sluice.wire.Step
-	(*TableNames)(nil),                  // 69: sluice.wire.TableNames
-	(*Verdict)(nil),                     // 70: sluice.wire.Verdict
-	(*Row)(nil),                         // 71: sluice.wire.Row
-	(*Join)(nil),                        // 72: sluice.wire.Join
-	(*Configure)(nil),                   // 73: sluice.wire.Configure
-	(*EarlierSchema)(nil),               // 74: sluice.wire.EarlierSchema
-	(*EarlierRequests)(nil),             // 75: sluice.wire.EarlierRequests
-	(*EarlierOutcomeMemory)(nil),        // 76: sluice.wire.EarlierOutcomeMemory
-	(*Configuration)(nil),               // 77: sluice.wire.Configuration
-	(*Callers)(nil),                     // 78: sluice.wire.Callers
-	(*TokenOwner)(nil),                  // 79: sluice.wire.TokenOwner
-	(*Original)(nil),                    // 80: sluice.wire.Original
-	(*Declare)(nil),                     // 81: sluice.wire.Declare
-	(*DroppedTool)(nil),                 // 82: sluice.wire.DroppedTool
-	(*EarlierLifetime)(nil),             // 83: sluice.wire.EarlierLifetime
-	(*LoweredLifetime)(nil),             // 84: sluice.wire.LoweredLifetime
-	(*Leave)(nil),                       // 85: sluice.wire.Leave
-	(*Identity)(nil),                    // 86: sluice.wire.Identity
-	(*Settings)(nil),                    // 87: sluice.wire.Settings
-	(*OutcomeExtension)(nil),            // 88: sluice.wire.OutcomeExtension
-	(*EmbeddedCollection)(nil),          // 89: sluice.wire.EmbeddedCollection
-	(*Route)(nil),                       // 90: sluice.wire.Route
-	(*ServiceLimits)(nil),               // 91: sluice.wire.ServiceLimits
-	(*HeartbeatBatch)(nil),              // 92: sluice.wire.HeartbeatBatch
-	(*Offers)(nil),                      // 93: sluice.wire.Offers
-	(*Offer)(nil),                       // 94: sluice.wire.Offer
-	(*Forward)(nil),                     // 95: sluice.wire.Forward
-	(*Ticket)(nil),                      // 96: sluice.wire.Ticket
-	(*Grant)(nil),                       // 97: sluice.wire.Grant
-	(*Payload)(nil),                     // 98: sluice.wire.Payload
-	(*Effect)(nil),                      // 99: sluice.wire.Effect
-	(*Links)(nil),                       // 100: sluice.wire.Links
-	(*Write)(nil),                       // 101: sluice.wire.Write
-	(*Reference)(nil),                   // 102: sluice.wire.Reference
-	(*Job)(nil),                         // 103: sluice.wire.Job
-	(*Assigned)(nil),                    // 104: sluice.wire.Assigned
-	(*Send)(nil),                        // 105: sluice.wire.Send
-	(*AskPermit)(nil),                   // 106: sluice.wire.AskPermit
-	(*ShutoutNews)(nil),                 // 107: sluice.wire.ShutoutNews
-	(*Throttled)(nil),                   // 108: sluice.wire.Throttled
-	(*Permit)(nil),                      // 109: sluice.wire.Permit
-	(*Report)(nil),                      // 110: sluice.wire.Report
-	(*Postponement)(nil),                // 111: sluice.wire.Postponement
-	(*Failing)(nil),                     // 112: sluice.wire.Failing
-	(*Result)(nil),                      // 113: sluice.wire.Result
-	(*Receipt)(nil),                     // 114: sluice.wire.Receipt
-	(*Digest)(nil),                      // 115: sluice.wire.Digest
-	(*ServiceError)(nil),                // 116: sluice.wire.ServiceError
-	(*OwedTo)(nil),                      // 117: sluice.wire.OwedTo
-	(*Wake)(nil),                        // 118: sluice.wire.Wake
-	nil,                                 // 119: sluice.wire.Command.TimeoutsMsEntry
-	nil,                                 // 120: sluice.wire.Command.LifetimesMsEntry
-	(*api.GetSubmissionRequest)(nil),    // 121: sluice.v1.GetSubmissionRequest
-	(*api.SteerRequest)(nil),            // 122: sluice.v1.SteerRequest
-	(*api.RecordSteps)(nil),             // 123: sluice.v1.RecordSteps
-	(*api.Release)(nil),                 // 124: sluice.v1.Release
-	(*Tick)(nil),                        // 125: sluice.wire.Tick
-	(*api.ResolveRequest)(nil),          // 126: sluice.v1.ResolveRequest
-	(*api.ApprovalDecision)(nil),        // 127: sluice.v1.ApprovalDecision
-	(*Confirmed)(nil),                   // 128: sluice.wire.Confirmed
-	(*Lacking)(nil),                     // 129: sluice.wire.Lacking
-	(*Replicated)(nil),                  // 130: sluice.wire.Replicated
-	(*Identified)(nil),                  // 131: sluice.wire.Identified
-	(*Reached)(nil),                     // 132: sluice.wire.Reached
-	(*Replay)(nil),                      // 133: sluice.wire.Replay
-	(*PromiseList)(nil),                 // 134: sluice.wire.PromiseList
-	(*api.GetOutcomeRequest)(nil),       // 135: sluice.v1.GetOutcomeRequest
-	(*api.GetStatusRequest)(nil),        // 136: sluice.v1.GetStatusRequest
-	(*api.GetActivityRequest)(nil),      // 137: sluice.v1.GetActivityRequest
-	(*api.ListLeasesRequest)(nil),       // 138: sluice.v1.ListLeasesRequest
-	(*api.ListWorkflowsRequest)(nil),    // 139: sluice.v1.ListWorkflowsRequest
-	(*api.ListParkedRequest)(nil),       // 140: sluice.v1.ListParkedRequest
-	(*api.ListSubmissionsRequest)(nil),  // 141: sluice.v1.ListSubmissionsRequest
-	(*api.ListSchedulesRequest)(nil),    // 142: sluice.v1.ListSchedulesRequest
-	(*api.ListResolutionsRequest)(nil),  // 143: sluice.v1.ListResolutionsRequest
-	(*api.GetConfigurationRequest)(nil), // 144: sluice.v1.GetConfigurationRequest
-	(*api.ListApprovalsRequest)(nil),    // 145: sluice.v1.ListApprovalsRequest
-	(*Audit)(nil),                       // 146: sluice.wire.Audit
-	(*api.Error)(nil),                   // 147: sluice.v1.Error
-	(*api.Outcome)(nil),                 // 148: sluice.v1.Outcome
-	(*api.Status)(nil),                  // 149: sluice.v1.Status
-	(*api.HotResource)(nil),             // 150: sluice.v1.HotResource
-	(*api.ListLeasesResponse)(nil),      // 151: sluice.v1.ListLeasesResponse
-	(*api.ListWorkflowsResponse)(nil),   // 152: sluice.v1.ListWorkflowsResponse
-	(*AuditReply)(nil),                  // 153: sluice.wire.AuditReply
-	(*Timeline)(nil),                    // 154: sluice.wire.Timeline
-	(*Reach)(nil),                       // 155: sluice.wire.Reach
-	(*ReplayReply)(nil),                 // 156: sluice.wire.ReplayReply
-	(*api.Submission)(nil),              // 157: sluice.v1.Submission
-	(*api.ListSchedulesResponse)(nil),   // 158: sluice.v1.ListSchedulesResponse
-	(*DueSchedules)(nil),                // 159: sluice.wire.DueSchedules
-	(*Skip)(nil),                        // 160: sluice.wire.Skip
-	(*api.Assignment)(nil),              // 161: sluice.v1.Assignment
-	(*api.ListResolutionsResponse)(nil), // 162: sluice.v1.ListResolutionsResponse
-	(*api.ListApprovalsResponse)(nil),   // 163: sluice.v1.ListApprovalsResponse
-	(*api.Owed)(nil),                    // 164: sluice.v1.Owed
-	(*Floor)(nil),                       // 165: sluice.wire.Floor
-	(*api.Preview)(nil),                 // 166: sluice.v1.Preview
-	(Reservation)(0),                    // 167: sluice.wire.Reservation
-	(*api.SubmitRequest)(nil),           // 168: sluice.v1.SubmitRequest
-	(*api.Take)(nil),                    // 169: sluice.v1.Take
-	(*LostPromises)(nil),                // 170: sluice.wire.LostPromises
-	(*Pass)(nil),                        // 171: sluice.wire.Pass
-	(Readiness)(0),                      // 172: sluice.wire.Readiness
-	(*api.ConfigureRequest)(nil),        // 173: sluice.v1.ConfigureRequest
-	(*api.Revision)(nil),                // 174: sluice.v1.Revision
-	(*api.Declaration)(nil),             // 175: sluice.v1.Declaration
-	(*api.Schedule)(nil),                // 176: sluice.v1.Schedule
-	(*api.Invocation)(nil),              // 177: sluice.v1.Invocation
-	(*api.Return)(nil),                  // 178: sluice.v1.Return
-	(*Preparation)(nil),                 // 179: sluice.wire.Preparation
+	(*GiveWay)(nil),                     // 52: sluice.wire.GiveWay
+	(*KeepAlive)(nil),                   // 53: sluice.wire.KeepAlive
+	(*Abort)(nil),                       // 54: sluice.wire.Abort
+	(*WorkflowLimits)(nil),              // 55: sluice.wire.WorkflowLimits
+	(*Submit)(nil),                      // 56: sluice.wire.Submit
+	(*Signal)(nil),                      // 57: sluice.wire.Signal
+	(*Excuse)(nil),                      // 58: sluice.wire.Excuse
+	(*PauseWithReads)(nil),              // 59: sluice.wire.PauseWithReads
+	(*BuriedRead)(nil),                  // 60: sluice.wire.BuriedRead
+	(*Take)(nil),                        // 61: sluice.wire.Take
+	(*Decider)(nil),                     // 62: sluice.wire.Decider
+	(*Intents)(nil),                     // 63: sluice.wire.Intents
+	(*ParticipantMark)(nil),             // 64: sluice.wire.ParticipantMark
+	(*Intent)(nil),                      // 65: sluice.wire.Intent
+	(*StoppedIntent)(nil),               // 66: sluice.wire.StoppedIntent
+	(*Verdicts)(nil),                    // 67: sluice.wire.Verdicts
+	(*Steps)(nil),                       // 68: sluice.wire.Steps
+	(*Step)(nil),                        // 69: sluice.wire.Step
+	(*TableNames)(nil),                  // 70: sluice.wire.TableNames
+	(*Verdict)(nil),                     // 71: sluice.wire.Verdict
+	(*Row)(nil),                         // 72: sluice.wire.Row
+	(*Join)(nil),                        // 73: sluice.wire.Join
+	(*Configure)(nil),                   // 74: sluice.wire.Configure
+	(*EarlierSchema)(nil),               // 75: sluice.wire.EarlierSchema
+	(*EarlierRequests)(nil),             // 76: sluice.wire.EarlierRequests
+	(*EarlierOutcomeMemory)(nil),        // 77: sluice.wire.EarlierOutcomeMemory
+	(*Configuration)(nil),               // 78: sluice.wire.Configuration
+	(*Callers)(nil),                     // 79: sluice.wire.Callers
+	(*TokenOwner)(nil),                  // 80: sluice.wire.TokenOwner
+	(*Original)(nil),                    // 81: sluice.wire.Original
+	(*Declare)(nil),                     // 82: sluice.wire.Declare
+	(*DroppedTool)(nil),                 // 83: sluice.wire.DroppedTool
+	(*EarlierLifetime)(nil),             // 84: sluice.wire.EarlierLifetime
+	(*LoweredLifetime)(nil),             // 85: sluice.wire.LoweredLifetime
+	(*Leave)(nil),                       // 86: sluice.wire.Leave
+	(*Identity)(nil),                    // 87: sluice.wire.Identity
+	(*Settings)(nil),                    // 88: sluice.wire.Settings
+	(*OutcomeExtension)(nil),            // 89: sluice.wire.OutcomeExtension
+	(*EmbeddedCollection)(nil),          // 90: sluice.wire.EmbeddedCollection
+	(*Route)(nil),                       // 91: sluice.wire.Route
+	(*ServiceLimits)(nil),               // 92: sluice.wire.ServiceLimits
+	(*HeartbeatBatch)(nil),              // 93: sluice.wire.HeartbeatBatch
+	(*Offers)(nil),                      // 94: sluice.wire.Offers
+	(*Offer)(nil),                       // 95: sluice.wire.Offer
+	(*Forward)(nil),                     // 96: sluice.wire.Forward
+	(*Ticket)(nil),                      // 97: sluice.wire.Ticket
+	(*Grant)(nil),                       // 98: sluice.wire.Grant
+	(*Payload)(nil),                     // 99: sluice.wire.Payload
+	(*Effect)(nil),                      // 100: sluice.wire.Effect
+	(*Links)(nil),                       // 101: sluice.wire.Links
+	(*Write)(nil),                       // 102: sluice.wire.Write
+	(*Reference)(nil),                   // 103: sluice.wire.Reference
+	(*Job)(nil),                         // 104: sluice.wire.Job
+	(*Assigned)(nil),                    // 105: sluice.wire.Assigned
+	(*Send)(nil),                        // 106: sluice.wire.Send
+	(*AskPermit)(nil),                   // 107: sluice.wire.AskPermit
+	(*ShutoutNews)(nil),                 // 108: sluice.wire.ShutoutNews
+	(*Throttled)(nil),                   // 109: sluice.wire.Throttled
+	(*Permit)(nil),                      // 110: sluice.wire.Permit
+	(*Report)(nil),                      // 111: sluice.wire.Report
+	(*Postponement)(nil),                // 112: sluice.wire.Postponement
+	(*Failing)(nil),                     // 113: sluice.wire.Failing
+	(*Result)(nil),                      // 114: sluice.wire.Result
+	(*Receipt)(nil),                     // 115: sluice.wire.Receipt
+	(*Digest)(nil),                      // 116: sluice.wire.Digest
+	(*ServiceError)(nil),                // 117: sluice.wire.ServiceError
+	(*OwedTo)(nil),                      // 118: sluice.wire.OwedTo
+	(*Wake)(nil),                        // 119: sluice.wire.Wake
+	nil,                                 // 120: sluice.wire.Command.TimeoutsMsEntry
+	nil,                                 // 121: sluice.wire.Command.LifetimesMsEntry
+	(*api.GetSubmissionRequest)(nil),    // 122: sluice.v1.GetSubmissionRequest
+	(*api.SteerRequest)(nil),            // 123: sluice.v1.SteerRequest
+	(*api.RecordSteps)(nil),             // 124: sluice.v1.RecordSteps
+	(*api.Release)(nil),                 // 125: sluice.v1.Release
+	(*Tick)(nil),                        // 126: sluice.wire.Tick
+	(*api.ResolveRequest)(nil),          // 127: sluice.v1.ResolveRequest
+	(*api.ApprovalDecision)(nil),        // 128: sluice.v1.ApprovalDecision
+	(*Confirmed)(nil),                   // 129: sluice.wire.Confirmed
+	(*Lacking)(nil),                     // 130: sluice.wire.Lacking
+	(*Replicated)(nil),                  // 131: sluice.wire.Replicated
+	(*Identified)(nil),                  // 132: sluice.wire.Identified
+	(*Reached)(nil),                     // 133: sluice.wire.Reached
+	(*Replay)(nil),                      // 134: sluice.wire.Replay
+	(*PromiseList)(nil),                 // 135: sluice.wire.PromiseList
+	(*api.GetOutcomeRequest)(nil),       // 136: sluice.v1.GetOutcomeRequest
+	(*api.GetStatusRequest)(nil),        // 137: sluice.v1.GetStatusRequest
+	(*api.GetActivityRequest)(nil),      // 138: sluice.v1.GetActivityRequest
+	(*api.ListLeasesRequest)(nil),       // 139: sluice.v1.ListLeasesRequest
+	(*api.ListWorkflowsRequest)(nil),    // 140: sluice.v1.ListWorkflowsRequest
+	(*api.ListParkedRequest)(nil),       // 141: sluice.v1.ListParkedRequest
+	(*api.ListSubmissionsRequest)(nil),  // 142: sluice.v1.ListSubmissionsRequest
+	(*api.ListSchedulesRequest)(nil),    // 143: sluice.v1.ListSchedulesRequest
+	(*api.ListResolutionsRequest)(nil),  // 144: sluice.v1.ListResolutionsRequest
+	(*api.GetConfigurationRequest)(nil), // 145: sluice.v1.GetConfigurationRequest
+	(*api.ListApprovalsRequest)(nil),    // 146: sluice.v1.ListApprovalsRequest
+	(*Audit)(nil),                       // 147: sluice.wire.Audit
+	(*api.Error)(nil),                   // 148: sluice.v1.Error
+	(*api.Outcome)(nil),                 // 149: sluice.v1.Outcome
+	(*api.Status)(nil),                  // 150: sluice.v1.Status
+	(*api.HotResource)(nil),             // 151: sluice.v1.HotResource
+	(*api.ListLeasesResponse)(nil),      // 152: sluice.v1.ListLeasesResponse
+	(*api.ListWorkflowsResponse)(nil),   // 153: sluice.v1.ListWorkflowsResponse
+	(*AuditReply)(nil),                  // 154: sluice.wire.AuditReply
+	(*Timeline)(nil),                    // 155: sluice.wire.Timeline
+	(*Reach)(nil),                       // 156: sluice.wire.Reach
+	(*ReplayReply)(nil),                 // 157: sluice.wire.ReplayReply
+	(*api.Submission)(nil),              // 158: sluice.v1.Submission
+	(*api.ListSchedulesResponse)(nil),   // 159: sluice.v1.ListSchedulesResponse
+	(*DueSchedules)(nil),                // 160: sluice.wire.DueSchedules
+	(*Skip)(nil),                        // 161: sluice.wire.Skip
+	(*api.Assignment)(nil),              // 162: sluice.v1.Assignment
+	(*api.ListResolutionsResponse)(nil), // 163: sluice.v1.ListResolutionsResponse
+	(*api.ListApprovalsResponse)(nil),   // 164: sluice.v1.ListApprovalsResponse
+	(*api.Owed)(nil),                    // 165: sluice.v1.Owed
+	(*Floor)(nil),                       // 166: sluice.wire.Floor
+	(*api.Preview)(nil),                 // 167: sluice.v1.Preview
+	(Reservation)(0),                    // 168: sluice.wire.Reservation
+	(*api.SubmitRequest)(nil),           // 169: sluice.v1.SubmitRequest
+	(*api.Take)(nil),                    // 170: sluice.v1.Take
+	(*LostPromises)(nil),                // 171: sluice.wire.LostPromises
+	(*Pass)(nil),                        // 172: sluice.wire.Pass
+	(Readiness)(0),                      // 173: sluice.wire.Readiness
+	(*api.ConfigureRequest)(nil),        // 174: sluice.v1.ConfigureRequest
+	(*api.Revision)(nil),                // 175: sluice.v1.Revision
+	(*api.Declaration)(nil),             // 176: sluice.v1.Declaration
+	(*api.Schedule)(nil),                // 177: sluice.v1.Schedule
+	(*api.Invocation)(nil),              // 178: sluice.v1.Invocation
+	(*api.Return)(nil),                  // 179: sluice.v1.Return
+	(*Preparation)(nil),                 // 180: sluice.wire.Preparation
 }
 var file_internal_transport_wire_log_proto_depIdxs = []int32{
 	12,  // 0: sluice.wire.Entry.batches:type_name -> sluice.wire.Batch
 	13,  // 1: sluice.wire.Batch.commands:type_name -> sluice.wire.Command
 	26,  // 2: sluice.wire.Command.attempt:type_name -> sluice.wire.Attempt
 	17,  // 3: sluice.wire.Command.lookup:type_name -> sluice.wire.Lookup
-	119, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
-	120, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
+	120, // 4: sluice.wire.Command.timeouts_ms:type_name -> sluice.wire.Command.TimeoutsMsEntry
+	121, // 5: sluice.wire.Command.lifetimes_ms:type_name -> sluice.wire.Command.LifetimesMsEntry
 	27,  // 6: sluice.wire.Command.begin:type_name -> sluice.wire.Begin
 	30,  // 7: sluice.wire.Command.read:type_name -> sluice.wire.Read
 	34,  // 8: sluice.wire.Command.opaque_read:type_name -> sluice.wire.OpaqueRead
 	36,  // 9: sluice.wire.Command.log_call:type_name -> sluice.wire.LogCall
 	39,  // 10: sluice.wire.Command.undo:type_name -> sluice.wire.Undo
 	40,  // 11: sluice.wire.Command.seal:type_name -> sluice.wire.Seal
-	52,  // 12: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
-	53,  // 13: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
-	55,  // 14: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
-	121, // 15: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
-	122, // 16: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
-	56,  // 17: sluice.wire.Command.signal:type_name -> sluice.wire.Signal
-	60,  // 18: sluice.wire.Command.take:type_name -> sluice.wire.Take
-	123, // 19: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
-	32,  // 20: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
-	124, // 21: sluice.wire.Command.release:type_name -> sluice.v1.Release
-	58,  // 22: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
-	57,  // 23: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
-	60,  // 24: sluice.wire.Command.unanswered_take:type_name -> sluice.wire.Take
-	125, // 25: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
-	118, // 26: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
-	72,  // 27: sluice.wire.Command.join:type_name -> sluice.wire.Join
-	73,  // 28: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
-	81,  // 29: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
-	95,  // 30: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
-	92,  // 31: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
-	97,  // 32: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
-	105, // 33: sluice.wire.Command.send:type_name -> sluice.wire.Send
-	106, // 34: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
-	110, // 35: sluice.wire.Command.report:type_name -> sluice.wire.Report
-	126, // 36: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
-	14,  // 37: sluice.wire.Command.query:type_name -> sluice.wire.Query
-	85,  // 38: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
-	51,  // 39: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
-	127, // 40: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
-	66,  // 41: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
-	128, // 42: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
-	129, // 43: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
-	130, // 44: sluice.wire.Command.replicated:type_name -> sluice.wire.Replicated
-	131, // 45: sluice.wire.Command.identified:type_name -> sluice.wire.Identified
-	132, // 46: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
-	133, // 47: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
-	25,  // 48: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
-	18,  // 49: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
-	78,  // 50: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
-	19,  // 51: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
-	26,  // 52: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
-	17,  // 53: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
-	24,  // 54: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
-	26,  // 55: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
-	29,  // 56: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
-	46,  // 57: sluice.wire.Query.search:type_name -> sluice.wire.Search
-	34,  // 58: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
-	104, // 59: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
-	117, // 60: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
-	134, // 61: sluice.wire.Query.promises:type_name -> sluice.wire.PromiseList
-	135, // 62: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
-	136, // 63: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
-	137, // 64: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
-	138, // 65: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
-	139, // 66: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
-	140, // 67: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
-	141, // 68: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
-	142, // 69: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
-	143, // 70: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
-	144, // 71: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
-	145, // 72: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
-	146, // 73: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
-	42,  // 74: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
-	16,  // 75: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
-	134, // 76: sluice.wire.Reply.ended_promises:type_name -> sluice.wire.PromiseList
-	147, // 77: sluice.wire.Reply.error:type_name -> sluice.v1.Error
-	148, // 78: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
-	28,  // 79: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
-	38,  // 80: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
-	103, // 81: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
-	49,  // 82: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
-	98,  // 83: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
-	59,  // 84: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
-	43,  // 85: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
-	86,  // 86: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
-	77,  // 87: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
-	149, // 88: sluice.wire.Reply.status:type_name -> sluice.v1.Status
-	150, // 89: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
-	151, // 90: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
-	152, // 91: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
-	99,  // 92: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
-	153, // 93: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
-	154, // 94: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
-	155, // 95: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
-	156, // 96: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
-	65,  // 97: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
-	157, // 98: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
-	157, // 99: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
-	158, // 100: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
-	159, // 101: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
-	160, // 102: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
-	161, // 103: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
-	162, // 104: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
-	163, // 105: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
-	17,  // 106: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
-	21,  // 107: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
-	25,  // 108: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
-	22,  // 109: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
-	115, // 110: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
-	109, // 111: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
-	164, // 112: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
-	35,  // 113: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
-	165, // 114: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
-	20,  // 115: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
-	18,  // 116: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
-	23,  // 117: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
-	22,  // 118: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
-	22,  // 119: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
-	1,   // 120: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
-	28,  // 121: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
-	28,  // 122: sluice.wire.Read.base:type_name -> sluice.wire.Base
-	28,  // 123: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
-	31,  // 124: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
-	33,  // 125: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
-	123, // 126: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
-	45,  // 127: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
-	46,  // 128: sluice.wire.Watched.search:type_name -> sluice.wire.Search
-	26,  // 129: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
-	26,  // 130: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
-	63,  // 131: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
-	38,  // 132: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
-	41,  // 133: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
-	113, // 134: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
-	2,   // 135: sluice.wire.PendingCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
-	45,  // 136: sluice.wire.Seal.records:type_name -> sluice.wire.Access
-	34,  // 137: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
-	46,  // 138: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
-	48,  // 139: sluice.wire.Seal.held:type_name -> sluice.wire.Held
-	55,  // 140: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
-	147, // 141: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
-	44,  // 142: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
-	61,  // 143: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
-	59,  // 144: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
-	41,  // 145: sluice.wire.Seal.told:type_name -> sluice.wire.Told
-	26,  // 146: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
-	34,  // 147: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
-	41,  // 148: sluice.wire.Answers.told:type_name -> sluice.wire.Told
-	166, // 149: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
-	28,  // 150: sluice.wire.Access.base:type_name -> sluice.wire.Base
-	47,  // 151: sluice.wire.Access.ops:type_name -> sluice.wire.Op
-	167, // 152: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
-	3,   // 153: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
-	70,  // 154: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
-	50,  // 155: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
-	98,  // 156: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
-	147, // 157: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
-	98,  // 158: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
-	168, // 159: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
-	17,  // 160: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
-	98,  // 161: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
-	124, // 162: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
-	59,  // 163: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
-	34,  // 164: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
-	113, // 165: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
-	169, // 166: sluice.wire.Take.request:type_name -> sluice.v1.Take
-	4,   // 167: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
-	64,  // 168: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
-	63,  // 169: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
-	170, // 170: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
-	165, // 171: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
-	171, // 172: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
-	70,  // 173: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
-	63,  // 174: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
-	63,  // 175: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
-	68,  // 176: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
-	0,   // 177: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
-	47,  // 178: sluice.wire.Step.op:type_name -> sluice.wire.Op
-	167, // 179: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
-	113, // 180: sluice.wire.Step.result:type_name -> sluice.wire.Result
-	5,   // 181: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
-	71,  // 182: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
-	172, // 183: sluice.wire.Verdict.readiness:type_name -> sluice.wire.Readiness
-	87,  // 184: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
-	86,  // 185: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
-	173, // 186: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
-	87,  // 187: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
-	74,  // 188: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	84,  // 189: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	82,  // 190: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
-	75,  // 191: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
-	90,  // 192: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
-	174, // 193: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
-	83,  // 194: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
-	84,  // 195: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
-	82,  // 196: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
-	74,  // 197: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
-	76,  // 198: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
-	175, // 199: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
-	78,  // 200: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
-	80,  // 201: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
-	79,  // 202: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
-	175, // 203: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
-	87,  // 204: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
-	82,  // 205: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
-	82,  // 206: sluice.wire.Declare.newly_ordered:type_name -> sluice.wire.DroppedTool
-	91,  // 207: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
-	90,  // 208: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
-	89,  // 209: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
-	54,  // 210: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
-	176, // 211: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
-	88,  // 212: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
-	93,  // 213: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
-	115, // 214: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
-	116, // 215: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
-	94,  // 216: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
-	177, // 217: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
-	178, // 218: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
-	110, // 219: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
-	105, // 220: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
-	6,   // 221: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
-	0,   // 222: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
-	179, // 223: sluice.wire.Effect.preparation:type_name -> sluice.wire.Preparation
-	101, // 224: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
-	102, // 225: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
-	113, // 226: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
-	112, // 227: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
-	100, // 228: sluice.wire.Effect.links:type_name -> sluice.wire.Links
-	47,  // 229: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
-	128, // 230: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
-	128, // 231: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
-	38,  // 232: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
-	7,   // 233: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
-	99,  // 234: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
-	62,  // 235: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
-	95,  // 236: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
-	8,   // 237: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
-	108, // 238: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
-	107, // 239: sluice.wire.AskPermit.shutout:type_name -> sluice.wire.ShutoutNews
-	9,   // 240: sluice.wire.ShutoutNews.event:type_name -> sluice.wire.ShutoutNews.Event
-	113, // 241: sluice.wire.Report.result:type_name -> sluice.wire.Result
-	111, // 242: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
-	112, // 243: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
-	113, // 244: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
-	101, // 245: sluice.wire.Failing.stored:type_name -> sluice.wire.Write
-	10,  // 246: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
-	70,  // 247: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
-	69,  // 248: sluice.wire.Result.tables:type_name -> sluice.wire.TableNames
-	28,  // 249: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
-	34,  // 250: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
-	113, // 251: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
-	252, // [252:252] is the sub-list for method output_type
-	252, // [252:252] is the sub-list for method input_type
-	252, // [252:252] is the sub-list for extension type_name
-	252, // [252:252] is the sub-list for extension extendee
-	0,   // [0:252] is the sub-list for field type_name
+	53,  // 12: sluice.wire.Command.keep_alive:type_name -> sluice.wire.KeepAlive
+	54,  // 13: sluice.wire.Command.abort:type_name -> sluice.wire.Abort
+	52,  // 14: sluice.wire.Command.give_way:type_name -> sluice.wire.GiveWay
+	56,  // 15: sluice.wire.Command.submit:type_name -> sluice.wire.Submit
+	122, // 16: sluice.wire.Command.watch:type_name -> sluice.v1.GetSubmissionRequest
+	123, // 17: sluice.wire.Command.steer:type_name -> sluice.v1.SteerRequest
+	57,  // 18: sluice.wire.Command.signal:type_name -> sluice.wire.Signal
+	61,  // 19: sluice.wire.Command.take:type_name -> sluice.wire.Take
+	124, // 20: sluice.wire.Command.record_steps:type_name -> sluice.v1.RecordSteps
+	32,  // 21: sluice.wire.Command.gathered_steps:type_name -> sluice.wire.GatheredSteps
+	125, // 22: sluice.wire.Command.release:type_name -> sluice.v1.Release
+	59,  // 23: sluice.wire.Command.pause_with_reads:type_name -> sluice.wire.PauseWithReads
+	58,  // 24: sluice.wire.Command.excuse:type_name -> sluice.wire.Excuse
+	61,  // 25: sluice.wire.Command.unanswered_take:type_name -> sluice.wire.Take
+	126, // 26: sluice.wire.Command.tick:type_name -> sluice.wire.Tick
+	119, // 27: sluice.wire.Command.wake:type_name -> sluice.wire.Wake
+	73,  // 28: sluice.wire.Command.join:type_name -> sluice.wire.Join
+	74,  // 29: sluice.wire.Command.configure:type_name -> sluice.wire.Configure
+	82,  // 30: sluice.wire.Command.declare:type_name -> sluice.wire.Declare
+	96,  // 31: sluice.wire.Command.forward:type_name -> sluice.wire.Forward
+	93,  // 32: sluice.wire.Command.heartbeat_batch:type_name -> sluice.wire.HeartbeatBatch
+	98,  // 33: sluice.wire.Command.grant:type_name -> sluice.wire.Grant
+	106, // 34: sluice.wire.Command.send:type_name -> sluice.wire.Send
+	107, // 35: sluice.wire.Command.ask_permit:type_name -> sluice.wire.AskPermit
+	111, // 36: sluice.wire.Command.report:type_name -> sluice.wire.Report
+	127, // 37: sluice.wire.Command.resolve:type_name -> sluice.v1.ResolveRequest
+	14,  // 38: sluice.wire.Command.query:type_name -> sluice.wire.Query
+	86,  // 39: sluice.wire.Command.leave:type_name -> sluice.wire.Leave
+	51,  // 40: sluice.wire.Command.refusal:type_name -> sluice.wire.Refusal
+	128, // 41: sluice.wire.Command.approval_decision:type_name -> sluice.v1.ApprovalDecision
+	67,  // 42: sluice.wire.Command.verdicts:type_name -> sluice.wire.Verdicts
+	129, // 43: sluice.wire.Command.confirmed:type_name -> sluice.wire.Confirmed
+	130, // 44: sluice.wire.Command.lacking:type_name -> sluice.wire.Lacking
+	131, // 45: sluice.wire.Command.replicated:type_name -> sluice.wire.Replicated
+	132, // 46: sluice.wire.Command.identified:type_name -> sluice.wire.Identified
+	133, // 47: sluice.wire.Command.reached:type_name -> sluice.wire.Reached
+	134, // 48: sluice.wire.Command.replay:type_name -> sluice.wire.Replay
+	25,  // 49: sluice.wire.Command.chunks:type_name -> sluice.wire.Chunks
+	18,  // 50: sluice.wire.Command.add_home:type_name -> sluice.wire.Home
+	79,  // 51: sluice.wire.Command.callers:type_name -> sluice.wire.Callers
+	19,  // 52: sluice.wire.Command.pause_returns:type_name -> sluice.wire.Pause
+	26,  // 53: sluice.wire.Query.unless_decided:type_name -> sluice.wire.Attempt
+	17,  // 54: sluice.wire.Query.lookup:type_name -> sluice.wire.Lookup
+	24,  // 55: sluice.wire.Query.pull:type_name -> sluice.wire.Pull
+	26,  // 56: sluice.wire.Query.peek:type_name -> sluice.wire.Attempt
+	29,  // 57: sluice.wire.Query.probe:type_name -> sluice.wire.Probe
+	46,  // 58: sluice.wire.Query.search:type_name -> sluice.wire.Search
+	34,  // 59: sluice.wire.Query.quiet:type_name -> sluice.wire.OpaqueRead
+	105, // 60: sluice.wire.Query.assigned:type_name -> sluice.wire.Assigned
+	118, // 61: sluice.wire.Query.owed_to:type_name -> sluice.wire.OwedTo
+	135, // 62: sluice.wire.Query.promises:type_name -> sluice.wire.PromiseList
+	136, // 63: sluice.wire.Query.outcome:type_name -> sluice.v1.GetOutcomeRequest
+	137, // 64: sluice.wire.Query.status:type_name -> sluice.v1.GetStatusRequest
+	138, // 65: sluice.wire.Query.waited_for:type_name -> sluice.v1.GetActivityRequest
+	139, // 66: sluice.wire.Query.leases:type_name -> sluice.v1.ListLeasesRequest
+	140, // 67: sluice.wire.Query.workflows:type_name -> sluice.v1.ListWorkflowsRequest
+	141, // 68: sluice.wire.Query.parked:type_name -> sluice.v1.ListParkedRequest
+	142, // 69: sluice.wire.Query.submissions:type_name -> sluice.v1.ListSubmissionsRequest
+	143, // 70: sluice.wire.Query.schedules:type_name -> sluice.v1.ListSchedulesRequest
+	144, // 71: sluice.wire.Query.resolutions:type_name -> sluice.v1.ListResolutionsRequest
+	145, // 72: sluice.wire.Query.configuration:type_name -> sluice.v1.GetConfigurationRequest
+	146, // 73: sluice.wire.Query.approvals:type_name -> sluice.v1.ListApprovalsRequest
+	147, // 74: sluice.wire.Query.audit:type_name -> sluice.wire.Audit
+	42,  // 75: sluice.wire.Query.answers:type_name -> sluice.wire.Answers
+	16,  // 76: sluice.wire.Query.has_reached:type_name -> sluice.wire.Mark
+	135, // 77: sluice.wire.Reply.ended_promises:type_name -> sluice.wire.PromiseList
+	148, // 78: sluice.wire.Reply.error:type_name -> sluice.v1.Error
+	149, // 79: sluice.wire.Reply.outcome:type_name -> sluice.v1.Outcome
+	28,  // 80: sluice.wire.Reply.bases:type_name -> sluice.wire.Base
+	38,  // 81: sluice.wire.Reply.pending_calls:type_name -> sluice.wire.PendingCall
+	104, // 82: sluice.wire.Reply.jobs:type_name -> sluice.wire.Job
+	49,  // 83: sluice.wire.Reply.stale:type_name -> sluice.wire.Stale
+	99,  // 84: sluice.wire.Reply.failed_read:type_name -> sluice.wire.Payload
+	60,  // 85: sluice.wire.Reply.buried_reads:type_name -> sluice.wire.BuriedRead
+	43,  // 86: sluice.wire.Reply.standing:type_name -> sluice.wire.Standing
+	87,  // 87: sluice.wire.Reply.identity:type_name -> sluice.wire.Identity
+	78,  // 88: sluice.wire.Reply.configuration:type_name -> sluice.wire.Configuration
+	150, // 89: sluice.wire.Reply.status:type_name -> sluice.v1.Status
+	151, // 90: sluice.wire.Reply.waited_for:type_name -> sluice.v1.HotResource
+	152, // 91: sluice.wire.Reply.leases:type_name -> sluice.v1.ListLeasesResponse
+	153, // 92: sluice.wire.Reply.workflows:type_name -> sluice.v1.ListWorkflowsResponse
+	100, // 93: sluice.wire.Reply.parked:type_name -> sluice.wire.Effect
+	154, // 94: sluice.wire.Reply.audit:type_name -> sluice.wire.AuditReply
+	155, // 95: sluice.wire.Reply.timeline:type_name -> sluice.wire.Timeline
+	156, // 96: sluice.wire.Reply.last_statements:type_name -> sluice.wire.Reach
+	157, // 97: sluice.wire.Reply.replay:type_name -> sluice.wire.ReplayReply
+	66,  // 98: sluice.wire.Reply.stopped_intent:type_name -> sluice.wire.StoppedIntent
+	158, // 99: sluice.wire.Reply.submission:type_name -> sluice.v1.Submission
+	158, // 100: sluice.wire.Reply.submissions:type_name -> sluice.v1.Submission
+	159, // 101: sluice.wire.Reply.schedules:type_name -> sluice.v1.ListSchedulesResponse
+	160, // 102: sluice.wire.Reply.due_schedules:type_name -> sluice.wire.DueSchedules
+	161, // 103: sluice.wire.Reply.skip:type_name -> sluice.wire.Skip
+	162, // 104: sluice.wire.Reply.assignments:type_name -> sluice.v1.Assignment
+	163, // 105: sluice.wire.Reply.resolutions:type_name -> sluice.v1.ListResolutionsResponse
+	164, // 106: sluice.wire.Reply.approvals:type_name -> sluice.v1.ListApprovalsResponse
+	17,  // 107: sluice.wire.Reply.lookup:type_name -> sluice.wire.Lookup
+	21,  // 108: sluice.wire.Reply.placement:type_name -> sluice.wire.Placement
+	25,  // 109: sluice.wire.Reply.chunks:type_name -> sluice.wire.Chunks
+	22,  // 110: sluice.wire.Reply.received:type_name -> sluice.wire.Cursor
+	116, // 111: sluice.wire.Reply.digest:type_name -> sluice.wire.Digest
+	110, // 112: sluice.wire.Reply.permit:type_name -> sluice.wire.Permit
+	165, // 113: sluice.wire.Reply.owed:type_name -> sluice.v1.Owed
+	35,  // 114: sluice.wire.Reply.lanes:type_name -> sluice.wire.LaneState
+	166, // 115: sluice.wire.Reply.floors:type_name -> sluice.wire.Floor
+	20,  // 116: sluice.wire.Home.replicas:type_name -> sluice.wire.HomeReplica
+	18,  // 117: sluice.wire.Placement.homes:type_name -> sluice.wire.Home
+	23,  // 118: sluice.wire.Chunks.chunks:type_name -> sluice.wire.Chunk
+	22,  // 119: sluice.wire.Chunks.received:type_name -> sluice.wire.Cursor
+	22,  // 120: sluice.wire.Chunks.acknowledged:type_name -> sluice.wire.Cursor
+	1,   // 121: sluice.wire.Base.state:type_name -> sluice.wire.Base.State
+	28,  // 122: sluice.wire.Probe.bases:type_name -> sluice.wire.Base
+	28,  // 123: sluice.wire.Read.base:type_name -> sluice.wire.Base
+	28,  // 124: sluice.wire.Read.loaded:type_name -> sluice.wire.Base
+	31,  // 125: sluice.wire.Read.watch:type_name -> sluice.wire.Watch
+	33,  // 126: sluice.wire.Watch.answers:type_name -> sluice.wire.Watched
+	124, // 127: sluice.wire.GatheredSteps.records:type_name -> sluice.v1.RecordSteps
+	45,  // 128: sluice.wire.Watched.bounds:type_name -> sluice.wire.Access
+	46,  // 129: sluice.wire.Watched.search:type_name -> sluice.wire.Search
+	26,  // 130: sluice.wire.OpaqueRead.attempt:type_name -> sluice.wire.Attempt
+	26,  // 131: sluice.wire.OpaqueRead.caller:type_name -> sluice.wire.Attempt
+	64,  // 132: sluice.wire.LaneState.written:type_name -> sluice.wire.ParticipantMark
+	38,  // 133: sluice.wire.LogCall.pending_call:type_name -> sluice.wire.PendingCall
+	41,  // 134: sluice.wire.LogCall.beneath:type_name -> sluice.wire.Told
+	114, // 135: sluice.wire.PendingCall.result:type_name -> sluice.wire.Result
+	2,   // 136: sluice.wire.PendingCall.id_rule:type_name -> sluice.wire.PendingCall.IdRule
+	45,  // 137: sluice.wire.Seal.records:type_name -> sluice.wire.Access
+	34,  // 138: sluice.wire.Seal.opaque_reads:type_name -> sluice.wire.OpaqueRead
+	46,  // 139: sluice.wire.Seal.searches:type_name -> sluice.wire.Search
+	48,  // 140: sluice.wire.Seal.held:type_name -> sluice.wire.Held
+	56,  // 141: sluice.wire.Seal.submissions:type_name -> sluice.wire.Submit
+	148, // 142: sluice.wire.Seal.decline:type_name -> sluice.v1.Error
+	44,  // 143: sluice.wire.Seal.ask:type_name -> sluice.wire.Ask
+	62,  // 144: sluice.wire.Seal.decider:type_name -> sluice.wire.Decider
+	60,  // 145: sluice.wire.Seal.buried_reads:type_name -> sluice.wire.BuriedRead
+	41,  // 146: sluice.wire.Seal.told:type_name -> sluice.wire.Told
+	26,  // 147: sluice.wire.Seal.caller:type_name -> sluice.wire.Attempt
+	34,  // 148: sluice.wire.Seal.unread_writes:type_name -> sluice.wire.OpaqueRead
+	41,  // 149: sluice.wire.Answers.told:type_name -> sluice.wire.Told
+	167, // 150: sluice.wire.Ask.preview:type_name -> sluice.v1.Preview
+	28,  // 151: sluice.wire.Access.base:type_name -> sluice.wire.Base
+	47,  // 152: sluice.wire.Access.ops:type_name -> sluice.wire.Op
+	168, // 153: sluice.wire.Access.reservation:type_name -> sluice.wire.Reservation
+	3,   // 154: sluice.wire.Op.kind:type_name -> sluice.wire.Op.Kind
+	71,  // 155: sluice.wire.Stale.verdict:type_name -> sluice.wire.Verdict
+	50,  // 156: sluice.wire.Stale.changing:type_name -> sluice.wire.Changing
+	99,  // 157: sluice.wire.KeepAlive.failed_read:type_name -> sluice.wire.Payload
+	148, // 158: sluice.wire.Abort.reason:type_name -> sluice.v1.Error
+	99,  // 159: sluice.wire.Abort.failed_read:type_name -> sluice.wire.Payload
+	169, // 160: sluice.wire.Submit.request:type_name -> sluice.v1.SubmitRequest
+	17,  // 161: sluice.wire.Submit.lookup:type_name -> sluice.wire.Lookup
+	99,  // 162: sluice.wire.Excuse.failed_read:type_name -> sluice.wire.Payload
+	125, // 163: sluice.wire.PauseWithReads.release:type_name -> sluice.v1.Release
+	60,  // 164: sluice.wire.PauseWithReads.reads:type_name -> sluice.wire.BuriedRead
+	34,  // 165: sluice.wire.BuriedRead.opaque_read:type_name -> sluice.wire.OpaqueRead
+	114, // 166: sluice.wire.BuriedRead.result:type_name -> sluice.wire.Result
+	170, // 167: sluice.wire.Take.request:type_name -> sluice.v1.Take
+	4,   // 168: sluice.wire.Decider.kind:type_name -> sluice.wire.Decider.Kind
+	65,  // 169: sluice.wire.Intents.intents:type_name -> sluice.wire.Intent
+	64,  // 170: sluice.wire.Intents.awaited:type_name -> sluice.wire.ParticipantMark
+	171, // 171: sluice.wire.Intents.lost_promises:type_name -> sluice.wire.LostPromises
+	166, // 172: sluice.wire.Intents.floors:type_name -> sluice.wire.Floor
+	172, // 173: sluice.wire.Intent.pass:type_name -> sluice.wire.Pass
+	71,  // 174: sluice.wire.Verdicts.verdicts:type_name -> sluice.wire.Verdict
+	64,  // 175: sluice.wire.Verdicts.finished:type_name -> sluice.wire.ParticipantMark
+	64,  // 176: sluice.wire.Verdicts.searched:type_name -> sluice.wire.ParticipantMark
+	69,  // 177: sluice.wire.Steps.steps:type_name -> sluice.wire.Step
+	0,   // 178: sluice.wire.Steps.key_form:type_name -> sluice.wire.KeyForm
+	47,  // 179: sluice.wire.Step.op:type_name -> sluice.wire.Op
+	168, // 180: sluice.wire.Step.reservation:type_name -> sluice.wire.Reservation
+	114, // 181: sluice.wire.Step.result:type_name -> sluice.wire.Result
+	5,   // 182: sluice.wire.Verdict.kind:type_name -> sluice.wire.Verdict.Kind
+	72,  // 183: sluice.wire.Verdict.rows:type_name -> sluice.wire.Row
+	173, // 184: sluice.wire.Verdict.readiness:type_name -> sluice.wire.Readiness
+	88,  // 185: sluice.wire.Join.settings:type_name -> sluice.wire.Settings
+	87,  // 186: sluice.wire.Join.identity:type_name -> sluice.wire.Identity
+	174, // 187: sluice.wire.Configure.request:type_name -> sluice.v1.ConfigureRequest
+	88,  // 188: sluice.wire.Configure.settings:type_name -> sluice.wire.Settings
+	75,  // 189: sluice.wire.Configure.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	85,  // 190: sluice.wire.Configure.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	83,  // 191: sluice.wire.Configure.dropped_tools:type_name -> sluice.wire.DroppedTool
+	76,  // 192: sluice.wire.EarlierSchema.requests:type_name -> sluice.wire.EarlierRequests
+	91,  // 193: sluice.wire.Configuration.routes:type_name -> sluice.wire.Route
+	175, // 194: sluice.wire.Configuration.history:type_name -> sluice.v1.Revision
+	84,  // 195: sluice.wire.Configuration.earlier_lifetimes:type_name -> sluice.wire.EarlierLifetime
+	85,  // 196: sluice.wire.Configuration.lowered_lifetimes:type_name -> sluice.wire.LoweredLifetime
+	83,  // 197: sluice.wire.Configuration.dropped_tools:type_name -> sluice.wire.DroppedTool
+	75,  // 198: sluice.wire.Configuration.earlier_schemas:type_name -> sluice.wire.EarlierSchema
+	77,  // 199: sluice.wire.Configuration.earlier_outcome_memories:type_name -> sluice.wire.EarlierOutcomeMemory
+	176, // 200: sluice.wire.Configuration.declarations:type_name -> sluice.v1.Declaration
+	79,  // 201: sluice.wire.Configuration.callers:type_name -> sluice.wire.Callers
+	81,  // 202: sluice.wire.Configuration.original:type_name -> sluice.wire.Original
+	80,  // 203: sluice.wire.Callers.owners:type_name -> sluice.wire.TokenOwner
+	176, // 204: sluice.wire.Declare.declarations:type_name -> sluice.v1.Declaration
+	88,  // 205: sluice.wire.Declare.settings:type_name -> sluice.wire.Settings
+	83,  // 206: sluice.wire.Declare.dropped_tools:type_name -> sluice.wire.DroppedTool
+	83,  // 207: sluice.wire.Declare.newly_ordered:type_name -> sluice.wire.DroppedTool
+	92,  // 208: sluice.wire.Settings.services:type_name -> sluice.wire.ServiceLimits
+	91,  // 209: sluice.wire.Settings.routes:type_name -> sluice.wire.Route
+	90,  // 210: sluice.wire.Settings.embedded:type_name -> sluice.wire.EmbeddedCollection
+	55,  // 211: sluice.wire.Settings.workflows:type_name -> sluice.wire.WorkflowLimits
+	177, // 212: sluice.wire.Settings.schedules:type_name -> sluice.v1.Schedule
+	89,  // 213: sluice.wire.Settings.outcome_extensions:type_name -> sluice.wire.OutcomeExtension
+	94,  // 214: sluice.wire.HeartbeatBatch.offers:type_name -> sluice.wire.Offers
+	116, // 215: sluice.wire.HeartbeatBatch.digest:type_name -> sluice.wire.Digest
+	117, // 216: sluice.wire.HeartbeatBatch.errors:type_name -> sluice.wire.ServiceError
+	95,  // 217: sluice.wire.Offers.offers:type_name -> sluice.wire.Offer
+	178, // 218: sluice.wire.Forward.invocation:type_name -> sluice.v1.Invocation
+	179, // 219: sluice.wire.Forward.answer:type_name -> sluice.v1.Return
+	111, // 220: sluice.wire.Ticket.report:type_name -> sluice.wire.Report
+	106, // 221: sluice.wire.Ticket.send:type_name -> sluice.wire.Send
+	6,   // 222: sluice.wire.Payload.strings:type_name -> sluice.wire.Payload.Strings
+	0,   // 223: sluice.wire.Payload.key_form:type_name -> sluice.wire.KeyForm
+	180, // 224: sluice.wire.Effect.preparation:type_name -> sluice.wire.Preparation
+	102, // 225: sluice.wire.Effect.writes:type_name -> sluice.wire.Write
+	103, // 226: sluice.wire.Effect.references:type_name -> sluice.wire.Reference
+	114, // 227: sluice.wire.Effect.parked:type_name -> sluice.wire.Result
+	113, // 228: sluice.wire.Effect.failing:type_name -> sluice.wire.Failing
+	101, // 229: sluice.wire.Effect.links:type_name -> sluice.wire.Links
+	47,  // 230: sluice.wire.Effect.ops:type_name -> sluice.wire.Op
+	129, // 231: sluice.wire.Links.lost:type_name -> sluice.wire.Confirmed
+	129, // 232: sluice.wire.Links.receipts:type_name -> sluice.wire.Confirmed
+	38,  // 233: sluice.wire.Links.hold:type_name -> sluice.wire.PendingCall
+	7,   // 234: sluice.wire.Links.followers_in_run:type_name -> sluice.wire.Links.Followers
+	100, // 235: sluice.wire.Job.effects:type_name -> sluice.wire.Effect
+	63,  // 236: sluice.wire.Job.intents:type_name -> sluice.wire.Intents
+	96,  // 237: sluice.wire.Job.forward:type_name -> sluice.wire.Forward
+	8,   // 238: sluice.wire.AskPermit.need:type_name -> sluice.wire.AskPermit.Need
+	109, // 239: sluice.wire.AskPermit.throttled:type_name -> sluice.wire.Throttled
+	108, // 240: sluice.wire.AskPermit.shutout:type_name -> sluice.wire.ShutoutNews
+	9,   // 241: sluice.wire.ShutoutNews.event:type_name -> sluice.wire.ShutoutNews.Event
+	114, // 242: sluice.wire.Report.result:type_name -> sluice.wire.Result
+	112, // 243: sluice.wire.Report.postponement:type_name -> sluice.wire.Postponement
+	113, // 244: sluice.wire.Postponement.failing:type_name -> sluice.wire.Failing
+	114, // 245: sluice.wire.Failing.doubt:type_name -> sluice.wire.Result
+	102, // 246: sluice.wire.Failing.stored:type_name -> sluice.wire.Write
+	10,  // 247: sluice.wire.Result.kind:type_name -> sluice.wire.Result.Kind
+	71,  // 248: sluice.wire.Result.verdict:type_name -> sluice.wire.Verdict
+	70,  // 249: sluice.wire.Result.tables:type_name -> sluice.wire.TableNames
+	28,  // 250: sluice.wire.Receipt.base:type_name -> sluice.wire.Base
+	34,  // 251: sluice.wire.Receipt.opaque_read:type_name -> sluice.wire.OpaqueRead
+	114, // 252: sluice.wire.Receipt.result:type_name -> sluice.wire.Result
+	253, // [253:253] is the sub-list for method output_type
+	253, // [253:253] is the sub-list for method input_type
+	253, // [253:253] is the sub-list for extension type_name
+	253, // [253:253] is the sub-list for extension extendee
+	0,   // [0:253] is the sub-list for field type_name
 }
 
 func init() { file_internal_transport_wire_log_proto_init() }
@@ -14073,6 +14148,7 @@ func file_internal_transport_wire_log_proto_init() {
 		(*Command_KeepAlive)(nil),
 		(*Command_Abort)(nil),
 		(*Command_UseLane)(nil),
+		(*Command_GiveWay)(nil),
 		(*Command_Submit)(nil),
 		(*Command_Watch)(nil),
 		(*Command_Steer)(nil),
@@ -14153,18 +14229,18 @@ func file_internal_transport_wire_log_proto_init() {
 	file_internal_transport_wire_log_proto_msgTypes[27].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[29].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[36].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[80].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[88].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[81].OneofWrappers = []any{}
 	file_internal_transport_wire_log_proto_msgTypes[89].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[99].OneofWrappers = []any{}
-	file_internal_transport_wire_log_proto_msgTypes[102].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[90].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[100].OneofWrappers = []any{}
+	file_internal_transport_wire_log_proto_msgTypes[103].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_transport_wire_log_proto_rawDesc), len(file_internal_transport_wire_log_proto_rawDesc)),
 			NumEnums:      11,
-			NumMessages:   110,
+			NumMessages:   111,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,22 @@ func (in *Table) AwaitCallee(seal *wire.Seal) *claims.Blocker {
 	return &claims.Blocker{Resource: calleeQueue + DecidingCall(seal).Service, InServiceQueue: true}
 }
 
+// CalleeOf returns the service whose call decides a seal's promise, or "".
+func CalleeOf(seal *wire.Seal) string {
+	if !isPromise(seal) {
+		return ""
+	}
+	return DecidingCall(seal).Service
+}
+
+// SparesCallee reports whether a submitted workflow should not try a service now. Each that tries keeps its worker's slot
+// until the service is back. So the longer an outage has lasted, the more seldom one does.
+func (in *Table) SparesCallee(service string) bool {
+	const longestPauseUs = 300_000_000
+	c := in.callees.Get(service)
+	return c != nil && in.log.ClockUs >= c.FailingUs && in.log.ClockUs < c.ProbeUs+min(max(0, c.ProbeUs-c.FailingUs)/4, longestPauseUs)
+}
+
 func (in *Table) mayCall(service string) bool {
 	c := in.callees.Get(service)
 	return c == nil || in.log.ClockUs < c.FailingUs || in.log.ClockUs >= c.ProbeUs

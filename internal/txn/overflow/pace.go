@@ -16,6 +16,9 @@ const turnsPerCallWhenBusy = 8
 // expectedBackUs is how long an absent workflow counts as on its way. To call one that has gone takes no turn.
 const expectedBackUs = 8_000_000
 
+// An unseen queue calls one place in firstUnseenUs, and twice as many after each unseenDoublesUs in which it has turned nobody away.
+const firstUnseenUs, unseenDoublesUs = 2_000_000, 700_000
+
 // Pace is how a queue is moving.
 type Pace struct {
 	Halted bool  // it takes nobody
@@ -23,6 +26,7 @@ type Pace struct {
 	FullUs int64 // the wait at which it is full
 	TurnUs int64 // how long it takes for each, or 0 if that is not known
 	Closed bool  // newcomers wait for a call too, so only calls can keep it busy
+	Unseen bool  // nothing is known of it but NoteBusy
 }
 
 // SoonestUs estimates how long a workflow must wait for its call, if its queue gets no newcomers. It is 0 while that is halted.
@@ -41,6 +45,19 @@ func (o *Table) SoonestUs(workflow string) int64 {
 	}
 	ahead := uint64(waiting.Len()-1) * (p.Position - first.Position) / (last.Position - first.Position)
 	return int64(ahead) * pace.TurnUs
+}
+
+// NoteBusy takes the word that an unseen queue still keeps workflows waiting.
+func (o *Table) NoteBusy(queue string) {
+	if q := o.queues.Edit(queue); q != nil {
+		q.BusyUs = o.log.ClockUs
+	}
+}
+
+// WasBusyWithin reports whether places wait for an unseen queue, and it has lately had that word.
+func (o *Table) WasBusyWithin(queue string, us int64) bool {
+	q := o.queues.Get(queue)
+	return q != nil && o.log.ClockUs-q.BusyUs < us
 }
 
 func (o *Table) callAll() {
@@ -87,6 +104,8 @@ func (o *Table) call(q *wire.OverflowRow, pace Pace) {
 //	it idles while those think                        they all come together, and the queue is long again
 func callEveryUs(pace Pace, idleUs, queueUs int64) int64 {
 	switch {
+	case pace.Unseen:
+		return firstUnseenUs >> min(idleUs/unseenDoublesUs, 20)
 	case pace.Closed:
 		steerMs, missingMs := max(turnsPerCallWhenBusy, 3*queueUs/1000), (pace.FullUs+idleUs-pace.WaitUs)/1000
 		return pace.TurnUs * steerMs / max(steerMs+missingMs, steerMs/turnsPerCallWhenBusy)
