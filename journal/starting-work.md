@@ -1,5 +1,69 @@
 # When submitted work starts
 
+## The problem
+
+On 14 machines, none over half busy, 4,500 workflows a second collapsed to 2,100 with an idle lane and 6,000 aborts a second. Three things decided when a submission ran: each gateway held Takes and Begins back, a closed lane turned every new run away once, and a suspect ran alone. Each made a loop.
+
+| loop | what showed it, in 0.4.0 |
+| --- | --- |
+| no limit until a queue stands, and then too deep a cut | starts went 1,624, 1, 543 a second. A later wave opened 24,000 attempts |
+| a lane's pace was timed on the log, so a late thread closed the lane. Each refusal then cost that thread a grant, an abort, a release and a second grant | with a slow database: 769 aborts and 158 commits a second, and 44 commands a commit |
+| each waiting caller logged two Watches a minute, and all again to a new leader | with 290,000 waiting, Watches were 22.6 of 26.8 commands a commit |
+| a starved worker hangs up, so its gateway sees room and admits more. Two lost leases made suspects of all | an idle cluster committed 11 a second for 100 s |
+
+**The roofline.** A waiting submission needs no work at all, so a backlog should cost the thread what the steady state does. It should drain at the rate of the slowest stage, with one attempt each.
+By Little's law that takes `rate × life` running workflows: 36,000 at 6,000 a second. Any more only queue, and nobody knows either factor beforehand.
+
+## The door and the window
+
+Two prototypes existed. Each had what the other lacked, so they were joined and not raced.
+
+| prototype | its gain | why not by itself |
+| --- | --- | --- |
+| **a door:** after a full lane has refused 16 first runs of a name, its submissions join the overflow with no grant | a backlog cost 45% less, with 100 aborts a second in place of 2,400 | it knows nothing of cores, and still keeps a place for each submission |
+| **a window:** `running < 256 + average × factor(load)`, always, for the whole cluster | at 2.6 times the capacity, started work had a p99 of 2.3 s against 3.3 to 11.4. With half of the cores gone it recovered in 7 s against 24 and over 40 | it doubles in about 2 s, so it holds back a cold start. One slow lane held back every name. On a crowded host it fell from 597 to 413 commits a second |
+| one window in each gateway | | it refilled when workers hung up |
+| one window for direct work too | | it failed 12 of 17 model tests |
+
+The rule now is one function, `mayStart`. The cluster and each lane that has a queue have a window of the same kind. The door is left for what has halted, where no wait can be measured.
+A window for each *name* was rejected on paper: two names on one lane would each keep the share that they happened to have. One window for the lane lets the usual turns and priorities divide it.
+
+## The window's law
+
+These were tried in `admission`'s model, which runs the gateway's real controller and the replicas' real window. Workflows think for 6 s unless it says otherwise.
+
+| law | result in the model |
+| --- | --- |
+| open until a queue has stood for 500 ms, with growth capped at 20,000 a second | a cluster that can do 700 a second started 27,000, and its probes then took 2 to 7 s |
+| **the cap shrinks with the present queue, and a silent gateway counts as one** | about 10,000, and at most 1.3 s |
+| size = average running × factor(wait) | a life measured this way includes the wait, so a deep queue made the window sluggish. After a surge, a lane's wait was still 28 s after 90 s |
+| **size = average of those outside the queue, plus a queue of 500 ms,** as in TCP Vegas | the lane never idled, and its wait came down to the target |
+| a shorter memory while the wait is long | it forgot the workflows' life while none was thinking. The lane then idled, at 1,546 of 2,970 a second, and waves stayed |
+| a lane's pace from starts and ends together | more starts seemed to shorten the life, which allowed more starts. Workflows of 40 s overshot to a wait of 49 s. From ends alone: 15 s |
+| the cluster's from ends alone | not tried: a cold start has no ends, so one slow probe would freeze it |
+
+**Wrong guesses.**
+
+- The model passed, and the first real run did nothing. Its first sample had starts that nobody had counted, so the turnover was negative and the life 120 s. That life was also the average's memory, so it stayed. The turnover now has a fixed memory.
+- I took a workflow's wait to be five probes. On starved cores it was over twenty, and a linear reading shrank the window by 0.1% a second. The reading is now the square.
+- A delay that is no queue shrank the window for ever: a host that became 150 ms slower fell from 1,000 to 428 a second, and on. The gateway already learns such a base for direct work, but only under its own limit. Now it also does so here.
+- Each handover sent the new leader 300,000 Watches at once, which made it look sick too. One run had three. They now go at 10,000 a second for each gateway.
+
+**What it costs.** The target is 100 ms of queueing, and not the prototype's 30. On four cores, 3,400, 5,200 and 7,700 open workflows had committed 650, 820 and 870 a second, since a short queue means small batches. So direct work beside a backlog now meets 100 ms a trip, where it met 40.
+A lane shows its queue only a life after the starts. So a surge that only a lane cannot take is let in for that long: in the model, twenty times a lane's rate left a wait of 78 s, and 44 s of that was left 85 s later. Holding that back would also hold back a cold start.
+
+## Giving way
+
+A worker has 100 slots, and orders that waited for one dead carrier took them all. No rule by name helps, since sick and healthy orders share one. So such a workflow aborts, and waits in an overflow as for a halted lane (W32). The door then works for these too.
+
+| option | why not |
+| --- | --- |
+| the SDK frees the slot of a workflow that waits | three SDKs and the API change, and a worker's threads and memory lose their bound |
+| an intent in doubt leaves its worker, as after a yes | the log does not know whether the worker has work to do after the commit |
+| the service's circuit breaker says that it is down | deliveries that fail would keep a read that works from ever being tried |
+
+So calls that were sent in the outage's first `timeout` keep their slots. That is 50 at five orders a second, and may be every slot at a higher rate.
+
 ## Suspects
 
 | rule | result |

@@ -39,6 +39,7 @@ func init() {
 		one("one-branch-ends-the-grant", table+"states.go", "case row.Branches > 1:", "case false:"),
 		one("attempts-grow-without-bound", "internal/txn/wait.go", "if m.outgrowsMemory(t, w.Command) {", "if false {"),
 		one("every-submission-starts", table+"grants.go", "case row.Attempt == 0 && !s.mayStart(q):", "case false:"),
+		one("gives-way-again-and-again", "internal/txn/giveway.go", "hasCalls && m.overflow.WasUndone(row.Workflow)", "false"),
 		one("suspects-run-together", table+"grants.go", "h.suspects.admits(row)", "true"),
 		one("shared-loss-parks", table+"suspects.go", "case together == 1:", "case true:"),
 		one("company-never-shrinks", table+"suspects.go", "= companyAfter(together), reason", "= row.Company, reason"),
