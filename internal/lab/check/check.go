@@ -27,6 +27,9 @@ type commit struct {
 	earliest, latest history.Time
 	// When its transaction in each database committed. See transactionFor.
 	inventoryAt, ledgerAt history.Time
+	// The records that it may have written in a prepared transaction, and when that committed. See notePrepared.
+	prepared   []*key
+	preparedAt history.Time
 }
 
 func (c commit) String() string { return fmt.Sprintf("workflow %d (epoch %d)", c.id, c.epoch) }

@@ -53,3 +53,21 @@ func (c *checker) checkCallsWaited() {
 		}
 	}
 }
+
+// notePrepared follows noteRowsUsed. A booking that overwrites a record which outsiders may write must keep that locked during its call.
+// So its overwrites may commit in one transaction, and its adds in another.
+func (c *checker) notePrepared(this *commit) {
+	steps := c.w.Runs[this.run].Steps
+	isShared := func(s history.Step) bool {
+		return isOverwrite(s.Verb) && c.key(s.Key).isRecord && !c.workload.KeyspaceOf(s.Key).SoleWriter
+	}
+	books := func(s history.Step) bool { return s.Verb == history.Book }
+	if !c.workload.CarrierDecides() || !slices.ContainsFunc(steps, books) || !slices.ContainsFunc(steps, isShared) {
+		return
+	}
+	for _, s := range steps {
+		if isOverwrite(s.Verb) && c.key(s.Key).isRecord {
+			this.prepared = append(this.prepared, c.key(s.Key))
+		}
+	}
+}

@@ -60,3 +60,18 @@ func TestACarrierThatDecides(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABookingsAddsMayCommitApartFromItsSharedOverwrites(t *testing.T) {
+	for moved, torn := range map[string]bool{"stock/1": false, "own/1": true} {
+		s := newEmptyStory(t, "testdata/deciding-shared.toml")
+		w := s.g.workflow(100)
+		move(w, func(e history.Effect) bool { return e.Kind == history.Write }, s.g.now+ms/10)
+		move(w, on(moved, history.Write), s.g.now+ms/9)
+		move(w, on("order/1", history.Booking), s.g.now+ms/20)
+		w.Requests = []history.Request{{Memo: effect(w, history.Booking).Memo, Reached: s.g.now + ms/20}}
+		s.workflows = append(s.workflows, w)
+		if v := Check(s.load()); v.Counts[Torn] > 0 != torn || !torn && v.Violations() > 0 {
+			t.Errorf("with %s apart: got %v", moved, v)
+		}
+	}
+}

@@ -33,6 +33,9 @@ type use struct {
 
 // transactionFor is when a commit's transaction in a key's database committed, or 0 if that is not known for sure.
 func (c *commit) transactionFor(k *key) *history.Time {
+	if slices.Contains(c.prepared, k) {
+		return &c.preparedAt
+	}
 	if k.isRecord {
 		return &c.inventoryAt
 	}
@@ -46,6 +49,7 @@ func (c *checker) readRows() {
 	}
 	for place := range c.commits {
 		c.noteRowsUsed(&c.commits[place])
+		c.notePrepared(&c.commits[place])
 	}
 	for _, service := range c.workload.Databases() {
 		for e := range c.history.Effects(service) {
