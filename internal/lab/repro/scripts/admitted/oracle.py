@@ -172,7 +172,12 @@ class Shop:
 
     def ship(self, request):
         dice = random.Random(request)
-        order = {"request": request, "sku": int(SKUS * dice.random() ** 2), "qty": dice.randint(1, 3), "customer": dice.randint(1, CUSTOMERS)}
+        order = {
+            "request": request,
+            "sku": int(SKUS * dice.random() ** 2),
+            "qty": dice.randint(1, 3),
+            "customer": dice.randint(1, CUSTOMERS),
+        }
 
         def workflow(tx):
             price = tx.call("product", {"sku": order["sku"]})["price"]
@@ -198,7 +203,9 @@ class Shop:
 
     def outside(self, name, db, seconds, sql, replica=False):
         def act():
-            done = db.primary.tries("SET statement_timeout = '10s';" + "SET session_replication_role = replica;" * replica + sql())
+            done = db.primary.tries(
+                "SET statement_timeout = '10s';" + "SET session_replication_role = replica;" * replica + sql()
+            )
             self.counts[name + ("" if done == "done" else " failed")] += 1
 
         return self.every(seconds, act)
@@ -215,13 +222,18 @@ class Shop:
 
         def reprice():  # afterwards no order may commit at the old price. It takes the stock first now and then, which deadlocks with a late take
             chosen = sku()
-            return f"SELECT FROM stock WHERE sku = {chosen} FOR NO KEY UPDATE;" * (random.random() < 0.2) + f"""
+            return (
+                f"SELECT FROM stock WHERE sku = {chosen} FOR NO KEY UPDATE;" * (random.random() < 0.2)
+                + f"""
                 UPDATE products SET price = price + 1 WHERE sku = {chosen};
                 INSERT INTO repriced SELECT sku, price - 1, (SELECT count(*) FROM lines l WHERE (l.sku, l.price) = (p.sku, p.price - 1)) FROM products p WHERE sku = {chosen}"""
+            )
 
         def migrate(db, table, rule):
             def act():
-                done = db.primary.tries(f"SET statement_timeout = '10s'; ALTER TABLE {table} ADD CONSTRAINT m CHECK ({rule}) NOT VALID")
+                done = db.primary.tries(
+                    f"SET statement_timeout = '10s'; ALTER TABLE {table} ADD CONSTRAINT m CHECK ({rule}) NOT VALID"
+                )
                 self.counts[f"migration of {table}" + ("" if done == "done" else " failed")] += 1
                 time.sleep(0.2)
                 undo = f"SET statement_timeout = '10s'; SELECT sluice_guard.drain_promises(); ALTER TABLE {table} DROP CONSTRAINT IF EXISTS m"
@@ -233,7 +245,12 @@ class Shop:
         others = [
             self.outside("restock", inventory, 0.1, lambda: move(8)),
             self.outside("sale of all", inventory, 0.3, sell_all),
-            self.outside("new stock", inventory, 0.5, lambda: "INSERT INTO stock SELECT sku, 0 FROM products ON CONFLICT DO NOTHING"),
+            self.outside(
+                "new stock",
+                inventory,
+                0.5,
+                lambda: "INSERT INTO stock SELECT sku, 0 FROM products ON CONFLICT DO NOTHING",
+            ),
             migrate(inventory, "lines", "qty < 3"),
             migrate(inventory, "stock", "n > 12"),
             migrate(self.ledger, "postings", "account % 2 = 0"),
@@ -244,22 +261,44 @@ class Shop:
             others += [
                 self.outside("sale", inventory, 0.2, lambda: move(-2), replica),
                 self.outside("new price", inventory, 1, reprice, replica),
-                self.outside("delete of stock", inventory, 1, lambda: f"WITH d AS (DELETE FROM stock WHERE sku = {sku()} RETURNING *) INSERT INTO moves SELECT sku, -n FROM d", replica),
-                self.outside("rival order", inventory, 1, lambda: f"INSERT INTO orders (request, warehouse) VALUES ({self.latest + random.randint(-3, 3)}, 1)", replica),
+                self.outside(
+                    "delete of stock",
+                    inventory,
+                    1,
+                    lambda: (
+                        f"WITH d AS (DELETE FROM stock WHERE sku = {sku()} RETURNING *) INSERT INTO moves SELECT sku, -n FROM d"
+                    ),
+                    replica,
+                ),
+                self.outside(
+                    "rival order",
+                    inventory,
+                    1,
+                    lambda: (
+                        f"INSERT INTO orders (request, warehouse) VALUES ({self.latest + random.randint(-3, 3)}, 1)"
+                    ),
+                    replica,
+                ),
             ]
         return [*others, _lab.Later(self.break_things)]
 
     def look(self):
         with contextlib.suppress(Exception):
             seen = self.inventory.sql("SELECT request FROM orders WHERE ours ORDER BY id DESC LIMIT 50")
-            self.violations += [f"order {n} was seen before its booking" for (n,) in seen if n not in self.carrier.booked]
+            self.violations += [
+                f"order {n} was seen before its booking" for (n,) in seen if n not in self.carrier.booked
+            ]
 
     def report(self):
         """Sluice's own report must never see the postings without the revenue."""
         import sluice
 
         with contextlib.suppress(sluice.SluiceError):
-            gap = self.clients[0].run(lambda tx: tx.call("lag", {})["rows"][0]["gap"], id=f"lag/{time.time()}", give_up_after=5).value
+            gap = (
+                self.clients[0]
+                .run(lambda tx: tx.call("lag", {})["rows"][0]["gap"], id=f"lag/{time.time()}", give_up_after=5)
+                .value
+            )
             self.counts["report"] += 1
             self.violations += [f"a report saw the revenue off by {gap}"] * (gap != 0)
 
@@ -279,7 +318,8 @@ class Shop:
     def break_things(self):
         once = [self.inventory.crash, self.ledger.fail_over, self.ledger.crash, self.inventory.fail_over]
         faults = itertools.chain(
-            *([self.kill_gateway, self.kill_replica, fault] for fault in once), itertools.cycle([self.kill_gateway, self.kill_replica])
+            *([self.kill_gateway, self.kill_replica, fault] for fault in once),
+            itertools.cycle([self.kill_gateway, self.kill_replica]),
         )
         while not self.over.wait(max(1, SECONDS / 20)):
             fault = next(faults)
@@ -293,8 +333,12 @@ class Shop:
 
     def judge(self):
         booked = self.carrier.booked
-        made = "SELECT request, sku, qty, price::int, tracking FROM orders o LEFT JOIN lines ON order_id = o.id WHERE ours"
-        posted = "SELECT request, account, -amount::int FROM entries e JOIN postings ON entry = e.id AND account IS NOT NULL"
+        made = (
+            "SELECT request, sku, qty, price::int, tracking FROM orders o LEFT JOIN lines ON order_id = o.id WHERE ours"
+        )
+        posted = (
+            "SELECT request, account, -amount::int FROM entries e JOIN postings ON entry = e.id AND account IS NOT NULL"
+        )
         taken = collections.Counter()
         for order in booked.values():
             taken[order["sku"]] += order["qty"]
@@ -303,13 +347,22 @@ class Shop:
         unpaid = """SELECT id FROM accounts LEFT JOIN (SELECT account, sum(amount) FROM postings GROUP BY 1) p ON account = id
             WHERE balance <> 100000 + coalesce(sum, 0)"""
         wrong = {
-            "orders and bookings differ": set(self.inventory.sql(made)) ^ {(n, o["sku"], o["qty"], o["price"], f"T{n}") for n, o in booked.items()},
-            "entries and bookings differ": set(self.ledger.sql(posted)) ^ {(n, o["customer"], o["total"]) for n, o in booked.items()},
-            "carts are wrong": {n for (n,) in self.inventory.sql("TABLE carts")} ^ (set(range(SECONDS * RATE + 1)) - set(booked)),
-            "the stock does not add up": [row for row in self.inventory.sql(counted) if row[1:] != (self.stocked - taken[row[0]], 0)],
-            "orders at an old price": self.inventory.sql("SELECT * FROM repriced r WHERE sold <> (SELECT count(*) FROM lines l WHERE (l.sku, l.price) = (r.sku, r.price))"),
+            "orders and bookings differ": set(self.inventory.sql(made))
+            ^ {(n, o["sku"], o["qty"], o["price"], f"T{n}") for n, o in booked.items()},
+            "entries and bookings differ": set(self.ledger.sql(posted))
+            ^ {(n, o["customer"], o["total"]) for n, o in booked.items()},
+            "carts are wrong": {n for (n,) in self.inventory.sql("TABLE carts")}
+            ^ (set(range(SECONDS * RATE + 1)) - set(booked)),
+            "the stock does not add up": [
+                row for row in self.inventory.sql(counted) if row[1:] != (self.stocked - taken[row[0]], 0)
+            ],
+            "orders at an old price": self.inventory.sql(
+                "SELECT * FROM repriced r WHERE sold <> (SELECT count(*) FROM lines l WHERE (l.sku, l.price) = (r.sku, r.price))"
+            ),
             "balances are not their postings": self.ledger.sql(unpaid),
-            "the revenue is wrong": [n for (n,) in self.ledger.sql("SELECT n FROM revenue") if n != sum(o["total"] for o in booked.values())],
+            "the revenue is wrong": [
+                n for (n,) in self.ledger.sql("SELECT n FROM revenue") if n != sum(o["total"] for o in booked.values())
+            ],
             "commits have no booking": self.committed - set(booked),
             "orders were booked twice": self.carrier.doubled,
             "reservations are left": [self.left()] * bool(self.left()),
@@ -336,7 +389,11 @@ def story(lab):
     _lab.until(lambda: not shop.left(), 30)
     violations, waits = shop.judge(), sorted(shop.waits[len(shop.waits) // 10 :]) or [0]
     added = f"a median added wait of {waits[len(waits) // 2] * 1000:.0f} ms and a p99 of {waits[len(waits) * 99 // 100] * 1000:.0f}"
-    return not violations, "no violation", f"{violations or 'none'} in {len(shop.carrier.booked)} bookings, with {added}, after {dict(shop.counts)}"
+    return (
+        not violations,
+        "no violation",
+        f"{violations or 'none'} in {len(shop.carrier.booked)} bookings, with {added}, after {dict(shop.counts)}",
+    )
 
 
 _lab.main(story)

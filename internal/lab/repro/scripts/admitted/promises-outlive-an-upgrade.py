@@ -26,7 +26,13 @@ LEFT = """SELECT (SELECT count(*) FROM pg_trigger WHERE tgname ~ '^sluice_room_(
 
 def story(lab):
     new, old, web = lab.binary, build_old(lab.dir / "old"), _shop.Services()
-    a, b = _lab.Postgres(lab, SHOP), _lab.Postgres(lab, "CREATE TABLE tariffs AS SELECT 'north' AS zone, 5 AS cents; ALTER TABLE tariffs ADD PRIMARY KEY (zone)")
+    a, b = (
+        _lab.Postgres(lab, SHOP),
+        _lab.Postgres(
+            lab,
+            "CREATE TABLE tariffs AS SELECT 'north' AS zone, 5 AS cents; ALTER TABLE tariffs ADD PRIMARY KEY (zone)",
+        ),
+    )
 
     def late(key):
         return lambda tx: (tx.call("take", {"key": "pallet", "n": 1}), tx.call("book", {"key": key}))
@@ -65,9 +71,21 @@ def story(lab):
 
     lab.configure(CONFIG + web.config, a=a, b=b)
     assert _lab.until(lambda: gateway.cli("upgrade", "finish")[0], 40, 1), gateway.cli("upgrade", "finish")
-    got["afterwards"] = [_lab.attempt(gateway.client(), "early", whole("early")), _lab.attempt(gateway.client(), "later", late("later"))]
-    got |= {"stock": a.sql("SELECT qty, held FROM stock"), "left of the old guard": a.one(LEFT) + b.one(LEFT), "parked": gateway.parked()}
-    want = {"the open one": [("open", "ann", 1)], "a late one": "committed", "an early one waits": True, "afterwards": ["committed"] * 2}
+    got["afterwards"] = [
+        _lab.attempt(gateway.client(), "early", whole("early")),
+        _lab.attempt(gateway.client(), "later", late("later")),
+    ]
+    got |= {
+        "stock": a.sql("SELECT qty, held FROM stock"),
+        "left of the old guard": a.one(LEFT) + b.one(LEFT),
+        "parked": gateway.parked(),
+    }
+    want = {
+        "the open one": [("open", "ann", 1)],
+        "a late one": "committed",
+        "an early one waits": True,
+        "afterwards": ["committed"] * 2,
+    }
     want |= {"stock": [(6, 0)], "left of the old guard": 0, "parked": []}
     return got == want, want, got
 

@@ -64,14 +64,16 @@ class Carrier:
 
 
 def check(config):
-    done = subprocess.run([SLUICE, "tools", "check", write("checked.toml", config)], capture_output=True, text=True, cwd=TMP, timeout=100)
+    done = subprocess.run(
+        [SLUICE, "tools", "check", write("checked.toml", config)], capture_output=True, text=True, cwd=TMP, timeout=100
+    )
     return done.returncode, (done.stdout + done.stderr).strip()
 
 
 def prepare(pg, config, url=None):
     """Runs the SQL that `sluice tools check` prints, as docs/services.md does, and returns a second check."""
     lines = check(config)[1].splitlines()
-    script = "\n".join(after for line, after in zip(lines, lines[1:]) if line.startswith("-- "))
+    script = "\n".join(after for line, after in zip(lines, lines[1:], strict=False) if line.startswith("-- "))
     done = subprocess.run([f"{pg.bin}/psql", "-Xq", url or pg.url], input=script, capture_output=True, text=True)
     need("ERROR" not in done.stderr, done.stderr[-600:])
     return check(config)
