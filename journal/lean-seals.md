@@ -77,7 +77,7 @@ Two scans remain. A seal that overwrites a row looks at that row's writers in th
 
 | | µs a commit, in turns | |
 | --- | --- | --- |
-| **locks enter the index only where somebody has asked for their mode** | seals and verdicts took 36, 38 and 36% of the thread, and then 37, 37 and 35%. Behind a slow database the thread took 78.1, 81.4, 109.0 against 76.4, 80.0, 107.0 | Seven of a `ship`'s nine locks are never asked about. It gained 1 to 2% for 120 lines under I25, and was taken out |
+| **locks enter the index only where somebody has asked for their mode** (31234739) | seals and verdicts took 36, 38 and 36% of the thread, and then 37, 37 and 35%. Behind a slow database the thread took 78.1, 81.4, 109.0 against 76.4, 80.0, 107.0 | Seven of a `ship`'s nine locks are never asked about. It gained 1 to 2% for 120 lines under I25, and was taken out |
 | prefetching a verdict's locks and its intent's row | 100.9, 95.0, 97.2 against 101.6, 96.1, 96.2 | |
 | not wiping a room | 101.6, 96.1, 96.2 against 99.7, 93.9, 101.6 | |
 | a seal's text in memory that is not cleared first | 55.9, 58.7, 55.3 against 57.5, 60.4, 55.0 | The misses move to the copy |

@@ -43,7 +43,11 @@ func (h *holding) add(row *Row) {
 	h.grants = append(h.grants, held{row, row.Grant})
 	h.count++
 	h.suspects.count(row, +1)
+	h.noteEnd(row)
 }
+
+// noteEnd must follow each change of a grant's end. Otherwise only a replica that has just restarted would see an early one.
+func (h *holding) noteEnd(row *Row) { h.quietUntilUs = min(h.quietUntilUs, row.ExpiresUs) }
 
 // remove must be followed by add, or else by the end of the row's grant.
 func (h *holding) remove(row *Row) {
@@ -90,7 +94,7 @@ func (s *Table) allRunning(yield func(*Row) bool) {
 }
 
 // Overdue returns, oldest first, the submissions whose grants have expired.
-// Whoever sets a grant's end leaves it at least releaseWithinUs, so most leases need not be looked at.
+// Nearly every grant ends at least releaseWithinUs after that end was set, so most leases need not be looked at.
 func (s *Table) Overdue() (rows []*Row) {
 	nowUs := s.log.ClockUs
 	for _, h := range s.held {

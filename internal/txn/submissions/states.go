@@ -248,6 +248,9 @@ func (s *Table) AttemptEnded(row *Row, id *wire.Attempt, lastUndo uint64) {
 	default:
 		row.ExpiresUs, row.Attempted = s.log.ClockUs+releaseWithinUs, true
 	}
+	if row.State == running {
+		s.holding(row.Lease).noteEnd(row)
+	}
 	if row.Attempt != id.Attempt {
 		return
 	}
