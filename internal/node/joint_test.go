@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"sluice/api"
 	"sluice/internal/gateway/driver/pgdriver/pgtest"
 	"sluice/internal/replica"
 )
@@ -71,6 +72,14 @@ func TestAWorkflowUsesThreeDatabases(t *testing.T) {
 		w.call("add_a", "{'key':'x','n':"+n+"}").has("answer.kind", "OK")
 		w.call("add_b", "{'key':'x','n':-1}").has("answer.kind", "OK")
 		w.call("mail", "{'key':'"+n+"'}")
+	}
+
+	// The gateway has been asked about neither write, and must still find that only b can coordinate.
+	c.begin("shortcuts")
+	made := []*api.MadeCall{{Tool: "add_a", ArgumentsJson: `{"key":"y","n":-1}`}, {Index: 1, Tool: "add_b", ArgumentsJson: `{"key":"y","n":1}`}}
+	commit := &api.CommitRequest{Workflow: "shortcuts", Attempt: 1, Run: 1, Calls: new(uint32(2)), Made: made}
+	if r, err := api.NewSluiceClient(c.connect(c.gateways[0])).Commit(t.Context(), commit); r.GetOutcome().GetState() != api.Outcome_COMMITTED {
+		t.Fatalf("got %v, %v", r, err)
 	}
 
 	w := c.begin("repaired")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"sluice/api"
 	"sluice/internal/catalog/fastcheck"
@@ -69,5 +70,25 @@ func TestATablesShortcutAcceptsOnlyWritesThatFitAnyRow(t *testing.T) {
 		if l.driver.Edition() == first {
 			l.Error("the edition has outlasted an ALTER")
 		}
+	}})
+}
+
+func TestASurveyThatIsInUseIsRenewedBeforeItEnds(t *testing.T) {
+	runAll(t, map[string]func(*lab){"reach": func(l *lab) {
+		l.start(stockSchema, stockConfig+"[tools.x]\nrecords = 'stock'\nop = 'delete'\nkey = '{k}'\n")
+		isKnownBy := func(deadline time.Time) bool {
+			return l.driver.Reach(l.Context(), deadline, l.catalog.Tools["x"]).Known
+		}
+		for giveUp := soon(); time.Now().Before(giveUp); {
+			isKnownBy(soon())
+			began := time.Now()
+			for isKnownBy(began) { // with no time to wait
+				if time.Since(began) > 1100*time.Millisecond {
+					return
+				}
+				time.Sleep(10 * time.Millisecond)
+			}
+		}
+		l.Error("no answer has outlasted its second")
 	}})
 }
