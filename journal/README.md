@@ -87,6 +87,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [full-queues](full-queues.md) | a record or a lane calls back those that it could not take, and a slow lane takes less |
 | [popular-row](popular-row.md) | where a crowded row's turn goes, and two ways to shorten it |
 | [open-batches](open-batches.md) | how the rest of the lane left that turn, and a decline that stopped the row |
+| [batches-in-a-line](batches-in-a-line.md) | several batches in flight, in place of open ones; one wait for a synchronous standby |
 | [a-rows-turn](a-rows-turn.md) | every millisecond of that turn outside the lane; adds that wait for a model; the log's hops |
 | [closing-seeds](closing-seeds.md) | 100,000 seeds of the simulator, and the two that fail |
 | [peak-day](peak-day.md) | 6,000 a second on separate machines, which one lane did not hold |

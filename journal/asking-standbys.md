@@ -76,7 +76,7 @@ The benchmark counts the coordinator's trips, which fell from five to three. The
 - **Looking for unlisted standbys costs every database 0.2 to 0.3 ms for a joint batch,** with no round trip. By `pgbench` the query takes 115 µs, against 50 to 80 for `SELECT 1`, and a batch sends it three times. `accept_lost_commits` leaves it out.
 - **The row of a run** is one write for each start of the primary. A standby whose replay is delayed on purpose now holds commits up for that delay after each start.
 
-An earlier prototype had two more steps, which are still open. At 3,000 intents a second, the lane's median was 53 ms, and 43 with the step above. Asking the standbys while the commit is under way gave 35, and a `COMMIT PREPARED` that waits only for the local disk gave 32.
+An earlier prototype had two more steps, which [were built later](batches-in-a-line.md). At 3,000 intents a second, the lane's median was 53 ms, and 43 with the step above. Asking the standbys while the commit is under way gave 35, and a `COMMIT PREPARED` that waits only for the local disk gave 32.
 The last is safe only while Sluice asks the standbys itself, and so not with one that is unlisted.
 
 ## Under faults

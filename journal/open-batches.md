@@ -1,5 +1,7 @@
 # Open batches: the lane's load leaves a popular row's turn
 
+[A line of batches](batches-in-a-line.md) has since replaced them.
+
 **The problem.** `real-day.toml` had a p99 of 37 to 60 s. Its top manifest gets 34 overwrites a second, and took one in each batch of its lane. [Those were 37 ms apart](popular-row.md#at-the-full-rate).
 
 ## The rooflines

@@ -1,0 +1,85 @@
+# Batches in a line
+
+## The problem
+
+One lane decides every commit of `real-day.toml`, and it took one batch at a time. A joint batch has four round trips, in which its sessions mostly waited.
+
+- The driver's ceiling was about 7,000 intents a second, and the aim is 12,000 with room to spare.
+- The top manifest's turn must be well under 29 ms. A stamped run had 31.2, of which its own batch took 16.6.
+- [Open batches](open-batches.md) kept the other intents out of that turn, but made each of them wait for it: a plain seal spent 29.8 ms in the lane.
+
+`internal/lab/lanerace` was made first. It drives the real relay and driver with a workload's intents, and lets each row have one overwrite at a time.
+It showed something that a race of the driver alone could not: a lane that was behind decoded all its 2,048 intents again for each batch of 256, which was 37% of the relay's CPU.
+
+## The roofline
+
+A link takes 1.45 ms and a flush 0.35. These are the servers' µs for a batch of 24 intents, from a clock between each two statements.
+
+| | the inventory | the ledger |
+| --- | --- | --- |
+| lock and read | 1,000 | 480, and the shared row's |
+| update | 610 | 270 |
+| insert, with a foreign key | | 790 |
+| check that no table has been altered | 280 | 370 |
+| all other statements | 350 | 360 |
+
+By `perf` the servers mostly wait for memory, in their indexes and in pruning pages, so other SQL would gain little. An intent costs each server about 55 µs, and cost the relay 54.
+
+Nearly every intent credits the revenue account. So what must be serial is that row's lock: read it, write and prepare, commit, and half of `COMMIT PREPARED`.
+That is three round trips and three flushes, or 5.4 ms, and about 7 with the fixed statements. All else can overlap.
+
+## The options
+
+An earlier prototype raced some of these on 12 cores, with the driver alone.
+
+| option | result |
+| --- | --- |
+| a batch's rows in several transactions | a crash would show a debit without its credit |
+| four lanes that share the revenue row | 64% of the intents were busy. With nothing shared, 25,300 a second |
+| a lane of its own for crowded rows | it needs the revenue row too |
+| write and prepare in the round trip that reads | Not built. It saves 2 ms, but a refusal costs the whole batch again, and a quarter of the batches have one. A `PREPARE` must also follow the lock on the lane's row, unless the try checks that row's `xmin` |
+| a participant writes its shared rows unread, under a guard | Not built. By arithmetic it takes 1 ms off a cycle of 8, and 2.5 with standbys |
+| the prototype's line: every follower reads, writes early, and then takes its turn | 26,800 a second against 8,500, and 18,600 with standbys. But a batch has six round trips, so at 3,000 the wait rose from 20 ms to 24, and the row's turn from 24 to 29 |
+| **a line whose followers have two ways** | Chosen |
+
+**A follower normally starts as the `COMMIT` ahead leaves, and adds no round trip.** Its first request reads its own rows, waits in the server for the lane's row or the vote, and reads the shared rows.
+So it has the four round trips of any batch, and a batch ends every 8 ms in place of 13.
+
+**Only if 48 intents wait does it start sooner.** It then reads its own rows in one more round trip, and writes those that it is sure of in another.
+
+Three things came out simpler than in the prototype.
+
+- **The bet is on rows, and not on verdicts.** The turn judges the whole batch again, and compares each early row with what was written. That costs 10 µs an intent, and no guess can then bear on a verdict.
+- **Nothing remembers which rows refuse.** The prototype's first seconds ran at half speed, while it learned them. A follower peeks at each shared row with 16 times what it adds, and is sure only if that fits.
+- **A follower never tries twice.** It gives way, the line drains, and the old code takes all the intents. So does a batch that has SQL steps or another program's lock in its way.
+
+The prototype had up to 1% of its followers fail a guard. A server frees a transaction's rows a moment before its advisory locks, so a follower that woke at once took the batch ahead for another lane's. It now looks around with its writes.
+
+## What each change gained
+
+RESULTS
+
+## Wrong guesses
+
+- **We meant to keep open batches for light loads.** With the pause for a successor the line matched their turn, and the other intents no longer wait for that turn. The last commit with them is 259a65fc.
+- **The line alone left the row's turn at 25 ms,** three batches, because a successor nearly always came just after a batch had started. The pause makes it two.
+- **The line first leaked every batch.** Each knew the rows of those ahead, and through them all earlier ones, for as long as the line was never empty. No test or benchmark noticed, and we found it by reading.
+- **A subordinate may not commit locally just because the url lists every standby that streams.** An unlisted synchronous standby may be down for a moment, and the server would have waited for it.
+  The listed ones must satisfy `synchronous_standby_names` by themselves, and that is checked again behind each statement.
+- **Asking a standby during every commit does not pay.** After an asynchronous commit, the question that is under way comes too early three times in four by arithmetic, and delays the next. Only a synchronous `COMMIT` has it.
+- One run of the race "with standbys" was faster than without. Its script had read an empty file, so the race had started servers of its own, with none.
+
+## What checks it
+
+| | |
+| --- | --- |
+| `models/line.pml` | holds in 3.7 million states, and in 272,000 with a failover. Its eight mutants fail |
+| the simulator | runs the relay's own line in half of the seeds that have a lane. Its database makes no early write |
+| `TestALineAgreesWithTheStepperThroughACutAtEveryMessage` | gives the real relay batches of three on two databases. Each of 48 rounds breaks a connection, kills the relay or freezes it, at its own message |
+| `TestALine` | has a case for each rule of a follower's. Nine mutants in `internal/lab/mutants/line.go` break one each |
+
+## What is left
+
+- A follower's turn still judges every intent, and checks every table for alterations. Those are about a third of a full turn, and 5% of a light one.
+- A lane's window is at most 2,048 intents, which is near what a full line holds.
+- Promises that need a guard, and tables with loggers, write nothing early.
