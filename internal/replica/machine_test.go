@@ -13,12 +13,14 @@ import (
 // endless is a machine whose checkpoint is never whole.
 type endless struct {
 	core.Machine
-	steps int
+	steps    int
+	overfull bool
 }
 
 func (*endless) ApplyInParts(*wire.Entry, wire.Parts, func(uint64, *wire.Reply)) {
 	time.Sleep(time.Millisecond)
 }
+func (m *endless) Overfull() bool                        { return m.overfull }
 func (*endless) StartCheckpoint(func(key, value []byte)) {}
 func (*endless) Sweep() ([]byte, func([]byte) bool)      { return nil, nil }
 func (m *endless) StepCheckpoint(int) bool               { m.steps++; return false }
@@ -44,8 +46,9 @@ func TestAMachineThatIsNeverIdleStillAdvancesAnOverdueCheckpoint(t *testing.T) {
 }
 
 func TestOnlyABusyLogPutsItsCheckpointOffAndOnlyForAWhile(t *testing.T) {
-	for busySeconds, want := range map[int]int{0: 4, 3: 8, 7: 12, 100: 16} {
-		applier := core.NewApplier(&endless{}, core.Position{}, core.Limits{CheckpointBytes: 64 << 10, CheckpointTime: 4 * time.Second})
+	const withABacklog = 101
+	for busySeconds, want := range map[int]int{0: 4, 3: 8, 7: 12, 100: 16, withABacklog: 4} {
+		applier := core.NewApplier(&endless{overfull: busySeconds == withABacklog}, core.Position{}, core.Limits{CheckpointBytes: 64 << 10, CheckpointTime: 4 * time.Second})
 		seconds := 0
 		for ; !applier.Busy(); seconds++ {
 			entry := &wire.Entry{ElapsedUs: 1e6}

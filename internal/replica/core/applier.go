@@ -140,10 +140,13 @@ func (a *Applier) timeIsUp() bool {
 }
 
 // putOffIfBusy lets most rows come and go between two checkpoints, so that they never reach the disk. A workflow lives for
-// seconds. The price is that a restart replays more: see journal/lean-submissions.md.
+// seconds. The price is that a restart replays more: see journal/lean-submissions.md. A backlog's rows do not go, and must not wait.
 func (a *Applier) putOffIfBusy() {
 	const most, busyShare = 3, 64
-	if a.timeIsUp() && a.putOff < most && a.bytes-a.putOffAt >= a.limits.CheckpointBytes/busyShare {
+	if !a.timeIsUp() || a.putOff == most || a.bytes-a.putOffAt < a.limits.CheckpointBytes/busyShare {
+		return
+	}
+	if m, spills := a.machine.(interface{ Overfull() bool }); !spills || !m.Overfull() {
 		a.putOff, a.putOffAt = a.putOff+1, a.bytes
 	}
 }

@@ -60,6 +60,7 @@ type Set struct {
 	sorted     []*Sorted
 	archives   []*archive
 	recyclers  []func()
+	overfull   []func() bool // one for each spilling table
 }
 
 type saver interface {
@@ -81,6 +82,11 @@ func (s *Set) KeepAtMost(rows int) { s.keep = rows }
 // Generation rises when a checkpoint starts. One is saved before the next starts,
 // so a change is in the store once this has risen twice.
 func (s *Set) Generation() uint64 { return s.generation }
+
+// Overfull reports whether a spilling table has more in memory than it should keep, which only checkpoints can mend.
+func (s *Set) Overfull() bool {
+	return slices.ContainsFunc(s.overfull, func(is func() bool) bool { return is() })
+}
 
 // StartCheckpoint begins an image of the present. A nil value deletes its key.
 func (s *Set) StartCheckpoint(put func(key, value []byte)) {
@@ -213,6 +219,7 @@ func Spilling[K Key, T any, R Row[T]](set *Set, prefix byte, keep int) *Table[K,
 		t.len = int(binary.BigEndian.Uint64(length))
 	}
 	t.cold = t.len
+	set.overfull = append(set.overfull, func() bool { return t.slots.len > min(t.keep, set.keep) })
 	stored := t.len
 	set.lengths = append(set.lengths, func() {
 		switch {

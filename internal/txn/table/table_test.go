@@ -196,6 +196,29 @@ func TestAColdTableRemembersAFewGapsForAWhile(t *testing.T) {
 	}
 }
 
+func TestASetIsOverfullUntilItsRowsHaveSpilled(t *testing.T) {
+	store := Memory{}
+	set := NewSet(store)
+	table := Spilling[uint64, wire.Pointer](set, 'p', 2)
+	for key := range uint64(3) {
+		if set.Overfull() {
+			t.Errorf("it is overfull with %d rows", key)
+		}
+		table.Insert(key)
+	}
+	for range 2 {
+		if !set.Overfull() {
+			t.Error("it is not overfull")
+		}
+		set.StartCheckpoint(store.Put)
+		set.StepCheckpoint(keys)
+		set.CheckpointSaved()
+	}
+	if set.Overfull() {
+		t.Error("it is still overfull")
+	}
+}
+
 func TestARowOfAnotherFormatIsAnError(t *testing.T) {
 	for _, value := range [][]byte{nil, {format + 1}, {format, 0xff}} {
 		if _, err := Decode[wire.Pointer](value); err == nil {
