@@ -2,6 +2,7 @@ package submissions
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -42,11 +43,11 @@ func (h *holding) add(row *Row) {
 	}
 	h.grants = append(h.grants, held{row, row.Grant})
 	h.count++
-	h.suspects.count(row, +1)
 	h.noteEnd(row)
+	h.suspects.count(row, +1)
 }
 
-// noteEnd must follow each change of a grant's end. Otherwise only a replica that has just restarted would see an early one.
+// noteEnd must follow each change of a running submission's ExpiresUs.
 func (h *holding) noteEnd(row *Row) { h.quietUntilUs = min(h.quietUntilUs, row.ExpiresUs) }
 
 // remove must be followed by add, or else by the end of the row's grant.
@@ -94,16 +95,15 @@ func (s *Table) allRunning(yield func(*Row) bool) {
 }
 
 // Overdue returns, oldest first, the submissions whose grants have expired.
-// Nearly every grant ends at least releaseWithinUs after that end was set, so most leases need not be looked at.
 func (s *Table) Overdue() (rows []*Row) {
 	nowUs := s.log.ClockUs
 	for _, h := range s.held {
 		if nowUs < h.quietUntilUs {
 			continue
 		}
-		h.quietUntilUs = nowUs + releaseWithinUs
+		h.quietUntilUs = math.MaxInt64
 		for _, g := range h.tidy() {
-			h.quietUntilUs = min(h.quietUntilUs, g.row.ExpiresUs)
+			h.noteEnd(g.row)
 			if g.row.ExpiresUs <= nowUs {
 				rows = append(rows, g.row)
 			}

@@ -2,6 +2,7 @@ package submissions
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -13,7 +14,7 @@ import (
 
 func TestTheIndexesOfRunningSubmissionsAgreeWithTheRows(t *testing.T) {
 	seeds.Run(t, 1, 10, func(t *testing.T, seed uint64) {
-		random, s := rand.New(rand.NewPCG(seed, 0)), newRestartable(wire.Level)
+		random, s := rand.New(rand.NewPCG(seed, 0)), newRestartable(wire.Level-uint32(seed%2))
 		where := func(wanted func(*Row) bool) []*Row {
 			return slices.DeleteFunc(slices.SortedFunc(s.rows.All(), byBirth), func(row *Row) bool { return !wanted(row) })
 		}
@@ -26,10 +27,11 @@ func TestTheIndexesOfRunningSubmissionsAgreeWithTheRows(t *testing.T) {
 				s.Add(&wire.Submit{Request: &api.SubmitRequest{Workflow: id, Name: "job"}})
 			case row.State == waiting:
 				s.transition(row, granted, func() {
-					row.Grant, row.Lease, row.ExpiresUs = s.log.Next(), lease, s.log.ClockUs+releaseWithinUs+random.Int64N(100e6)
+					row.Grant, row.Lease, row.ExpiresUs = s.log.Next(), lease, s.log.ClockUs+random.Int64N(100e6)
+					row.Branches = random.Uint32N(3)
 				})
 			case random.IntN(4) == 0:
-				s.AttemptEnded(row, &wire.Attempt{Workflow: id, Attempt: 1, Grant: row.Grant}, 0)
+				s.AttemptEnded(row, &wire.Attempt{Workflow: id, Attempt: 1, Grant: row.Grant, DeadlineUs: math.MaxInt64 * random.Int64N(2)}, 0)
 			case random.IntN(2) == 0:
 				s.Retry(row, "", 0)
 			default:
@@ -53,4 +55,13 @@ func TestTheIndexesOfRunningSubmissionsAgreeWithTheRows(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAGrantOutlastsTheRevokedIntentOfOneBranch(t *testing.T) {
+	s := newRestartable(wire.Level)
+	row := s.started(&wire.Submit{Request: &api.SubmitRequest{Workflow: "w", Name: "job"}})
+	row.Branches, row.ExpiresUs = 2, 60e6
+	if s.AttemptEnded(row, &wire.Attempt{Workflow: "w", Attempt: 1, Grant: row.Grant, DeadlineUs: math.MaxInt64}, 0); row.ExpiresUs != 60e6 {
+		t.Errorf("it ends at %d µs", row.ExpiresUs)
+	}
 }

@@ -81,6 +81,7 @@ func (s *Table) moveStepsToBlobs(row *Row) {
 	if len(row.StepsInRow) == 0 {
 		return
 	}
+	s.rows.Edit(row.Workflow)
 	for key, result := range stepsIn(row) {
 		s.keep(row, &api.RecordedStep{Key: key, ResultJson: string(result)}, hasStep(row, key), 1)
 	}

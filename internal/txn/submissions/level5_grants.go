@@ -12,3 +12,6 @@ func (s *Table) startsAll() bool { return s.log.Level() < 6 }
 func hasItsMost(r *batch, taker *wire.TakerRow) bool {
 	return taker.Most != 0 && r.grantsOf(taker) >= int(taker.Most)
 }
+
+// outlastsRevokedBranches is false where the end of a grant overflows, and so has passed, once a branch's revoked intent has aborted.
+func (s *Table) outlastsRevokedBranches() bool { return s.log.Level() >= 6 }

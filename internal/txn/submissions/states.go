@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"sluice/api"
@@ -243,6 +244,8 @@ func (s *Table) AttemptEnded(row *Row, id *wire.Attempt, lastUndo uint64) {
 	row.LastUndo = max(row.LastUndo, lastUndo)
 	switch {
 	case id.Grant == 0 || id.Grant != row.Grant:
+	case row.Branches > 1 && id.DeadlineUs == math.MaxInt64 && s.outlastsRevokedBranches(): // its revoked intent had no deadline left
+		row.ExpiresUs = max(row.ExpiresUs, s.log.ClockUs+releaseWithinUs)
 	case row.Branches > 1: // the others may think until the same deadline, which an abort may lack
 		row.ExpiresUs = max(cmp.Or(id.DeadlineUs, row.ExpiresUs-releaseWithinUs), s.log.ClockUs) + releaseWithinUs
 	default:
