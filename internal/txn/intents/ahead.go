@@ -57,6 +57,9 @@ func (in *Table) writersInLane(row string) (writers []*attempts.Attempt) {
 // A repair also follows if it has loaded the row later than the last overwrite did, and found a third value. That is another program's,
 // and is what the lane will find, whether it has come before that overwrite or after it.
 func (in *Table) follows(seal *wire.Seal, row string) bool {
+	if seal.NeedsRepair { // on what the intents leave
+		return false
+	}
 	if a := accessTo(seal, row); a.GetChains() {
 		return in.followsChain(seal, a)
 	}
