@@ -68,7 +68,40 @@ They now return to the row's queue inside the log. No gateway hears of that verd
 
 ## What it gains
 
-`workloads/extra/popular-row.toml` overwrites one row 100 times a second. On four crowded cores, with two databases and links of 1.3 ms, the row took 104 and 118 a second.
+These ran on 32 cores at 2982c3af, with two databases and links of 1 ms. None had a violation or a failed workflow.
+`workloads/extra/popular-row.toml` overwrites one row, and its lane has little else to do. Each of its lines is one run.
+
+| offered to the row, a second | chains | it took | its writers' median and p99, ms |
+| --- | --- | --- | --- |
+| 60 | no | all | 126, 269 |
+| 100 | yes | all | 62, 133 |
+| 180 | yes | 127 | a growing queue |
+
+So chains double the row's rate at a light load. The default's turn grows with the lane's batches, and a chain's should not. That was not measured above 3,000 a second.
+
+| `real-day.toml` for 45 s, with `--chains` | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| core-seconds that the host withheld | 80 | 22 | 7 |
+| median and p99, ms | 76, 205 | 67, 211 | 62, 106 |
+| `ship-split`'s p99 | 185 | 156 | 124 |
+| `ship-hot`'s p99 | 1,446 | 2,254 | 779 |
+
+One run without chains, shortly before, had 62 and 168, and `ship-split`'s p99 was 343. The two were not timed in turn.
+
+**Chains do not decide the day's p99.** A run has about five repairs of `rebalance-hot`, in which a model thinks while the hot row's adds wait. Those adds are near 1% of the day, so the p99 follows the luck of the pauses.
+A slow repair that had missed also kept its claim for a second pause, which the default does not allow. It now gives that up. With only the hot row's shapes, and twice the rebalances, `ship-hot`'s p99 was then 1,317 ms with chains and 1,332 without.
+
+**Where a turn goes,** by stamps on four crowded cores, with round trips of 1.4 ms:
+
+| ms | median | mean |
+| --- | --- | --- |
+| the gateway reviews the original | 0.06 | 0.11 |
+| to the worker, its run, and back | 1.78 | 2.30 |
+| the gateway checks the fence, and seals | 0.16 | 0.22 |
+| to the log, its consensus, and the next repair | 3.86 | 4.98 |
+
+Three round trips are 4.3 of those 5.9 ms, so little is left to tune. Each miss also wastes the turns of the seals that are in the lane, which was 12 to 17% of all.
+The leader could send the next repair when it gets a seal, and not once that is logged. That would save about 2.5 ms, but a gateway would have to start a run that the log has not asked for. It was not built.
 
 ## The checks
 

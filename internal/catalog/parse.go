@@ -200,9 +200,9 @@ func parseQueueReads(t *table) *bool {
 	return new(t.flag("queue_reads"))
 }
 
-// parseChains reads a switch that let one row take over 100 overwrites a second, against about 30. It is off because
-// a repair is then given a write that may yet abort. Turn it on for a collection with rows that code overwrites more than about
-// twenty times a second, if that code touches the world only through its tx. See journal/chains.md.
+// parseChains reads a switch that let one row take 127 overwrites a second, against about 60, and fewer in a busy lane. It is off
+// because a repair is then given a write that may yet abort. Turn it on for a collection with rows that code overwrites more than
+// about thirty times a second, if that code touches the world only through its tx. See journal/chains.md.
 func parseChains(t *table) bool { return t.flag("chains") }
 
 func (c *Catalog) parseRecords(name string, t *table) *Records {

@@ -86,6 +86,7 @@ func missedInChain(t *attempts.Attempt, seal *wire.Seal, v *wire.Verdict) bool {
 //	A has read what B would leave, and B what A would     each misses, and follows the other again, for ever
 func (m *Machine) returnToChain(t *attempts.Attempt, seal *wire.Seal) {
 	seal.NeedsRepair = true
+	m.claims.Release(t) // which a slow repair has kept, so that no add waits for a second pause of its model
 	m.claims.Wake(t)
 }
 
