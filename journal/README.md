@@ -141,6 +141,7 @@ Entries keep the words of their time. [words](words.md) translates them. The dev
 | [session-functions](session-functions.md) | how a function with a SQLAlchemy session acts once, and which of its errors are refusals |
 | [approval-thresholds](approval-thresholds.md) | how approval gets a condition that no worker can dodge, and a role |
 | [adapters-cpu](adapters-cpu.md) | what each agent framework's adapter costs a worker |
+| [two-databases-apart](two-databases-apart.md) | the main job on separate machines, before and after the rebuild |
 | [short-holds](short-holds.md) | why a purchase on a short hold decides the commit |
 | [holds](holds.md) | why a hold that expires is not renewed, and its purchase waits before the commit |
 | [unset-and-old-workers](unset-and-old-workers.md) | a reserved member; a put that expects a value; workers that an upgrade must wait for |

@@ -104,7 +104,7 @@ if n=$(place "${workers[@]}") && [ "$n" ]; then
 	start worker "${worker[@]}"
 fi
 if [ "$COLLECTOR" = "$SELF" ]; then
-	start collect "$sluice" collect "$run/all" --listen "$bind:7400" "${load[@]}" "${services[@]}" --parts ${#workers[@]} --report "$logs/report.json"
+	start collect "$sluice" collect "$run/all" --listen "$bind:7400" "${load[@]}" "${services[@]}" "${configuring[@]}" --parts ${#workers[@]} --report "$logs/report.json"
 	collector=$!
 	sleep 10
 	start caller "$sluice" worker "${to[@]}" "${load[@]}" --caller --out "$run/caller"
