@@ -24,7 +24,49 @@ An SDK could already answer a call that cannot fail. But whether a table takes a
 The rules are the tool's schema, narrowed to the columns' types. They are offered only after one call of the tool has passed `FitsAnyRecord`, so what holds of the whole table is judged in one place.
 An add with a bound takes the headroom of a check, as in other stores. A run's first call to a database is always asked, since it may have to wait.
 
-**Not covered:** keys of several columns or of UUIDs, and puts with decimals, times or JSON. A rule would need a pattern for each.
+We believed at first that this left a `ship` four calls. A count of the messages showed 5.1 for each workflow, where 3.7 were due.
+The inventory has a column `site` that is `NOT NULL`, so its puts could not create a row, and none was offered. Now such a put is answered if the run has just found its row.
+An add to that table is still asked unless it follows a check, since it must fail at the call if the row is missing.
+
+**Not covered:** puts with decimals, times, JSON or nulls, for which a rule would need a pattern each, and collections of documents.
+The simulator takes none of these shortcuts, since its adds have no schema and its records no columns. Scenarios play them through all three SDKs on PostgreSQL.
 
 **Two mistakes.** The first form had a rule contain its members' rules, and the gateway's screen of messages followed that type for ever.
 The second landed: the gateway read an add's tag 0 as "OK, null" even for a blind add, whose tag is 0. Only the simulator has those in a lane, and its repairs never ended.
+
+## The rest of a call
+
+No allocation had over 4% of the bytes, or 3% of the objects, but for the first row. Shares are of the gateway, from profiles at 450 to 600 workflows a second.
+
+| change | its share before |
+| --- | --- |
+| A question that makes no request keeps its retry loop on the stack | 7.7% of the bytes, and 1.3% after |
+| An attempt's two long timers share Go's timers with others (`gotune/timers`). Go looks at all its timers after any reset, and PostgreSQL's client makes one for each write | 1.9% of the CPU. On 32 cores it was 0.6% both before and after, so this gained nothing that we could show there |
+| Two databases are compared once for an attempt, and not for each pair of its calls. The list of calls is not copied for each loop | 1.9% of the CPU |
+| An add splices its number, and a write's members are parsed less often | 2.6% of the CPU in the checks of writes, 1.5% in adds |
+| A table's reach is looked up without formatting a key, and a decider's name is made once | 1.6% of the CPU |
+| An operation is not copied for the seal, a signer keeps its buffer, and a Take is not cloned by reflection | 3% of the objects |
+
+**A survey is renewed ahead.** What a table's write may reach is asked again each second, in three round trips. Every commit on that gateway waited for it, table after table, and so did a popular row's turn.
+A survey that is in use is now asked for an eighth of a second early, so it is no older than before.
+
+## What they gained together
+
+`real-day.toml` for 28 s at 3,000 a second, on 32 cores, three runs in turn. The candidate had the first form of the shortcuts, and all of the table above but its last row.
+The host kept the VM waiting for 158 to 277 core-seconds in each run, so the waits are good only for comparing. No run had a violation.
+
+| for each commit | 4170ca51 | with the changes |
+| --- | --- | --- |
+| the gateways' CPU, ms | 2.50, 2.50, 2.53 | 2.19, 2.27, 2.24 |
+| the workers' | 1.44, 1.39, 1.36 | 1.23, 1.29, 1.33 |
+| the gateways' writes | 19.7, 19.7, 19.9 | 16.5, 16.7, 16.8 |
+| their kB allocated | 141, 138, 138 | 120, 120, 120 |
+| the first run's calls, median ms | 129, 78, 73 | 57, 46, 35 |
+
+## Not built
+
+| option | why not |
+| --- | --- |
+| a load in one statement, without its rollback and reset | `pgbench` took 45 µs for the five statements and 36 to 43 for one. The others keep a policy that was just added from leaving anything in the session |
+| no second read, which finds the socket empty | Go forgets a socket's readiness between two reads, so it needs a coroutine for each connection. All reads together are 5.5% |
+| profile-guided builds | An earlier run gave 2.42 ms against 2.45, and every build would compile all dependencies again |
