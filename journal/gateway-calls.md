@@ -41,7 +41,6 @@ No allocation had over 4% of the bytes, or 3% of the objects, but for the first 
 | change | its share before |
 | --- | --- |
 | A question that makes no request keeps its retry loop on the stack | 7.7% of the bytes, and 1.3% after |
-| An attempt's two long timers share Go's timers with others (`gotune/timers`). Go looks at all its timers after any reset, and PostgreSQL's client makes one for each write | 1.9% of the CPU. On 32 cores it was 0.6% both before and after, so this gained nothing that we could show there |
 | Two databases are compared once for an attempt, and not for each pair of its calls. The list of calls is not copied for each loop | 1.9% of the CPU |
 | An add splices its number, and a write's members are parsed less often | 2.6% of the CPU in the checks of writes, 1.5% in adds |
 | A table's reach is looked up without formatting a key, and a decider's name is made once | 1.6% of the CPU |
@@ -52,7 +51,7 @@ A survey that is in use is now asked for an eighth of a second early, so it is n
 
 ## What they gained together
 
-`real-day.toml` for 28 s at 3,000 a second, on 32 cores, three runs in turn. The candidate had the first form of the shortcuts, and all of the table above but its last row.
+`real-day.toml` for 28 s at 3,000 a second, on 32 cores, three runs in turn. The candidate had the first form of the shortcuts, the shared timers below, and all of the table above but its last row.
 The host kept the VM waiting for 158 to 277 core-seconds in each run, so the waits are good only for comparing. No run had a violation.
 
 | for each commit | 4170ca51 | with the changes |
@@ -69,4 +68,5 @@ The host kept the VM waiting for 158 to 277 core-seconds in each run, so the wai
 | --- | --- |
 | a load in one statement, without its rollback and reset | `pgbench` took 45 µs for the five statements and 36 to 43 for one. The others keep a policy that was just added from leaving anything in the session |
 | no second read, which finds the socket empty | Go forgets a socket's readiness between two reads, so it needs a coroutine for each connection. All reads together are 5.5% |
+| the long timers of many attempts share one of Go's | Built in e3f4b649, and taken out. Go looks at all its timers after any reset, which one profile put at 1.9%. On 32 cores that was 0.6%, both before and after |
 | profile-guided builds | An earlier run gave 2.42 ms against 2.45, and every build would compile all dependencies again |

@@ -16,7 +16,6 @@ import (
 	"sluice/internal/gateway/scheduler"
 	"sluice/internal/gateway/telemetry"
 	"sluice/internal/gateway/valid"
-	"sluice/internal/gotune/timers"
 )
 
 // session holds the open attempts of one stream, or those that one caller began by unary calls.
@@ -40,7 +39,7 @@ type openAttempt struct {
 	*run.Attempt
 	incarnation uint32
 	grant       uint64
-	refresh     *timers.Timer
+	refresh     *time.Timer
 	seen        telemetry.Attempt
 	details     *history.Attempt   // nil unless they are recorded
 	liveness    *liveness          // nil on a stream
@@ -192,7 +191,7 @@ func (d *session) add(key attemptKey, open *openAttempt) error {
 		return nil
 	}
 	d.removeLocked(key)
-	d.tendLater(key, open)
+	open.refresh = time.AfterFunc(d.gateway.Runner.RefreshEvery(), func() { d.tend(key, open) })
 	if d == d.caller.unary {
 		open.liveness = newLiveness(open.Attempt, d.gateway.Catalog().Runtime.Idle)
 	}
@@ -218,13 +217,8 @@ func (d *session) tend(key attemptKey, t *openAttempt) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.attempts[key] == t {
-		d.tendLater(key, t)
+		t.refresh.Reset(d.gateway.Runner.RefreshEvery())
 	}
-}
-
-// tendLater is called with d.mu held.
-func (d *session) tendLater(key attemptKey, t *openAttempt) {
-	t.refresh = d.gateway.Runner.Timers.AfterFunc(d.gateway.Runner.RefreshEvery(), func() { d.tend(key, t) })
 }
 
 func (d *session) find(key attemptKey) *openAttempt {

@@ -15,7 +15,6 @@ import (
 	"sluice/internal/gateway/relay"
 	"sluice/internal/gateway/run"
 	"sluice/internal/gateway/view"
-	"sluice/internal/gotune/timers"
 	"sluice/internal/transport/auth"
 )
 
@@ -80,7 +79,7 @@ func tokenAtItsBound(t *testing.T) {
 func TestABeginThatWasOvertakenDoesNotDisplaceTheLaterIncarnation(t *testing.T) {
 	d, key, later := overloadedServer().sessionOf("ann", 2), attemptKey{"w", 1}, &openAttempt{Attempt: new(run.Attempt), incarnation: 2}
 	d.attempts = map[attemptKey]*openAttempt{key: later}
-	d.ctx, later.refresh = t.Context(), new(timers.Shared).AfterFunc(time.Hour, func() {})
+	d.ctx, later.refresh = t.Context(), time.NewTimer(time.Hour)
 	d.gateway.Catalog().Runtime = catalog.Runtime{Idle: time.Hour, RecordMemory: time.Hour}
 	if err := d.add(key, &openAttempt{Attempt: new(run.Attempt), incarnation: 1}); err == nil || d.find(key) != later {
 		t.Errorf("incarnation %d is open, and incarnation 1 was told %v", d.find(key).incarnation, err)

@@ -4,15 +4,13 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"sluice/internal/gotune/timers"
 )
 
 // lateTimers spares an attempt a timer for each of its calls, of which nearly none fires. Until the first
 // of them could be due it has one timer, and a list of the calls in flight. Its zero value is ready for use.
 type lateTimers struct {
 	mu      sync.Mutex
-	alarm   *timers.Timer
+	alarm   *time.Timer
 	alarmAt time.Time
 	rung    bool
 	unset   []*lateTimer
@@ -26,19 +24,19 @@ type lateTimer struct {
 
 // AfterFunc is time.AfterFunc for what is unlikely to be needed. stop is called once, and is as time.Timer's.
 func (t *Attempt) AfterFunc(wait time.Duration, fire func()) (stop func() bool) {
-	return t.timers.afterFunc(&t.runner.Timers, wait, t.timeout/4, fire)
+	return t.timers.afterFunc(wait, t.timeout/4, fire)
 }
 
 // StopTimers may be called once the attempt is no longer served. Those of its calls in flight still fire.
 func (t *Attempt) StopTimers() { t.timers.ring() }
 
 // afterFunc takes the shortest wait that is usual.
-func (l *lateTimers) afterFunc(shared *timers.Shared, wait, usual time.Duration, fire func()) (stop func() bool) {
+func (l *lateTimers) afterFunc(wait, usual time.Duration, fire func()) (stop func() bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
 	if l.alarm == nil && !l.rung {
-		l.alarm, l.alarmAt = shared.AfterFunc(usual, l.ring), now.Add(usual)
+		l.alarm, l.alarmAt = time.AfterFunc(usual, l.ring), now.Add(usual)
 	}
 	due := now.Add(wait)
 	if l.rung || due.Before(l.alarmAt) {

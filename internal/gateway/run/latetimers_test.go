@@ -5,8 +5,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	gotimers "sluice/internal/gotune/timers"
 )
 
 func TestLateTimersFireOnTimeUnlessStopped(t *testing.T) {
@@ -18,7 +16,7 @@ func TestLateTimersFireOnTimeUnlessStopped(t *testing.T) {
 				for _, takes := range []time.Duration{1, 9, 11, 50} {
 					calls.Go(func() {
 						began, fired := time.Now(), make(chan time.Duration, 1)
-						stop := timers.afterFunc(new(gotimers.Shared), wait, 10, func() { fired <- time.Since(began) })
+						stop := timers.afterFunc(wait, 10, func() { fired <- time.Since(began) })
 						time.Sleep(takes)
 						stopped := stop()
 						time.Sleep(time.Second)

@@ -10,7 +10,6 @@ import (
 	"sluice/internal/gateway/relay"
 	"sluice/internal/gateway/valid"
 	"sluice/internal/gateway/view"
-	"sluice/internal/gotune/timers"
 	"sluice/internal/transport/wire"
 )
 
@@ -50,7 +49,6 @@ type Config struct {
 type Runner struct {
 	Config
 	drain
-	Timers timers.Shared // for whatever each attempt needs
 
 	// life ends when the gateway stops. A reversible call is seen through to its
 	// answer under it, whatever becomes of the worker that made the call.
