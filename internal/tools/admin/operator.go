@@ -132,7 +132,7 @@ func (o *Operator) Abort(ctx context.Context, id, reason string) error {
 	for _, w := range list.Workflows {
 		outcome, err := o.sluice.Abort(ctx, &api.AbortRequest{Workflow: id, Attempt: w.Attempt, Reason: reason})
 		if err != nil {
-			return err
+			return explainSlowAbort(w, err)
 		}
 		if err := o.show(outcome, func(p *page) { p.outcome(id, outcome) }); err != nil {
 			return err

@@ -42,6 +42,9 @@ func (g *gateway) Invoke(_ context.Context, method string, req, resp any, _ ...g
 	if g.responses[method] == "NOT_FOUND" {
 		return status.Error(codes.NotFound, "there is none")
 	}
+	if g.responses[method] == "DEADLINE_EXCEEDED" {
+		return status.Error(codes.DeadlineExceeded, "context deadline exceeded")
+	}
 	if g.responses[method] == "UNIMPLEMENTED" {
 		return status.Error(codes.Unimplemented, "unknown method")
 	}
@@ -188,6 +191,14 @@ w is barred, so no attempt of it can commit. The log had none open: if you expec
 			false, func(o op) error { return o.Abort(ctx, "w", "r") }, `
 w committed at epoch 8, with the result null
 [{"workflow":"w","attempt":0,"reason":"r","stepless":false,"for_good":true}] "w" committed before it could be aborted`},
+		{"abort names the decider that it waits for", map[string]string{
+			"ListWorkflows": `workflows{workflow:"w" attempt:1 waits{resource:"(verdict of carrier)"}}`, "Abort": "DEADLINE_EXCEEDED",
+		}, false, func(o op) error { return o.Abort(ctx, "w", "") }, `
+[{"workflow":"w","attempt":1,"stepless":false,"for_good":false}] "w" has asked to commit, so only the answer of carrier can end it, and it may yet commit. See ` + "`sluice why`"},
+		{"why names what keeps a submission from starting", map[string]string{"GetSubmission": `workflow:"w" state:WAITING name:"ship" reason:"it waits for db, which has halted"`},
+			false, func(o op) error { return o.Why(ctx, "w") }, `
+w was due at -, and waits for db, which has halted.
+[] <nil>`},
 		{"abort needs an id", map[string]string{"ListWorkflows": twoAttempts}, false, func(o op) error { return o.Abort(ctx, "", "") }, `
 [] the workflow id is empty`},
 		{"tools", map[string]string{"ListTools": `tools{name:"get" tier:"read" description:"Read." schema_json:'{"properties":{"key":{},"at":{}},"required":["key"]}'}`},

@@ -156,7 +156,12 @@ func (p *page) submission(s *api.Submission) {
 	case api.Submission_FAILED:
 		p.line("%s has failed: %s", id, visible(s.Outcome.Error.Message))
 	case api.Submission_WAITING:
-		p.line("%s is due %s, and then waits for a worker that offers %s.", id, whenDue(s), visible(s.Name))
+		if cause, isHeldBack := strings.CutPrefix(s.Reason, "it waits for "); isHeldBack {
+			p.line("%s was due %s, and waits for %s.", id, whenDue(s), visible(cause))
+			return
+		}
+		p.line("%s is due %s, and then waits for a free slot in a worker that offers %s. `sluice workflows` shows what the running ones wait for.",
+			id, whenDue(s), visible(s.Name))
 	case api.Submission_RUNNING:
 		p.line("%s is running on %s.", id, visible(s.Worker))
 	case api.Submission_AWAITING_APPROVAL:

@@ -3,7 +3,9 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -119,4 +121,15 @@ func (o *Operator) parkedAhead(ctx context.Context, r *api.ListParkedRequest) ([
 func (p *page) parkedInTheWay(parked []*api.Parked) {
 	p.line("These effects are parked, and it is held up until `sluice resolve` settles them:")
 	p.parked(parked, maxPage)
+}
+
+// explainSlowAbort names the decider that an abort has waited for in vain.
+func explainSlowAbort(w *api.Workflow, err error) error {
+	for _, wait := range w.Waits {
+		if decider, asked := strings.CutPrefix(wait.Resource, "(verdict of "); asked && status.Code(err) == codes.DeadlineExceeded {
+			return fmt.Errorf("%q has asked to commit, so only the answer of %s can end it, and it may yet commit. See `sluice why`",
+				w.Workflow, strings.TrimSuffix(decider, ")"))
+		}
+	}
+	return err
 }
