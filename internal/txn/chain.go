@@ -61,9 +61,10 @@ func (m *Machine) chain(t *attempts.Attempt, seal *wire.Seal, o *claims.Blocker)
 }
 
 // makeWayForChain follows the start of an intent, and lets the next seal of the chain go. A slow repair keeps its claims, as in makeWayForSuccessor.
+// A fenced one has asked no model, however long a starved machine has made it.
 func (m *Machine) makeWayForChain(t *attempts.Attempt) {
 	seal := t.Seal()
-	if mayChain(t, seal) && m.claims.UnnamedReads(t, seal) == nil && (t.Repairs == 0 || m.claims.HeldUs(t) < quickRepairUs) {
+	if mayChain(t, seal) && m.claims.UnnamedReads(t, seal) == nil && (t.Repairs == 0 || restsOnPending(seal) || m.claims.HeldUs(t) < quickRepairUs) {
 		m.claims.Release(t)
 	}
 }
