@@ -81,7 +81,23 @@ The p99 was higher in seven pairs of nine. We found no cause, and the machine's 
 
 **Wrong guesses.** That a repair makes round trips for loads, steps or quotes: it makes one, to its worker. That the start had a batching delay.
 
+## With the line
+
+These have all of the above, and [the line](batches-in-a-line.md). Each is one run, in ms.
+
+| | a link's round trip | hand-over | log and feed | wait | own batch | turn |
+| --- | --- | --- | --- | --- | --- | --- |
+| the light load, in turns that overlap | 1.4 | 1.2 | 4.5 | 1.3 | 12.2 | 18 |
+| one row that drains a queue of a minute | 3.0, with a p99 of 10 | 2.0 | 7.5 | 0.1 | 19.0 | 29 |
+| the full rate, on a host that withheld 70 core-seconds | | 3.3 | 7.2 | 1.7 | 23.8 | 36 |
+| and one that withheld 240 | | 3.5 | 6.9 | 2.0 | 20.8 | 33 |
+
+A long queue has no slow mode: all of its 1,042 turns overlapped, at 35 a second. But **a turn is about seven round trips, so 34 overwrites a second need a mean round trip under 3 ms, and a short batch.** Beyond that only [chains](chains.md) help.
+
+The last two rows are from six runs that were to race four ideas, one each and one pair: a follower that starts when the `COMMIT` ahead has returned, more threads in the gateways, half the wait for company, and no pause for a successor.
+Those two rows have the first and the second. The host withheld up to 900 core-seconds in the others, so the race decided nothing, and none of the four was kept.
+
 ## What is left of the p99
 
 The adds that wait for `rebalance-hot` take about 0.45% of all workflows past 200 ms, and `return`'s own second thoughts 0.14%. No runtime can shorten those, so the day's p99 is the others' p99.4.
-A run of 100 s has only about 14 such pauses. By arithmetic, about one run in 25 has enough of them to pass 1% by themselves.
+A run of 100 s has only about 14 such pauses. By arithmetic, about one run in 25 has enough of them to pass 1% by themselves, and shorter runs do so more often.
