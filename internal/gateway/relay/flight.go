@@ -184,13 +184,18 @@ func (f *flight) wait(ctx context.Context, until *time.Time, holds func() bool) 
 		if first { // others may be waiting for the change that precedes this
 			f.lane.wakeFlights()
 		}
-		woken, wake := context.WithCancel(ctx)
-		f.lane.waking = append(f.lane.waking, wake)
-		f.pool.mu.Unlock()
-		_ = clock.Sleep(woken, lookAgain) // the condition says why it has ended
-		wake()
-		f.pool.mu.Lock()
+		f.sleep(ctx)
 	}
+}
+
+// sleep unlocks the pool until the line changes, or for lookAgain.
+func (f *flight) sleep(ctx context.Context) {
+	woken, wake := context.WithCancel(ctx)
+	defer wake()
+	f.lane.waking = append(f.lane.waking, wake)
+	f.pool.mu.Unlock()
+	defer f.pool.mu.Lock()                                // the simulator kills a sleeper with a panic
+	_ = f.pool.relay.config.Clock.Sleep(woken, lookAgain) // the caller's condition says why it has ended
 }
 
 // Take implements driver.Place.
