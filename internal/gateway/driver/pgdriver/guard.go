@@ -6,6 +6,7 @@ import (
 	_ "embed"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -142,8 +143,12 @@ type KeptTable struct {
 	Held   string // its held column, or ""
 }
 
-// hash returns an expression that identifies a row, given the values of its key.
+// hash returns an expression that identifies a row, given the values of its key. It is not negative.
 func (k KeptTable) hash(values []string) string {
+	return fmt.Sprintf("(%s & %d)", k.signedHash(values), math.MaxInt64)
+}
+
+func (k KeptTable) signedHash(values []string) string {
 	digest := sha256.Sum256([]byte(k.Table))
 	return fmt.Sprintf("hash_record_extended(ROW(%s), %d)", strings.Join(values, ", "), binary.BigEndian.Uint32(digest[:]))
 }
@@ -199,8 +204,6 @@ func (p *promising) judgeGuard(t *table) {
 		params = append(params, fmt.Sprintf("$%d::text::%s", i+1, c.Base))
 		k.Key, inputs, values = append(k.Key, c.quoted), append(inputs, fmt.Sprintf("k%d text", i)), append(values, fmt.Sprintf("u.k%d::%s", i, c.Base))
 	}
-	p.sql.keep = "INSERT INTO sluice_guard.kept SELECT u.cluster, u.promise, u.mask # " + k.hash(values) + " FROM " + unnest(inputs)
-	p.sql.owners = "SELECT cluster, promise FROM sluice_guard.kept WHERE what = (~(" + k.hash(params) + "))"
 	isOutdated := func(arguments string) bool { return !strings.HasPrefix(arguments, fmt.Sprintf("%x", k.version())) }
 	statements, describesAnother := k.Statements(), slices.ContainsFunc(p.Keepers, isOutdated)
 	if describesAnother { // so the open promises' entries may have other hashes
@@ -210,6 +213,12 @@ func (p *promising) judgeGuard(t *table) {
 	if len(p.Keepers) < k.triggers() || describesAnother || !p.KeepersFire {
 		p.unkept = p.unkeptRemedy
 	}
+	hash := k.hash
+	if p.OldTriggers && p.unkept != "" { // see level5_promises.go
+		hash = k.signedHash
+	}
+	p.sql.keep = "INSERT INTO sluice_guard.kept SELECT u.cluster, u.promise, u.mask # " + hash(values) + " FROM " + unnest(inputs)
+	p.sql.owners = "SELECT cluster, promise FROM sluice_guard.kept WHERE what IN (~" + k.hash(params) + ", ~" + k.signedHash(params) + ")"
 }
 
 // checkGuard says why the guard could not keep a step's reservation. No other program writes or migrates a collection of documents.

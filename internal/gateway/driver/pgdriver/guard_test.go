@@ -170,7 +170,7 @@ func TestEndedPromisesDoNotSlowTheGuard(t *testing.T) {
 	runAll(t, map[string]func(*lab){"before a vacuum": func(l *lab) {
 		l.startPromising(shopSchema, shopConfig)
 		l.db.Run(l, "ALTER TABLE sluice_guard.kept SET (autovacuum_enabled = off)")
-		l.db.Run(l, `INSERT INTO sluice_guard.kept SELECT 'c', n, unnest(ARRAY[0, hashint8extended(n, 1), hashint8extended(n % 15, 2)]) FROM generate_series(1, 20000) n;
+		l.db.Run(l, `INSERT INTO sluice_guard.kept SELECT 'c', n, unnest(ARRAY[0, abs(hashint8extended(n, 1)), abs(hashint8extended(n % 15, 2))]) FROM generate_series(1, 20000) n;
 			DELETE FROM sluice_guard.kept`)
 		var plans []struct {
 			Plan struct {
@@ -178,7 +178,7 @@ func TestEndedPromisesDoNotSlowTheGuard(t *testing.T) {
 				Read int `json:"Shared Read Blocks"`
 			}
 		}
-		const writes, ask = 1000, "SELECT sluice_guard.is_kept(hashint8extended(n, 3)) FROM generate_series(1, $1) n"
+		const writes, ask = 1000, "SELECT sluice_guard.is_kept(abs(hashint8extended(n, 3))) FROM generate_series(1, $1) n"
 		l.must(l.db.QueryRow(l.Context(), "EXPLAIN (ANALYZE, BUFFERS, FORMAT JSON) "+ask, writes).Scan(&plans))
 		if pages := (plans[0].Plan.Hit + plans[0].Plan.Read) / writes; pages == 0 || pages > 10 {
 			l.Errorf("the guard reads %d pages for each write, want a few", pages)

@@ -14,7 +14,7 @@ import (
 // oldGuardSQL is true if a database has the event triggers of any release.
 const oldGuardSQL = `(SELECT count(*) = 2 ` + eventTriggersSQL + ` AND evtenabled <> 'D')`
 
-// oldTriggersSQL is true if the table c has the triggers by which the guard of 0.4.0 knows it.
+// oldTriggersSQL is true if the table c has the triggers by which the guard of 0.4.0 knows it. They look for a row's signedHash.
 const oldTriggersSQL = `EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'sluice_room_keep_update' AND tgenabled <> 'D')`
 
 // isKeptAsAtLevel5 reports whether that guard keeps a late row, with pins that have foreign keys.

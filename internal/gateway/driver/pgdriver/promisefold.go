@@ -140,11 +140,16 @@ func (in *foldedIntent) noteWrites(before []version) {
 //
 //	an order's generated total overflows     its probe finds no flaw, and it is promised
 //	the call is accepted                     its insert fails
+//
+// A row that gains held units is updated in earnest, which runs all its checks, and nothing else depends on a late add (promiseparts.go).
+// So one update in each table stands for those, and asks for the privilege.
 func (p *foldPart) rehearseWrites() (writes []query) {
 	for _, t := range p.parentsFirst() {
 		var updated arrays
+		isFirst := true
 		for _, r := range t.rows {
-			if r.promised.given != nil {
+			if r.promised.given != nil && (isFirst || r.held == r.heldAtStart) {
+				isFirst = false
 				updated.version(r.row, r.promised)
 			}
 		}

@@ -49,6 +49,13 @@ func TestAPromiseIsKept(t *testing.T) {
 				l.wantEarly("refers to a row of public.parent", 1, exclusive(l.get("t/a")), exclusive(write))
 			}
 		},
+		"a take needs the right to update its field, and not only the held column": func(l *lab) {
+			l.startPromising(keptSchema+"INSERT INTO t VALUES ('b', 5, 1)", keptConfig+heldUnits)
+			l.asRole("GRANT SELECT, UPDATE (held) ON t TO who; GRANT ALL ON sluice_pins_t, sluice_guard.kept TO who")
+			for _, v := range l.passes(pass(wire.Pass_PROMISE, 1, shared(l.add("t/a", -1))), pass(wire.Pass_PROMISE, 2, shared(l.add("t/b", -1)))) {
+				l.wantIn(v.Reason, "42501")
+			}
+		},
 		"one statement cannot replace a pinned row": func(l *lab) {
 			l.startPromising(keptSchema, keptConfig+heldUnits)
 			l.pass("accepted", wire.Pass_PROMISE, 1, shared(l.add("t/a", -5)))
