@@ -400,8 +400,8 @@ func (s *service) judge(now *state, intent driver.Intent) (*wire.Verdict, []*cal
 	if intent.Pass.Kind != wire.Pass_ORDINARY {
 		w.count(fmt.Sprintf("promise: %s was %s", intent.Pass.Kind, v.Kind))
 	}
-	if v.Kind == wire.Verdict_ACCEPTED && w.db.load(&after, w.plan.Deciding.Store) > w.db.most {
-		v.Kind, v.Reason = wire.Verdict_REFUSED, "there is no room for so much stock"
+	if !intent.Pass.Prepares { // whose constraints are judged as it is prepared
+		w.checkRoom(&after, v)
 	}
 	if v.Kind == wire.Verdict_ACCEPTED {
 		*now = after
@@ -414,6 +414,13 @@ func (s *service) judge(now *state, intent driver.Intent) (*wire.Verdict, []*cal
 	}
 	w.trace(s.host, "intent %d %s is %s at step %d, and leaves %v", intent.Number, intent.Key, v.Kind, v.Step, now.stock)
 	return v, made
+}
+
+// checkRoom is the database's constraint.
+func (w *world) checkRoom(after *state, v *wire.Verdict) {
+	if v.Kind == wire.Verdict_ACCEPTED && w.db.load(after, w.plan.Deciding.Store) > w.db.most {
+		v.Kind, v.Reason = wire.Verdict_REFUSED, "there is no room for so much stock"
+	}
 }
 
 // applySteps stops at the first step that does not hold. It returns the held calls that it has made.

@@ -108,12 +108,18 @@ func (c caller) Prepare(ctx context.Context, deadline time.Time, intent *driver.
 	answer := c.request(ctx, deadline, true, func() driver.Answer {
 		if c.name == w.plan.Deciding.Unprepared {
 			verdicts = append(verdicts, &wire.Verdict{Kind: wire.Verdict_REFUSED, Retryable: true, Reason: "set max_prepared_transactions there"})
+			w.after(nil, time.Second, func() { w.plan.Deciding.Unprepared = "" }) // the operator sees that, even if no worker waits for the attempt
 			return driver.Answer{Kind: driver.Done}
 		}
 		rehearsal := w.actual
 		v, _ := w.applySteps(&rehearsal, intent.Steps)
-		if run := w.db.promised[intent.Pass.Promise]; v.Kind == wire.Verdict_ACCEPTED && run != nil {
-			w.db.promisedReads = append(w.db.promisedReads, promisedRead{run, stockOf(*intent)})
+		w.checkRoom(&rehearsal, v)
+		switch run := w.db.promised[intent.Pass.Promise]; {
+		case run == nil:
+		case v.Kind == wire.Verdict_ACCEPTED:
+			w.db.promisedReads = append(w.db.promisedReads, promisedRead{run, stockOf(*intent), slices.ContainsFunc(intent.Steps, usesCells)})
+		case v.Kind == wire.Verdict_REFUSED:
+			run.attempt.flow.refused = true
 		}
 		w.count("promise: its early steps were " + v.Kind.String())
 		verdicts = append(verdicts, v)
@@ -144,6 +150,12 @@ func (s *service) losesPrepared(intent driver.Intent) bool {
 
 // checkPromiseKept takes a verdict as it becomes durable. A late try at a joint batch may judge a pass that has been made already.
 func (w *world) checkPromiseKept(intent driver.Intent, v *wire.Verdict) {
+	if seal, logged := w.audit.intents[intent.ID]; logged && intent.Pass.Kind == wire.Pass_PROMISE {
+		if w.db.promised == nil {
+			w.db.promised = map[uint64]*run{}
+		}
+		w.db.promised[intent.Pass.Promise] = w.sealed[seal].run
+	}
 	if intent.Pass.Kind == wire.Pass_APPLY && v.Kind == wire.Verdict_STALE {
 		w.fail("promise %d is stale at step %d, after its call %s", intent.Pass.Promise, v.Step, v.Reason)
 	}
@@ -189,10 +201,6 @@ func (s *service) breaksAPromise(intent driver.Intent) bool {
 
 // notePromise takes an accepted first pass. One that reserves nothing has no second pass to give it a place among the lane's transactions.
 func (w *world) notePromise(seal int, intent driver.Intent) {
-	if w.db.promised == nil {
-		w.db.promised = map[uint64]*run{}
-	}
-	w.db.promised[intent.Pass.Promise] = w.sealed[seal].run
 	reserves := intent.Pass.Prepares || slices.ContainsFunc(intent.Steps, func(step driver.Step) bool { return step.ReservesRow() })
 	if len(intent.Steps) > 0 && w.plan.Deciding.Pinned && w.chance(0.1) {
 		leaf, _ := spanOf(intent.Steps[0])
@@ -205,14 +213,28 @@ func (w *world) notePromise(seal int, intent driver.Intent) {
 
 // promisedRead has the rows that an open promise has locked.
 type promisedRead struct {
-	run  *run
-	rows [leaves]bool
+	run   *run
+	rows  [leaves]bool
+	cells bool // their whole table
+}
+
+func usesCells(step driver.Step) bool {
+	return step.Call != nil && toolNamed(step.Call.Tool.Name).root == "cell"
+}
+
+func (w *world) openPromises() []promisedRead {
+	w.db.promisedReads = slices.DeleteFunc(w.db.promisedReads, func(r promisedRead) bool { return !w.audit.awaitsVerdict(r.run.attempt) })
+	return w.db.promisedReads
+}
+
+// meetsPromise reports whether a write that is made at its call, or undone, would wait for such a lock.
+func (w *world) meetsPromise(sent *driver.Call) bool {
+	return usesCells(driver.Step{Call: sent}) && slices.ContainsFunc(w.openPromises(), func(r promisedRead) bool { return r.cells })
 }
 
 // passesPromises takes another program's write, which gives up if it meets such a lock.
 func (w *world) passesPromises(leaf int) bool {
-	w.db.promisedReads = slices.DeleteFunc(w.db.promisedReads, func(r promisedRead) bool { return !w.audit.awaitsVerdict(r.run.attempt) })
-	if slices.ContainsFunc(w.db.promisedReads, func(r promisedRead) bool { return r.rows[leaf] }) {
+	if slices.ContainsFunc(w.openPromises(), func(r promisedRead) bool { return r.rows[leaf] }) {
 		w.count("promise: its lock kept another program out")
 		return false
 	}

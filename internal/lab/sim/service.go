@@ -196,6 +196,8 @@ func (c caller) Send(ctx context.Context, deadline time.Time, sent *driver.Call)
 		case c.Dedupe == catalog.DedupeKey && known:
 			w.count("service: answered a repeated key")
 			return first
+		case w.meetsPromise(sent):
+			return driver.Answer{Kind: driver.Retry, Reason: "a prepared transaction has locked the table"}
 		}
 		answer := driver.Answer{Kind: driver.Refused, Reason: "on a whim"}
 		if owed := sent.Undo || sent.Tool.Held(); !owed || !c.flake("service: refused what was owed") && !w.turnsDown(sent) && !w.refusesForStages(sent) {
