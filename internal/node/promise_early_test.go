@@ -136,6 +136,7 @@ func TestABookingMayReadAndWriteInTwoDatabases(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	defer other.Rollback(t.Context()) // or a failure would hang
 	outcome := answer()
 	c.await("the early writes have committed", func() bool { return crm.Text(t, "SELECT count(*) FROM customers WHERE NOT open") == "1" })
 	for db, sql := range map[*pgtest.Database]string{crm: "DELETE FROM customers WHERE k = 'a'", c.db: "DELETE FROM counts WHERE k = 'b'"} {
