@@ -91,7 +91,7 @@ func Load(set *table.Set, log *cluster.State, owner Owner, parts Parts) *Table {
 		log: log, owner: owner, resources: parts.Resources, attempts: parts.Attempts, claims: parts.Claims,
 		accounts: parts.Accounts, outbox: parts.Outbox,
 		rows: table.Resident[uint64, wire.PendingIntent](set, 'i').Recycle(), lanes: table.Resident[string, lane](set, 'n'),
-		children: map[string]child{}, purchases: map[string]int64{},
+		children: map[string]child{}, after: replays{}, purchases: map[string]int64{},
 		escrow: map[string]*escrow{}, byTimestamp: map[frontier.Timestamp]*attempts.Attempt{}, embeddedVersions: map[uint64]int{},
 		byLaneKey: map[string]keyHolders{}, returning: map[string][]*attempts.Attempt{},
 		phaseRows: table.Resident[uint64, wire.PhaseRow](set, 'j'), callees: table.Resident[string, wire.CalleeRow](set, 'z'),
@@ -352,7 +352,7 @@ func (in *Table) discardUnsealed(t *attempts.Attempt) {
 
 // Empty reports whether no intent is pending.
 func (in *Table) Empty() bool {
-	return in.rows.Len()+len(in.byTimestamp)+len(in.escrow)+len(in.byLaneKey)+len(in.returning) == 0 &&
+	return in.rows.Len()+len(in.byTimestamp)+len(in.escrow)+len(in.byLaneKey)+len(in.after)+len(in.returning) == 0 &&
 		in.locks.Empty() && in.late.Empty() && in.promised.Empty() && in.overdue.Empty() && in.waiting.Empty()
 }
 

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 
+	"sluice/internal/transport/wire"
 	"sluice/internal/txn/attempts"
 	"sluice/internal/txn/frontier"
+	"sluice/internal/txn/record"
 )
 
 // CheckInvariants returns something that must be true between entries and is not, or nil.
@@ -26,7 +28,11 @@ func (in *Table) CheckInvariants() error {
 		return fmt.Errorf("the attempts have %d intents with %d locks, but the table has %d with %d", intents, locks, in.rows.Len(), in.locks.Len())
 	}
 	for resource, kept := range in.after {
-		if got, want := kept.to.Value(), in.replayAll(resource, kept.from).to.Value(); !bytes.Equal(got, want) {
+		var want []byte
+		in.eachWriter(resource, func(t *attempts.Attempt, _ frontier.Mode) {
+			eachAccess(t.Seal(), resource, func(ops []*wire.Op) { want, _ = record.Replay(want, ops) })
+		})
+		if got := kept.Replay(nil); !bytes.Equal(got, want) || kept.Empty() {
 			return fmt.Errorf("the intents leave %s in %s, and are taken to leave %s", want, resource, got)
 		}
 	}

@@ -162,8 +162,9 @@ func Number(value []byte, field string) (n int64, ok bool) {
 
 // isPlain reports whether a field is "" or a name that means nothing more in a path, and so can always be set.
 func isPlain(field string) bool {
-	for _, c := range []byte(field) {
-		if c != '_' && (c|0x20 < 'a' || c|0x20 > 'z') {
+	for i, c := range []byte(field) {
+		isLetter, isDigit := c == '_' || 'a' <= c|0x20 && c|0x20 <= 'z', '0' <= c && c <= '9'
+		if !isLetter && !(isDigit && i > 0) {
 			return false
 		}
 	}

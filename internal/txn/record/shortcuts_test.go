@@ -19,9 +19,9 @@ var (
 	someValues = rapid.SampledFrom([]string{
 		``, `5`, `"x"`, `[1]`, `{}`, `{"n":3}`, `{"n":-2,"m":4}`, `{"m":4,"n":1}`, `{"n":1.5}`, `{"n":1e2}`, `{"n":"3"}`, `{"n":null}`, `{"n": 3}`, `{"n":3 }`,
 		`{"nn":3}`, `{"n":3,"n":4}`, `{"n":{"m":2}}`, `{"n.m":2}`, `{"n":-0}`, `{"n":999999999999999999}`, `{"n":9223372036854775807}`,
-		`{"n":9223372036854775808}`, `{"n":-9223372036854775808}`, `{"0":1}`,
+		`{"n":9223372036854775808}`, `{"n":-9223372036854775808}`, `{"0":1}`, `{"n2":1}`, `{"n":[1]}`,
 	})
-	someFields = rapid.SampledFrom([]string{"", "n", "n", "m", "n.m", "0"})
+	someFields = rapid.SampledFrom([]string{"", "n", "n", "m", "n.m", "0", "n2", "n.-1"})
 	someBounds = rapid.Ptr(rapid.Int64Range(-2, 6), true)
 	someOps    = rapid.SliceOfN(rapid.Custom(func(t *rapid.T) *wire.Op {
 		return &wire.Op{
@@ -36,7 +36,7 @@ var (
 func TestALeadingNumberIsWhatTheParserFinds(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		value := someValues.Draw(t, "value")
-		for _, field := range []string{"n", "m", "nn", "n.m", "0"} {
+		for _, field := range []string{"n", "m", "nn", "n.m", "0", "n2"} {
 			if got, ok := leadingNumber([]byte(value), field); ok {
 				if want, err := strconv.ParseInt(gjson.Get(value, field).Raw, 10, 64); err != nil || got != want {
 					t.Fatalf("%s of %s is taken for %d", field, value, got)
@@ -114,15 +114,22 @@ func TestShortcutsAgreeWithAReplay(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		for range 30 {
 			value, ops := []byte(someValues.Draw(t, "value")), someOps.Draw(t, "ops")
-			running := StartRunning(value)
-			for i := range ops {
-				running.Apply(ops[i : i+1])
-				want, same := Replay(value, ops[:i+1])
-				if got := running.Value(); string(got) != string(want) {
-					t.Fatalf("after %v, %s is %s, not %s", ops[:i+1], value, want, got)
+			var series Series
+			for _, i := range rapid.Permutation([]int{0, 1, 2, 3, 4, 5}).Draw(t, "arrivals") {
+				series.Add(Place{uint8(i / 3), uint64(i % 3)}, ops[min(i, len(ops)):min(i+1, len(ops))])
+			}
+			for _, i := range rapid.Permutation([]int{0, 1, 2, 3, 4, 5}).Draw(t, "departures") {
+				left := slices.DeleteFunc(slices.Clone(ops), func(op *wire.Op) bool { return op == nil })
+				want, same := Replay(value, left)
+				if got := series.Replay(value); string(got) != string(want) {
+					t.Fatalf("after %v, %s is %s, not %s", left, value, want, got)
 				}
-				if StillValid(value, value, ops[:i+1]) != same {
-					t.Fatalf("on %s, whether %v are valid is not %t", value, ops[:i+1], same)
+				if StillValid(value, value, left) != same {
+					t.Fatalf("on %s, whether %v are valid is not %t", value, left, same)
+				}
+				series.Remove(Place{uint8(i / 3), uint64(i % 3)})
+				if i < len(ops) {
+					ops[i] = nil
 				}
 			}
 		}
