@@ -135,3 +135,18 @@ func TestShortcutsAgreeWithAReplay(t *testing.T) {
 		}
 	})
 }
+
+// Each round is what a seal costs a popular record with a full lane: an intent comes out of order, one leaves, and all are replayed.
+func BenchmarkSeriesOfAFullLane(b *testing.B) {
+	const window = 2048
+	var series Series
+	ops := []*wire.Op{{Kind: wire.Op_ADD, Field: "n", Delta: -1, Min: new(int64)}}
+	for age := range uint64(window) {
+		series.Add(Place{Age: age ^ 15}, ops)
+	}
+	for age := uint64(window); b.Loop(); age++ {
+		series.Add(Place{Age: age ^ 15}, ops)
+		series.Remove(Place{Age: (age - window) ^ 15})
+		series.Replay([]byte(`{"n":1000000}`))
+	}
+}
