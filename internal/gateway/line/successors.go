@@ -12,8 +12,8 @@ import (
 const (
 	// crowdedFrom is how many seals must wait for a row. With two, the successor has one behind it, and so names the row too.
 	crowdedFrom = 2
-	// A successor is given up after longestPause.
-	longestPause = 30 * time.Millisecond
+	// A successor is given up after patientFor batches, since a database that is far away is so for its repair too. These bound that time.
+	patientFor, shortestPatience, longestPatience = 3, 30 * time.Millisecond, 100 * time.Millisecond
 	// After maxMisses pauses in a row that ran out, there is none for restAfterMisses. A row's repairs may call a model.
 	maxMisses, restAfterMisses = 4, 500 * time.Millisecond
 	// A lane in which so many intents wait is behind, and waits for nobody.
@@ -53,7 +53,7 @@ func (s *Successors) Arrive(c Crowd, now time.Time) {
 }
 
 func average(mean, sample time.Duration) time.Duration {
-	if sample = min(sample.Abs(), longestPause); mean == 0 {
+	if sample = min(sample.Abs(), longestPatience); mean == 0 {
 		return sample
 	}
 	return mean + (sample-mean)/8
@@ -74,9 +74,9 @@ func (s *Successors) Commit(crowds []Crowd, started, now time.Time) {
 
 // Pause returns how long the next batch should wait at most, which may be 0.
 func (s *Successors) Pause(waiting int, now time.Time) (pause time.Duration) {
-	longest := s.come
+	longest, patience := s.come, min(max(patientFor*s.batch, shortestPatience), longestPatience)
 	s.expected = slices.DeleteFunc(s.expected, func(e successor) bool {
-		lost := now.Sub(e.since).Abs() > longestPause
+		lost := now.Sub(e.since).Abs() > patience
 		if !lost {
 			longest = max(longest, e.Seals)
 		} else if e.awaited {
@@ -95,11 +95,11 @@ func (s *Successors) Pause(waiting int, now time.Time) (pause time.Duration) {
 			near, late = s.usual/4, s.usual/4
 		}
 		due := e.since.Add(s.usual).Sub(now)
-		if left := min(due+late, longestPause-now.Sub(e.since)); 2*e.Seals >= longest && due <= near && left > 0 {
+		if left := min(due+late, patience-now.Sub(e.since)); 2*e.Seals >= longest && due <= near && left > 0 {
 			pause, e.awaited = max(pause, left), true
 		}
 	}
-	return min(pause, longestPause) // the clock may have been set back
+	return min(pause, patience) // the clock may have been set back
 }
 
 func (s *Successors) miss(now time.Time) {

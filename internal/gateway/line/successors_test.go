@@ -43,12 +43,20 @@ func TestALanePausesOnlyForACrowdedRowsSuccessor(t *testing.T) {
 	}
 }
 
+func TestALaneWaitsLongerForASuccessorIfItsBatchesAreSlow(t *testing.T) {
+	s := &Successors{usual: 35 * ms}
+	s.Commit([]Crowd{{"x", 9}}, start.Add(-20*ms), start)
+	if pause := s.Pause(1, start.Add(32*ms)); pause != 28*ms {
+		t.Fatalf("it pauses for %v", pause)
+	}
+}
+
 func TestALaneStopsPausingForSuccessorsThatDoNotCome(t *testing.T) {
 	s, now := expecting(), start
 	pauses := func() bool {
 		s.Commit([]Crowd{{"x", 9}}, now.Add(-8*ms), now)
 		pause := s.Pause(1, now.Add(10*ms))
-		now = now.Add(2 * longestPause)
+		now = now.Add(2 * shortestPatience)
 		s.Pause(1, now)
 		return pause > 0
 	}

@@ -17,8 +17,8 @@ import (
 // If its turn is further off, it reads its own rows in a round trip of their own, and writes some of them too (foldearly.go).
 
 const (
-	// worthStarting is how many intents are worth the two more round trips of a follower that starts ahead of its turn.
-	worthStarting = 48
+	// A follower that starts ahead of its turn takes two more round trips. It is worth that with one intent for each earlyWork in a COMMIT's round trip.
+	earlyWork, leastWorth, mostWorth = 40 * time.Microsecond, 48, 256
 	// longestEarly is how long a follower keeps its rows for a turn that does not come.
 	longestEarly = 500 * time.Millisecond
 	// longestHandOver is how long it waits in the server for a batch that is committing.
@@ -102,8 +102,15 @@ func (d *Driver) evictFollowers(batch *driver.Batch) {
 
 // lead lets others follow the fold.
 func (r *foldRun) lead() {
-	rows, worth := r.rows, cmp.Or(r.parts[0].driver.shortBatches, worthStarting)
+	d, rows := r.parts[0].driver, r.rows
+	worth := cmp.Or(d.shortBatches, min(max(int(time.Duration(d.commitTrip.Load())/earlyWork), leastWorth), mostWorth))
 	r.place.Take(len(r.intents), worth, func(row line.Row) bool { return rows[lockName{collection: row.Collection, key: row.Key}] != nil })
+}
+
+// noteCommitTrip follows a joint batch's COMMIT. One that stalls counts for little.
+func (d *Driver) noteCommitTrip(took time.Duration) {
+	mean := d.commitTrip.Load()
+	d.commitTrip.Store(mean + (int64(min(took, earlyWork*mostWorth))-mean)/16)
 }
 
 func isShared(r *foldedRow) bool { return r.shared }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -74,7 +75,9 @@ func (r *foldRun) commitAcross(ctx context.Context) error {
 		return err
 	}
 	r.place.Reach(line.Committing, len(verdicts))
+	began := time.Now()
 	err = coordinator.send(ctx, []query{{sql: "COMMIT"}})
+	coordinator.driver.noteCommitTrip(time.Since(began))
 	j.commitSubordinates(ctx, verdicts, err)
 	return err
 }

@@ -64,6 +64,7 @@ type Driver struct {
 	settingReaders settingReaders
 
 	idleSessions      idleSessions
+	commitTrip        atomic.Int64 // the mean, in nanoseconds (foldbehind.go)
 	evicted           atomic.Int64 // when evictFollowers last ran, in nanoseconds
 	putOff            atomic.Pointer[putOff]
 	refusers          refusers
