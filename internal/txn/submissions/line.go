@@ -68,6 +68,10 @@ func byTurn(a, b *Row) int {
 // head returns the first of a group, or nil.
 func (l *line) head(key string, priority api.Priority) (first *Row) {
 	l.pivot.Key, l.pivot.Priority, l.pivot.DueMs = key, priority, math.MinInt64
+	// Most lines have one group. A search of a backlog would fetch a row from memory for each comparison.
+	if least, found := l.rows.Min(); !found || compareGroups(least, &l.pivot) == 0 {
+		return least
+	}
 	l.rows.AscendGreaterOrEqual(&l.pivot, func(row *Row) bool {
 		if compareGroups(row, &l.pivot) == 0 {
 			first = row
@@ -90,7 +94,11 @@ func (l *line) add(row *Row) {
 }
 
 func (l *line) remove(row *Row) (found bool) {
-	_, found = l.rows.Delete(row)
+	if least, _ := l.rows.Min(); least == row {
+		_, found = l.rows.DeleteMin()
+	} else {
+		_, found = l.rows.Delete(row)
+	}
 	if _, wasHead := l.heads[rankOf(row)].Delete(row); wasHead {
 		l.admit(row.Key, row.Priority)
 	}

@@ -7,8 +7,9 @@ import (
 	"sluice/internal/gotune/prefetch"
 )
 
-// maxGaps bounds the absent keys that an Archive remembers between two checkpoints.
-const maxGaps = 500_000
+// maxReadBytes bounds what an Archive remembers of the store's answers between two checkpoints, counting readOverhead for each.
+// An id is looked for when it is submitted, when it begins, when its attempt opens and at its decision.
+const maxReadBytes, readOverhead = 32 << 20, 40
 
 // Archive is a table that is too large ever to be in memory, whose rows are written whole and seldom read. They are never
 // deleted, though they may be swept from the store. A new row is encoded at once, and waits for its checkpoint among
@@ -30,15 +31,18 @@ type archive struct {
 	row     []byte // scratch
 }
 
-// archived is some keys, each with a row or with nothing. Nothing is a gap: the store was read for that key in vain.
+// archived is some rows that have been put, and some of the store's answers, which may be empty.
 type archived struct {
-	index  Index // to places, from 1
-	places []place
-	chunks [][]byte
-	gaps   int
+	index     Index // to places, from 1
+	places    []place
+	chunks    [][]byte
+	readBytes int
 }
 
-type place struct{ chunk, offset uint32 }
+type place struct {
+	chunk, offset uint32
+	wasRead       bool // so no checkpoint needs it
+}
 
 // Filter is a Store that knows most of the keys that it lacks without reading the disk.
 type Filter interface {
@@ -65,7 +69,7 @@ func (a *Archive[T, R]) Get(key string) R {
 // Put copies a row, in the place of any that the key has.
 func (a *Archive[T, R]) Put(key string, row R) {
 	a.row = a.appendRow(row, append(a.row[:0], format))
-	a.changed.put(hashFamily(key), key, a.row)
+	a.changed.put(hashFamily(key), key, a.row, false)
 }
 
 func hashFamily(key string) Hash {
@@ -88,9 +92,9 @@ func (a *archive) get(key string) []byte {
 		return nil
 	}
 	value := a.set.store.Get(stored)
-	if value == nil && a.changed.gaps < maxGaps {
-		a.changed.gaps++
-		a.changed.put(hash, key, nil)
+	if size := a.changed.readBytes + len(key) + len(value) + readOverhead; size <= maxReadBytes {
+		a.changed.readBytes = size
+		a.changed.put(hash, key, value, true)
 	}
 	return value
 }
@@ -123,8 +127,10 @@ func (a *archive) save(rows int) (left int) {
 		if rows, work = rows-work/bytesAsOne, work%bytesAsOne; rows <= 0 {
 			break
 		}
-		key, value := a.saving.read(a.unsaved[0])
-		if work += bytesAsOne/rowsAsOne + len(value); len(value) > 0 {
+		work += bytesAsOne / rowsAsOne
+		if at := a.unsaved[0]; !at.wasRead {
+			key, value := a.saving.read(at)
+			work += len(value)
 			a.set.key = append(append(a.set.key[:0], a.prefix), key...)
 			a.set.put(a.set.key, value)
 		}
@@ -147,13 +153,13 @@ func (r *archived) find(hash Hash, key string) *place {
 	return nil
 }
 
-func (r *archived) put(hash Hash, key string, value []byte) {
+func (r *archived) put(hash Hash, key string, value []byte, wasRead bool) {
 	last, size := len(r.chunks)-1, len(key)+len(value)+2*binary.MaxVarintLen32
 	if last < 0 || len(r.chunks[last])+size > cap(r.chunks[last]) {
 		last++
 		r.chunks = append(r.chunks, make([]byte, 0, max(size, min(last+1, 64)<<10)))
 	}
-	at := place{uint32(last), uint32(len(r.chunks[last]))}
+	at := place{uint32(last), uint32(len(r.chunks[last])), wasRead}
 	chunk := append(binary.AppendUvarint(r.chunks[last], uint64(len(key))), key...)
 	r.chunks[last] = append(binary.AppendUvarint(chunk, uint64(len(value))), value...)
 	if old := r.find(hash, key); old != nil {

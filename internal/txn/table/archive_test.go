@@ -46,10 +46,15 @@ func TestAnArchiveIsAMapAcrossCheckpointsAndRestarts(t *testing.T) {
 	})
 }
 
-func TestAnArchiveReadsTheStoreOnceForAnAbsentKey(t *testing.T) {
-	store := &countedStore{}
-	archive := LoadArchive(NewSet(store), 'a', appendBlob)
-	if archive.Get("k") != nil || archive.Get("k") != nil || store.reads != 1 {
-		t.Errorf("it was read %d times", store.reads)
+func TestAnArchiveReadsAKeyOnceAndDoesNotSaveItAgain(t *testing.T) {
+	store := &countedStore{Memory: Memory{"apresent": {format}}}
+	set := NewSet(store)
+	archive := LoadArchive(set, 'a', appendBlob)
+	for range 2 {
+		if archive.Get("absent") != nil || archive.Get("present") == nil || store.reads != 2 {
+			t.Errorf("it was read %d times", store.reads)
+		}
 	}
+	set.StartCheckpoint(func(key, _ []byte) { t.Errorf("%q is saved", key) })
+	set.StepCheckpoint(10)
 }
