@@ -103,10 +103,7 @@ func (m *Machine) submitWorkflow(submit *wire.Submit, lookup *wire.Lookup) *wire
 	if err := cmp.Or(m.submissions.Check(submit), m.beingSubmitted(r.Workflow)); err != nil {
 		return &wire.Reply{Error: err}
 	}
-	row := m.submissions.Add(submit)
-	reply := m.blank()
-	reply.Submission = m.submissions.DescribeIn(&m.scratch.submission, row)
-	return reply
+	return m.submissions.Show(m.submissions.Add(submit))
 }
 
 // unsubmittable says why a seal's submissions cannot be made.

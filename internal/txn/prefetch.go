@@ -191,6 +191,8 @@ func (m *Machine) ExpectQueries(queries []*wire.Query) {
 		case *wire.Query_Peek:
 			m.expectWorkflow(body.Peek.GetWorkflow())
 			m.submissions.Expect(body.Peek.GetWorkflow())
+		case *wire.Query_Submission:
+			m.submissions.Expect(body.Submission)
 		case *wire.Query_Probe:
 			for _, had := range body.Probe.GetBases() {
 				m.resources.Expect(had.GetResource())

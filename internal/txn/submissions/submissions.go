@@ -75,6 +75,7 @@ type Table struct {
 	// Memory that is used again.
 	batch   batch
 	reply   wire.Reply
+	shown   api.Submission
 	encoded []byte
 
 	// The rest are indexes, of the rows in memory.
@@ -310,13 +311,13 @@ func (s *Table) Watch(r *api.GetSubmissionRequest, waiter *wire.Waiter) *wire.Re
 	case row == nil:
 		return &wire.Reply{}
 	case r.WaitMs == 0 || needsPerson(row):
-		return &wire.Reply{Submission: s.Describe(row)}
+		return s.Show(row)
 	case slices.ContainsFunc(row.Watchers, func(w *wire.Waiter) bool { return same(w, waiter) }):
 		return nil
 	}
 	s.rows.Edit(row.Workflow)
 	if len(row.Watchers) == maxWatchers {
-		s.owner.Tell(row.Watchers[0], &wire.Reply{Submission: s.Describe(row)})
+		s.owner.Tell(row.Watchers[0], s.Show(row))
 	}
 	row.Watchers = cluster.KeepLast(row.Watchers, waiter, maxWatchers)
 	return nil
@@ -325,10 +326,16 @@ func (s *Table) Watch(r *api.GetSubmissionRequest, waiter *wire.Waiter) *wire.Re
 func same(a, b *wire.Waiter) bool { return a.Gateway == b.Gateway && a.Command == b.Command }
 
 // Describe returns a submission as a caller sees it.
-func (s *Table) Describe(row *Row) *api.Submission { return s.DescribeIn(new(api.Submission), row) }
+func (s *Table) Describe(row *Row) *api.Submission { return s.describeIn(new(api.Submission), row) }
 
-// DescribeIn is Describe that overwrites a message, and returns it.
-func (s *Table) DescribeIn(room *api.Submission, row *Row) *api.Submission {
+// Show returns a reply with that, which must be sent before the table is next used.
+func (s *Table) Show(row *Row) *wire.Reply {
+	reply := s.blank()
+	reply.Submission = s.describeIn(&s.shown, row)
+	return reply
+}
+
+func (s *Table) describeIn(room *api.Submission, row *Row) *api.Submission {
 	*room = api.Submission{
 		Workflow: row.Workflow, State: shown(row.State), Name: row.Name, Position: row.Born, DueMs: s.dueWallMs(row, s.log.LastTimeOfDayMs()), Worker: s.owner.Worker(row.Lease),
 		Starts: row.Starts, Lost: row.Lost, Steps: uint32(countSteps(row)), Reason: s.reason(row), Question: s.question(row),
