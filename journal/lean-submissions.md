@@ -1,5 +1,8 @@
 # The applying thread, apart from seals and verdicts
 
+**Conclusion.** This part of a workflow fell from 83 µs to about 27. **The aim was 12, and is missed.** Nothing moved to another thread: all came from doing less.
+With [lean seals](lean-seals.md) the whole thread takes under a third of what it did. A second machine could take another 11 µs at most, and a home 5.
+
 ## The problem
 
 A workflow of `real-day.toml` cost the replicas' one applying thread 155 µs in a replay of a leader's log, and 270 in [the live leader](where-the-time-goes.md). 12,000 a second leave it 83.
@@ -45,3 +48,50 @@ So the remedy is to touch less code and memory, and the excess shrinks as the ra
 | an outcome waits for its checkpoint as bytes (`table.Archive`) | 112.7, 108.7 | 185, 184 | An id and its tombstone share one trip to memory, also in the store's filter |
 | a step loads only the front of its row, which has the id | 93.0, 91.2 | 160, 157 | |
 | a busy log has a checkpoint every 16 s, and not every 4 | 128.8, 127.4 | 205, 175 | Pebble writes 1,269 bytes a workflow for 1,753 |
+| prefetches are loads | 49.5, 47.6; 50.0, 47.0; 62.4, 59.8 | | See below |
+| a step's place in its row is prefetched too | 56.0, 55.2; 72.4, 71.1; 51.8, 51.8 | | |
+| a Submit looks for its id once, and more replies are encoded directly | 60.9, 59.5; 63.7, 62.0 | | |
+| with 340,000 waiting: a line's head is found without a search, and a stored outcome is read once | 99.6, 98.1; 100.2, 100.4 | | Within the noise. Grants fell from 5.3% of the profile to 4.0 |
+| with 340,000 waiting: a caller's question is prefetched, and allocates nothing | 67.6, 65.9; 74.6, 69.5 | 179, 132; 166, 135 | The steady tape beside it took 51.2 and 58.8 |
+
+The design had found 6% for steps in the row, with a text replaced at once. Here nothing is compared or replaced until somebody reads the steps, and then level 5's code does it. That code is also the test's oracle.
+
+**Prefetches were being dropped.** Large entries were no cheaper than small ones, and steps cost the same with no prefetching at all. With every prefetch removed the thread took only 12% longer.
+A load in the place of each made it 5% quicker, in all of ten pairs. Loading only each row's first line, or prefetching to the second cache, gained nothing. So this EPYC seems to ignore most of a long burst.
+A load can fault, so a span now ends with its page, and nil is left out. Only amd64 was measured, and arm64 still prefetches.
+
+**What rarer checkpoints cost.** A restart replays up to 16 s of log. At 3,000 a second and 47 to 52 µs in a follower that is 2.4 s at most, where 0.4.0's 4 s took 1.6. The bound of 256 MB is as it was, and comes after 7 s at 12,000 a second.
+RESTART
+A quiet log keeps its 4 s, and so does one with a backlog, whose rows leave memory only through checkpoints. The sweep and the filters do as much for each second as before. A search of marks asks for a checkpoint.
+
+**A wrong argument.** The search for overdue grants first rested on "nobody sets a grant's end within 10 s". An old overflow did, and [replicas diverged](bugs/grant-expires-on-one-replica.md) in the simulator. An index must follow from the rows, whatever they hold.
+
+## Why nothing moved to another thread
+
+Each was measured as a bound before it was built, in turns, three times, on the lean code.
+
+| | thread, µs | |
+| --- | --- | --- |
+| as it is | 49.7, 50.4, 50.1 | |
+| the outbox and the outcomes in a home | 43.1, 46.0, 45.7 | A real home, whose feed the orderer must still write, and whose returns it must read. With its own log, the replicas' whole CPU rose from 1.38 to 1.98 ms. In the same process it would spare that log, but the orderer reads the built-in outbox directly for calls, undos and intents |
+| no submissions at all | 38.9, 37.7, 38.5 | The bound for a second machine with the rows, steps, grants and watches. The orderer would still need each grant, to fence it, and would feed each outcome. It asks about a submission in some forty places, each of which would need a rule for a late answer |
+| decoding on another goroutine, large entries | 60.7, 75.1, 56.1 and then 61.2, 76.2, 58.2 | The third try, and the third with no gain: the commands then come from another core's cache |
+| the same, small entries | 59.4, 65.2, 50.9 and then 68.7, 82.0, 66.6 | Waking the decoder costs more than decoding |
+
+A fourth tape, with a home and no submissions, gave 64 to 69, which we cannot explain. It had twice the checkpoint's bytes, and was not looked into.
+The designs had put the first two at 70 µs together. Most of that was work which nobody needed. So a second machine would now buy a fifth of the thread at most, with more CPU in all, and a second history to keep consistent in every checkpoint, restore and recovery.
+
+These were rejected on paper.
+
+- **Encoding replies behind the thread** (2.5 µs). A reply points into rows that the next command changes, and to copy it costs as much as to encode it.
+- **Steps in pages that nobody reads** (2.5 µs), by the number of their grants. One slow workflow keeps a page alive, and every checkpoint would write six times the bytes.
+- **Fewer commands.** A Watch, a Take and the second Report's own handling cost about 1.2 µs together, by the profile. They matter to a gateway, and not here.
+
+## What else gave nothing
+
+Prefetching an entry's bytes, a follower's payload, a worker's row and the memory of new effects and outcomes: 47.6 and 46.4, 47.0 and 48.0, 59.8 and 59.6. It was taken out.
+
+## What is left
+
+Of about 50 µs, seals and verdicts have 21 and decoding them 2. The outbox with its jobs has 10, submissions with their steps 10, outcomes and peeks 3, and heartbeats and sweeps the rest. No function has 6%.
+The floor is about 1 µs, for hashed keys and opaque bytes with no waits or checkpoints. A workflow still passes through a dozen messages of 400 to 900 bytes, of which a few fields are set.
