@@ -61,7 +61,7 @@ A load in the place of each made it 5% quicker, in all of ten pairs. Loading onl
 A load can fault, so a span now ends with its page, and nil is left out. Only amd64 was measured, and arm64 still prefetches.
 
 **What rarer checkpoints cost.** A restart replays up to 16 s of log. At 3,000 a second and 47 to 52 µs in a follower that is 2.4 s at most, where 0.4.0's 4 s took 1.6. The bound of 256 MB is as it was, and comes after 7 s at 12,000 a second.
-RESTART
+With all three replicas killed at 600 a second, on four shared cores, the bench's recovery took 1.35 s, against 0.83 with a checkpoint every 4 s. That is one pair. An earlier run, while the machine had nearly three times as much work as cores, took 6.2 s.
 A quiet log keeps its 4 s, and so does one with a backlog, whose rows leave memory only through checkpoints. The sweep and the filters do as much for each second as before. A search of marks asks for a checkpoint.
 
 **A wrong argument.** The search for overdue grants first rested on "nobody sets a grant's end within 10 s". An old overflow did, and [replicas diverged](bugs/grant-expires-on-one-replica.md) in the simulator. An index must follow from the rows, whatever they hold.
