@@ -222,3 +222,7 @@ The shop now answers 503 to such repeats until the test lets it go on. With a pa
 
 `TestKnownLimitAFullOrdererStarvesTheFeedOfAHome` failed once in CI, on a host that withheld nearly half of its CPU. Its worker dials as a flood of 30 s begins, and no heartbeat was confirmed for a minute.
 **The cause is not known.** The flood leaves 64 MB queued, which is slow under the race detector, but nothing shows that this explains the last 30 s. To dial before the flood would hide the question, so the test is unchanged, and may fail again.
+
+## The wrong replica was stopped
+
+`TestNewWorkIsRefusedWhileAMajorityLacksRoomOnDisk` failed 2 runs of 10. It fills the first replica's disk and stops the third. But the rig listed its replicas in a map's order, so it sometimes stopped the first, and the other two rightly went on. The rig now starts them by id.

@@ -80,9 +80,9 @@ func (c *cluster) launch(common replica.Config, first vfs.FS) (stopReplicas []fu
 		listeners[id] = c.listen()
 		replicas[id] = listeners[id].Addr().String()
 	}
-	for id, listener := range listeners {
+	for id := uint64(1); id <= 3; id++ {
 		config := common
-		config.ID, config.Peers, config.Listener, config.TLS = id, replicas, listener, c.config.TLS
+		config.ID, config.Peers, config.Listener, config.TLS = id, replicas, listeners[id], c.config.TLS
 		config.FS, config.Dir, config.CacheBytes, config.Logger = vfs.NewMem(), "data", 1<<20, slog.New(slog.DiscardHandler)
 		if id == 1 {
 			config.FS = first
