@@ -12,6 +12,7 @@ import (
 	"math"
 	"runtime"
 	"runtime/metrics"
+	"sluice/internal/exp"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -46,7 +47,11 @@ func Fit(ctx context.Context, least int) {
 	defer ticker.Stop()
 	for current := most; ctx.Err() == nil; {
 		r := g.read(<-ticker.C)
-		if next := f.next(r); next != current {
+		next := f.next(r)
+		if least == 1 && exp.On("gwthreads") || least == 2 && exp.On("labthreads") {
+			next = min(most, next+2)
+		}
+		if next != current {
 			current = next
 			runtime.GOMAXPROCS(next)
 		}

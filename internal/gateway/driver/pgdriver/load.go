@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"sluice/internal/catalog"
+	"sluice/internal/exp"
 	"sluice/internal/gateway/driver"
 )
 
@@ -30,6 +31,7 @@ const (
 type loader struct {
 	inFlight chan struct{}
 	mu       sync.Mutex
+	left     time.Time
 	next     *load // which has not left, or nil
 }
 
@@ -101,14 +103,20 @@ func (d *Driver) joinLoad(records *catalog.Records, key string) (*load, int) {
 // runLoad has a deadline of its own, so that no caller's cancellation fails the others.
 func (d *Driver) runLoad(records *catalog.Records, l *loader, next *load) {
 	defer close(next.done)
-	if l.takePlace() {
+	l.mu.Lock()
+	early := 5*time.Millisecond - time.Since(l.left)
+	l.mu.Unlock()
+	if early > 0 && exp.On("slowloads") {
+		time.Sleep(early)
+	}
+	if !exp.On("freeloads") && l.takePlace() {
 		defer func() { <-l.inFlight }()
 	}
 	leave := func() []string {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if l.next == next {
-			l.next = nil
+			l.next, l.left = nil, time.Now()
 		}
 		return next.keys
 	}
