@@ -7,7 +7,6 @@ import (
 	"sluice/api"
 	"sluice/internal/catalog/fastcheck"
 	"sluice/internal/catalog/placeholder"
-	"sluice/internal/exp"
 )
 
 // takeShortcut answers the newest call of a first run without asking, if the gateway is
@@ -19,8 +18,6 @@ func (r *run) takeShortcut(c *call) {
 		return
 	}
 	switch shortcut, offer := s.shortcuts[c.tool], s.offer(c.tool); {
-	case shortcut != nil && shortcut.RecordKey != "" && exp.On("ask"):
-		return
 	case offer != nil && slices.Contains(r.editions(), offer.Edition) && offer.Accepts(c.arguments, r.referable) &&
 		(offer.NeedsNoLoad || strings.HasPrefix(r.lastAnswerOn(offer.Record(c.arguments)).GetValueJson(), "{")):
 		c.answer = blindOK

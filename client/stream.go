@@ -9,7 +9,6 @@ import (
 
 	"sluice/api"
 	"sluice/internal/catalog/fastcheck"
-	"sluice/internal/exp"
 	"sluice/internal/transport/socket"
 	"sluice/internal/transport/workstream"
 )
@@ -108,25 +107,10 @@ func (s *stream) send(request *api.Request, handle func(*api.Response)) *api.Err
 	if bytes > maxRequestBytes {
 		return api.Errorf(api.Error_TOO_LARGE, "a request of %d bytes is over the limit of %d", bytes, maxRequestBytes)
 	}
-	kind := ""
-	switch tool := request.GetCall().GetTool(); {
-	case tool == "get" || tool == "check" || tool == "charge":
-		kind = "read"
-	case request.GetCommit() != nil && request.GetCommit().Run == 1:
-		kind = "commit"
-	case request.GetCommit() != nil:
-		kind = "repair"
-	case request.GetSubmit() != nil:
-		kind = "submit"
-	}
-	if kind != "" {
-		inner, began := handle, time.Now()
-		handle = func(r *api.Response) { exp.Note(kind, began); inner(r) }
-	}
 	s.mu.Lock()
 	s.queue = append(s.queue, queued{request, bytes})
 	s.expect(request, handle)
-	mayWait := request.GetRecordSteps() != nil || request.GetBegin().GetAnswerMayWait() || request.GetTake().GetSlots() > 0 && time.Since(s.lastBatch) < busyWithin && exp.On("ride")
+	mayWait := request.GetRecordSteps() != nil || request.GetBegin().GetAnswerMayWait()
 	s.mu.Unlock()
 	if !mayWait {
 		s.flush()

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"sluice/internal/exp"
 	"sluice/internal/replica/link"
 	"sluice/internal/transport/wire"
 )
@@ -85,7 +84,7 @@ func (l *channel) submit(c *call) bool {
 // enqueue reports whether the call is held, to leave with another.
 func (l *channel) enqueue(c *call) (held bool) {
 	l.backlog.Add(1)
-	if c.reply == nil || c.patient && l.expectsCompany(c) || l.role == link.Ordered && exp.On("hold") {
+	if c.reply == nil || c.patient && l.expectsCompany(c) {
 		l.hold(c)
 		return true
 	}

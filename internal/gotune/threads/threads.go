@@ -12,7 +12,6 @@ import (
 	"math"
 	"runtime"
 	"runtime/metrics"
-	"sluice/internal/exp"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -47,11 +46,7 @@ func Fit(ctx context.Context, least int) {
 	defer ticker.Stop()
 	for current := most; ctx.Err() == nil; {
 		r := g.read(<-ticker.C)
-		next := f.next(r)
-		if least == 1 && exp.On("gwthreads") || least == 2 && exp.On("labthreads") {
-			next = min(most, next+2)
-		}
-		if next != current {
+		if next := f.next(r); next != current {
 			current = next
 			runtime.GOMAXPROCS(next)
 		}

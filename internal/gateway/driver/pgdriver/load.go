@@ -12,7 +12,6 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"sluice/internal/catalog"
-	"sluice/internal/exp"
 	"sluice/internal/gateway/driver"
 )
 
@@ -31,7 +30,6 @@ const (
 type loader struct {
 	inFlight chan struct{}
 	mu       sync.Mutex
-	left     time.Time
 	next     *load // which has not left, or nil
 }
 
@@ -103,20 +101,14 @@ func (d *Driver) joinLoad(records *catalog.Records, key string) (*load, int) {
 // runLoad has a deadline of its own, so that no caller's cancellation fails the others.
 func (d *Driver) runLoad(records *catalog.Records, l *loader, next *load) {
 	defer close(next.done)
-	l.mu.Lock()
-	early := 5*time.Millisecond - time.Since(l.left)
-	l.mu.Unlock()
-	if early > 0 && exp.On("slowloads") {
-		time.Sleep(early)
-	}
-	if !exp.On("freeloads") && l.takePlace() {
+	if l.takePlace() {
 		defer func() { <-l.inFlight }()
 	}
 	leave := func() []string {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if l.next == next {
-			l.next, l.left = nil, time.Now()
+			l.next = nil
 		}
 		return next.keys
 	}
