@@ -1,7 +1,7 @@
 # The applying thread, apart from seals and verdicts
 
-**Conclusion.** This part of a workflow fell from 83 µs to about 27. **The aim was 12, and is missed.** Nothing moved to another thread: all came from doing less.
-With [lean seals](lean-seals.md) the whole thread takes under a third of what it did. A second machine could take another 11 µs at most, and a home 5.
+**Conclusion.** This part of a workflow fell from 83 µs to about 32. **The aim was 12, and is missed.** Nothing moved to another thread: all came from doing less.
+With [lean seals](lean-seals.md) the whole thread takes a third of what it did, where the target was a quarter. A second machine could take another 11 µs at most, and a home 5.
 
 ## The problem
 
@@ -57,7 +57,7 @@ So the remedy is to touch less code and memory, and the excess shrinks as the ra
 The design had found 6% for steps in the row, with a text replaced at once. Here nothing is compared or replaced until somebody reads the steps, and then level 5's code does it. That code is also the test's oracle.
 
 **Prefetches were being dropped.** Large entries were no cheaper than small ones, and steps cost the same with no prefetching at all. With every prefetch removed the thread took only 12% longer.
-A load in the place of each made it 5% quicker, in all of ten pairs. Loading only each row's first line, or prefetching to the second cache, gained nothing. So this EPYC seems to ignore most of a long burst.
+A load in the place of each made it 3 to 8% quicker, in every pair. Loading only each row's first line, or prefetching to the second cache, gained nothing. So this EPYC seems to ignore most of a long burst.
 A load can fault, so a span now ends with its page, and nil is left out. Only amd64 was measured, and arm64 still prefetches.
 
 **What rarer checkpoints cost.** A restart replays up to 16 s of log. At 3,000 a second and 47 to 52 µs in a follower that is 2.4 s at most, where 0.4.0's 4 s took 1.6. The bound of 256 MB is as it was, and comes after 7 s at 12,000 a second.
@@ -91,7 +91,19 @@ These were rejected on paper.
 
 Prefetching an entry's bytes, a follower's payload, a worker's row and the memory of new effects and outcomes: 47.6 and 46.4, 47.0 and 48.0, 59.8 and 59.6. It was taken out.
 
+## All together
+
+Each build replayed its own log of 600 commits a second, in turns. The later one, a8ac04c5, also has the lean seals.
+
+| µs a workflow | 01e99e32 | a8ac04c5 | ratio |
+| --- | --- | --- | --- |
+| the thread | 171, 126, 172 | 62, 41, 65 | 0.36, 0.33, 0.38 |
+| the process, with Pebble and the collector | 276, 234, 277 | 92, 70, 94 | 0.33, 0.30, 0.34 |
+
+Three live replicas on four shared cores took 1.87 ms a workflow at 600 a second before, and 1.38 to 1.56 after. At 900 a second they took 1.03. At such rates most of that is each entry's syncs and packets, which did not change.
+They were not measured at 3,000 a second, and **nothing has run at 12,000.**
+
 ## What is left
 
-Of about 50 µs, seals and verdicts have 21 and decoding them 2. The outbox with its jobs has 10, submissions with their steps 10, outcomes and peeks 3, and heartbeats and sweeps the rest. No function has 6%.
+Of about 52 µs, seals and verdicts have 20, and decoding and prefetching them 4. The outbox with its jobs has 10, submissions with their steps 11, outcomes and peeks 3, and heartbeats and sweeps the rest. No function has 6%.
 The floor is about 1 µs, for hashed keys and opaque bytes with no waits or checkpoints. A workflow still passes through a dozen messages of 400 to 900 bytes, of which a few fields are set.
