@@ -1,5 +1,7 @@
 # What a call costs the gateway, and which calls need not be asked
 
+**The gateways' CPU fell by a tenth at the full rate, where the aim was a third to a half.** One later change, a put after a get, has not been timed there.
+
 ## The problem
 
 On `real-day.toml` a commit cost the gateways 2.6 ms of CPU and the Go workers 1.4, and a first run's calls took 26 ms against a limit of 11 ([where the time goes](where-the-time-goes.md)).
@@ -61,6 +63,26 @@ The host kept the VM waiting for 158 to 277 core-seconds in each run, so the wai
 | the gateways' writes | 19.7, 19.7, 19.9 | 16.5, 16.7, 16.8 |
 | their kB allocated | 141, 138, 138 | 120, 120, 120 |
 | the first run's calls, median ms | 129, 78, 73 | 57, 46, 35 |
+
+## Savings that delay a message
+
+An earlier study measured three more at 900 a second, with no regard to the wait: a gateway writes to the leader every 5 ms (replicas −0.21 ms), a table's loads leave 5 ms apart (databases −0.17), and a Take goes with the next request (within the noise).
+
+Runs on a shared machine differ by more than that. So 8510db9c flips each switch once a second, in patterns that are orthogonal, and its `exp.py` compares the seconds.
+This is one run of 80 s at 330 a second, through one gateway on four cores. CPU is in ms for each commit, waits are medians in ms, and the errors are standard errors.
+
+| by itself | CPU | wait | verdict |
+| --- | --- | --- | --- |
+| the shortcuts for tables | gateway −0.17 ± 0.03, workers −0.15 ± 0.02 | five round trips fewer for a `ship` | kept |
+| loads 5 ms apart | databases −0.12 ± 0.04, gateway −0.06 ± 0.04 | +2.3 ± 0.2 for each of a `ship`'s three reads | not kept |
+| every command waits up to 5 ms | replicas −0.45 ± 0.04 | a submission +2.1 ± 0.1, a commit +0.9 ± 0.6, and a repair's as much | not kept |
+| a Take goes with the next request | gateway +0.01 ± 0.04, workers +0.01 ± 0.03 | none seen. A lone worker could miss work for 250 ms | not kept |
+
+The day's median was then 62 ms against a target of 60, so no delay could be paid for. And both savings shrink as the load rises, when they would matter.
+At 3,000 a second the replicas make 3 writes for each commit, against 14 in this run, and a table's loads wait for two places and so gather by themselves.
+
+Two such runs before it, on a more crowded machine, had errors larger than most of these effects. **It was not run at the full rate,** and no popular row's turn was timed.
+The same commit has switches for two more threads in a gateway or a worker, and for loads that never wait. Those could trade CPU for a shorter wait, and have not been run.
 
 ## Not built
 
