@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,21 +19,14 @@ import (
 )
 
 // pending is in no id or time, so that it can be looked for in any text.
-const pending = "77077"
+const pending = "98765432"
 
-// refusedLate keeps each write of that value in its lane until the row's key is in the table releases, and then refuses it.
-const refusedLate = `; CREATE TABLE releases (k text); CREATE SEQUENCE arrivals;
-CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-	PERFORM nextval('arrivals');
-	WHILE NOT EXISTS (SELECT FROM releases WHERE k = NEW.k) LOOP PERFORM pg_sleep(0.005); END LOOP;
-	RAISE 'it is refused';
-END $$;
-CREATE TRIGGER hold BEFORE UPDATE ON counts FOR EACH ROW WHEN (NEW.n = ` + pending + `) EXECUTE FUNCTION hold()`
+const refusingPending = "; ALTER TABLE counts ADD CHECK (n <> " + pending + ")"
 
 // unruly is a worker that offers the fence, and then ignores it. Its workflow and its row have one name.
 type unruly struct {
 	*cluster
-	db       *pgtest.Database
+	gate     *pgtest.Gate
 	name     string
 	on       line
 	lease    uint64
@@ -63,13 +57,14 @@ func (u *unruly) commit(run, calls uint32, fence api.Fence) *api.CommitResponse 
 
 // holdWrite returns once the pending value is in the lane. release has it refused.
 func (u *unruly) holdWrite() (release func()) {
-	arrivals := func() string { return u.db.Text(u.t, "SELECT last_value + is_called::int FROM arrivals") }
-	before, ahead, ended := arrivals(), u.cluster.begin("ahead of "+u.name), make(chan response)
+	var arrived atomic.Bool
+	ahead, ended := u.cluster.begin("ahead of "+u.name), make(chan response)
 	ahead.call("db_put", "{'key':'"+u.name+"','value':{'n':"+pending+"}}")
+	u.gate.Close(func() { arrived.Store(true) })
 	go func() { ended <- ahead.commit() }()
-	u.await("the write is in its lane", func() bool { return arrivals() != before })
+	u.await("the write is in its lane", arrived.Load)
 	return func() {
-		u.db.Run(u.t, "INSERT INTO releases VALUES ($1)", u.name)
+		u.gate.Open()
 		(<-ended).has("outcome.error.code", "REFUSED_AT_COMMIT")
 	}
 }
@@ -124,9 +119,10 @@ func (u *unruly) onceQueued(release func()) (done chan struct{}) {
 
 func TestAGatewayKeepsTheFenceByItself(t *testing.T) {
 	t.Parallel()
-	c, db := prepare(t), pgtest.Start(t)
-	db.Run(t, lossySchema+refusedLate)
-	c.text += "\n[history]\ndetails = ['*']\n" + strings.NewReplacer("DB", "db", "URL", db.URL, "table =", "chains = true\ntable =").Replace(lossyConfig)
+	c, db := prepare(t, "repair_queue = '1m'"), pgtest.Start(t)
+	db.Run(t, lossySchema+refusingPending)
+	gate := db.Gate(t, pending)
+	c.text += "\n[history]\ndetails = ['*']\n" + strings.NewReplacer("DB", "db", "URL", gate.URL, "driver =", "timeout = '1m'\ndriver =", "table =", "chains = true\ntable =").Replace(lossyConfig)
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	for name, play := range map[string]func(u *unruly){
@@ -183,7 +179,7 @@ func TestAGatewayKeepsTheFenceByItself(t *testing.T) {
 		},
 	} {
 		db.Run(t, "INSERT INTO counts VALUES ($1, 0)", name)
-		u := &unruly{cluster: c, db: db, name: name}
+		u := &unruly{cluster: c, gate: gate, name: name}
 		play(u)
 		var history response
 		c.await("the history of "+name, func() bool {

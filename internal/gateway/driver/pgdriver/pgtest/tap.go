@@ -1,8 +1,11 @@
 package pgtest
 
 import (
+	"bytes"
 	"net"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -41,4 +44,41 @@ func (d *Database) TapTo(t testing.TB, server func() *Database, pass func(data [
 		}
 	}()
 	return strings.Replace(d.URL, d.Address, listener.Addr().String(), 1)
+}
+
+// Gate keeps some requests from a database. Unlike a lock or a slow trigger, that meets none of the server's time limits.
+type Gate struct {
+	URL    string
+	closed atomic.Pointer[closing]
+}
+
+type closing struct {
+	arrive func()
+	opened chan struct{}
+}
+
+// Gate returns an open gate for the requests that have some text.
+func (d *Database) Gate(t testing.TB, text string) *Gate {
+	g := &Gate{}
+	g.URL = d.Tap(t, func(data []byte, toServer bool) bool {
+		if c := g.closed.Load(); c != nil && toServer && bytes.Contains(data, []byte(text)) {
+			c.arrive()
+			<-c.opened
+		}
+		return true
+	})
+	t.Cleanup(g.Open)
+	return g
+}
+
+// Close calls arrived when the first such request waits.
+func (g *Gate) Close(arrived func()) {
+	g.closed.Store(&closing{sync.OnceFunc(arrived), make(chan struct{})})
+}
+
+// Open lets all requests pass.
+func (g *Gate) Open() {
+	if c := g.closed.Swap(nil); c != nil {
+		close(c.opened)
+	}
 }
