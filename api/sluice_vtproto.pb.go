@@ -7351,8 +7351,8 @@ func (m *Wait) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.TurnMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnMs))
+	if m.TurnMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.TurnMs))
 		i--
 		dAtA[i] = 0x6
 		i--
@@ -7360,8 +7360,8 @@ func (m *Wait) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
-	if m.QueueMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueMs))
+	if m.QueueMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.QueueMs))
 		i--
 		dAtA[i] = 0x6
 		i--
@@ -12655,11 +12655,11 @@ func (m *Wait) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.QueueMs != 0 {
-		n += 3 + protohelpers.SizeOfVarint(uint64(m.QueueMs))
+	if m.QueueMs != nil {
+		n += 3 + protohelpers.SizeOfVarint(uint64(*m.QueueMs))
 	}
-	if m.TurnMs != 0 {
-		n += 3 + protohelpers.SizeOfVarint(uint64(m.TurnMs))
+	if m.TurnMs != nil {
+		n += 3 + protohelpers.SizeOfVarint(uint64(*m.TurnMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -31407,7 +31407,7 @@ func (m *Wait) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QueueMs", wireType)
 			}
-			m.QueueMs = 0
+			var v int64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -31417,16 +31417,17 @@ func (m *Wait) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.QueueMs |= int64(b&0x7F) << shift
+				v |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.QueueMs = &v
 		case 12701:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TurnMs", wireType)
 			}
-			m.TurnMs = 0
+			var v int64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -31436,11 +31437,12 @@ func (m *Wait) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TurnMs |= int64(b&0x7F) << shift
+				v |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.TurnMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

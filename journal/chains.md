@@ -100,6 +100,7 @@ A slow repair that had missed also kept its claim for a second pause, which the 
 | the gateway checks the fence, and seals | 0.16 | 0.22 |
 | to the log, its consensus, and the next repair | 3.86 | 4.98 |
 
+A turn grows with the links: at round trips of 3.5 ms, on starved cores, the row took 51 a second. The top manifest needs 68 at 6,000 workflows a second, and 136 at 12,000.
 Three round trips are 4.3 of those 5.9 ms, so little is left to tune. Each miss also wastes the turns of the seals that are in the lane, which was 12 to 17% of all.
 The leader could send the next repair when it gets a seal, and not once that is logged. That would save about 2.5 ms, but a gateway would have to start a run that the log has not asked for. It was not built.
 
@@ -108,7 +109,10 @@ The leader could send the next repair when it gets a seal, and not once that is 
 The checker excuses a dirty read only if the run says that it was fenced, paid for no model step, waited for no service, and neither committed nor declined to its caller. A fenced run that paid or waited is a violation by itself.
 The bench's workers had to change too. They think again when a value differs from the last run's, and a fenced run that was dropped would have hidden that difference, and so eased the workload.
 
-The model's six mutants fail, and so do eight of the code. One of those has no fence at all.
+The model's six mutants fail, and so do eight of the code. One of those has no fence at all, and both the simulator and the bench's checker report its dirty reads.
+A run of 45 s with two failovers, a killed leader, a killed worker and a paused and a killed gateway had no violation.
+
+The tests first held a write in its lane with a trigger that slept. On a loaded machine the lane's limit of 250 ms put it out. They now hold it in the network.
 
 ## What is left
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/tidwall/gjson"
 
 	"sluice/api"
 	"sluice/client"
@@ -109,9 +110,14 @@ func (u *unruly) onceQueued(release func()) (done chan struct{}) {
 	done = make(chan struct{})
 	go func() {
 		defer close(done)
+		var wait gjson.Result
 		u.await("it waits for the row", func() bool {
-			return u.curl("ListWorkflows", "{'workflow':'"+u.name+"'}").Get("workflows.0.waits.0.resource").Str == "db/"+u.name
+			wait = u.curl("ListWorkflows", "{'workflow':'"+u.name+"'}").Get("workflows.0.waits.0")
+			return wait.Get("resource").Str == "db/"+u.name
 		})
+		if overwrites := u.name == "over-http"; wait.Get("queue_ms").Exists() != overwrites {
+			u.t.Errorf("sluice why is told %s", wait.Raw)
+		}
 		release()
 	}()
 	return done

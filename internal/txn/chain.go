@@ -96,6 +96,6 @@ func (m *Machine) describeUnchainedQueue(w *wire.Wait, shown *api.Wait) {
 	seal := w.Command.GetSeal()
 	if a := claims.Overwrite(seal, w.Resource); a.GetDecided() && !a.Chains && seal.Decider.GetKind() == wire.Decider_LANE {
 		queueUs, turnUs := m.claims.Pace(w.Resource)
-		shown.QueueMs, shown.TurnMs = queueUs/1000, turnUs/1000
+		shown.QueueMs, shown.TurnMs = new(queueUs/1000), new(turnUs/1000)
 	}
 }

@@ -30,6 +30,7 @@ var hidden = map[protoreflect.FullName]bool{
 	"sluice.v1.Answer.chains":            true,
 	"sluice.v1.Answer.editions":          true,
 	"sluice.v1.Answer.shortcut":          true,
+	"sluice.v1.Repair.pending":           true,
 	"sluice.v1.Outcome.answer_digests":   true,
 	"sluice.v1.AbortRequest.grant":       true,
 	"sluice.v1.BeginRequest.grant":       true,
