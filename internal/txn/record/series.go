@@ -16,6 +16,11 @@ import (
 type Series struct {
 	changes []change
 	fields  []string
+
+	// While all the changes are small adds to the first field, and its number is far from their bounds, a replay is one sum.
+	others      int
+	down, up    int64 // the sums of the negative and of the positive ones
+	least, most int64 // the tightest bounds, also of some that have left
 }
 
 // Place orders the runs of a series.
@@ -48,6 +53,9 @@ func (s *Series) span(place Place) (from, to int) {
 
 // Add puts a run's operations behind any others of their place. They must not change until Remove.
 func (s *Series) Add(place Place, ops []*wire.Op) {
+	if s.Empty() {
+		s.least, s.most = math.MinInt64, math.MaxInt64
+	}
 	added := make([]change, 0, 2)
 	for _, op := range ops {
 		c := change{place: place, field: -1, delta: op.Delta, min: math.MinInt64, max: math.MaxInt64, op: op}
@@ -65,8 +73,24 @@ func (s *Series) Add(place Place, ops []*wire.Op) {
 		}
 		added = append(added, c)
 	}
+	for _, c := range added {
+		s.count(c, +1)
+	}
 	_, end := s.span(place)
 	s.changes = slices.Insert(s.changes, end, added...)
+}
+
+func (s *Series) count(c change, n int) {
+	switch {
+	case c.field != 0 || c.delta < -marginDelta || c.delta > marginDelta:
+		s.others += n
+		return
+	case c.delta < 0:
+		s.down += int64(n) * c.delta
+	default:
+		s.up += int64(n) * c.delta
+	}
+	s.least, s.most = max(s.least, c.min), min(s.most, c.max)
 }
 
 // numberOf returns -1 for a field whose name means more in a path, and once there are many.
@@ -91,12 +115,22 @@ func hasPlainNames(field string) bool {
 // Remove takes out the changes of a place. It moves those before them, since the oldest mostly leave first.
 func (s *Series) Remove(place Place) {
 	from, to := s.span(place)
+	for _, c := range s.changes[from:to] {
+		s.count(c, -1)
+	}
 	copy(s.changes[to-from:], s.changes[:from])
 	s.changes = s.changes[to-from:]
 }
 
 // Replay returns a value after all the changes.
 func (s *Series) Replay(value []byte) []byte {
+	if !s.Empty() && s.others == 0 {
+		n, ok := Number(value, s.fields[0])
+		if ok && -marginNumber <= n && n <= marginNumber && s.least <= n+s.down && n+s.up <= s.most {
+			after, _ := add(value, &wire.Op{Field: s.fields[0], Delta: s.down + s.up})
+			return after
+		}
+	}
 	for rest := s.changes; len(rest) > 0; {
 		first := rest[0]
 		rest = rest[1:]

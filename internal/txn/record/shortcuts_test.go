@@ -110,6 +110,25 @@ func TestAMarginCoversWhatAReplayDoes(t *testing.T) {
 	}
 }
 
+func TestASeriesOfAddsAgreesWithAReplayNearItsBounds(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var series Series
+	var ops []*wire.Op
+	for age := range uint64(20_000) {
+		op := &wire.Op{Kind: wire.Op_ADD, Field: "n", Delta: int64(random.IntN(7) - 3), Min: new(int64(random.IntN(3))), Max: new(int64(20 + random.IntN(3)))}
+		ops = append(ops, op)
+		series.Add(Place{Age: age}, []*wire.Op{op})
+		for len(ops) > 0 && random.IntN(8) < len(ops) {
+			series.Remove(Place{Age: age + 1 - uint64(len(ops))})
+			ops = ops[1:]
+		}
+		value := []byte(`{"n":` + strconv.Itoa(random.IntN(26)-2) + `}`)
+		if want, _ := Replay(value, ops); !bytes.Equal(series.Replay(value), want) {
+			t.Fatalf("after %v, %s is %s, not %s", ops, value, want, series.Replay(value))
+		}
+	}
+}
+
 func TestShortcutsAgreeWithAReplay(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		for range 30 {
