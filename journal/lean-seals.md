@@ -1,8 +1,17 @@
 # What a seal and its verdict cost the applying thread
 
-**Conclusion.** They took about 100 of the thread's 170 µs for a workflow of `real-day`, and now take about 20. The aim was 15.
+**Conclusion.** They took 61 to 76 µs for a workflow of `real-day`, and now take 22. **The aim of 15 is missed.** So is a quarter for the whole thread, which takes 0.33 to 0.44 of what it did.
 There is no second, quick path. The one path copies less, allocates next to nothing, and keeps no row for what only a lane knows.
 So the scripts, the simulator and the checksums of recorded logs test the code that runs. [The rest of the thread](lean-submissions.md) has its own entry.
+
+Each build replayed its own log, in turn, on a machine with twice as much work as cores. The first column has timers around seals, verdicts and the seals that those wake. It leaves out decoding, the outbox and the outcome.
+
+| µs a commit | seals and verdicts | the thread | the replaying process | allocations |
+| --- | --- | --- | --- | --- |
+| before (09716481) | 64.9, 60.5, 75.5 | 142.8, 134.3, 169.6 | 241, 234, 282 | 513 |
+| now, with the work on the rest of the thread | 22.3, 22.3, 22.1 | 59.2, 59.6, 56.0 | 89, 91, 122 | 47 |
+
+`BenchmarkSteadyState/tidewater`, which has no lane, took 46.6, 53.1 and 54.7 µs before these changes, and 52.3, 43.5 and 49.6 after.
 
 ## The problem
 
@@ -28,7 +37,7 @@ That is some 150 cache lines, of which few are warm, and 4 to 6 µs on this VM.
 | --- | --- | --- |
 | tuning: a list for a few locks, a cheaper copy, sums in place of replays | 155 µs became 120 | It was the start |
 | **thin intents:** the gateway sends hashed keys with modes, the lane's steps and a ready item for the outbox. The orderer decodes the rest only where a key meets a claim | estimated at 15 to 25 for the whole thread | Not built: see below |
-| **the one path, made lean** | about 20 | Chosen |
+| **the one path, made lean** | 22 for seals and verdicts | Chosen |
 
 Thin intents need a second rule for every later feature, and a way to turn a thin intent into a whole one whenever anybody looks at it: a reader of a popular row, a stopped lane, a status page or a checkpoint.
 Every `ship` shares the revenue row, and one in six meets a popular row, so that would not be rare. And two of its savings turned out to be unsafe or needless:
@@ -66,10 +75,14 @@ The checksum of a replay showed empty names before any test ran. A room now has 
 
 | for each seal or verdict, it | now |
 | --- | --- |
-| replayed every intent on a row, in JSON, while anybody had an escrow there | Only for an older escrow. The result is kept until the next verdict, and a new intent is replayed onto it (`intents/after.go`) |
+| replayed every intent on a row, in JSON, while anybody had an escrow there | Only for an older escrow, and as one sum while the row is far from its bounds (`intents/after.go`, `record.Series`) |
 | moved every other intent of the lane up by one | The list loses its front |
 | replayed every intent's bounded add on an account or a store's record, twice | Sums and the tightest bounds answer while the record is far from those (`record.Margin`). The replay remains, and decides near a bound |
 | looked at every statement in the lane with the same ordering key | Only at those of other lanes |
+
+**The first fix of that replay failed on real machines.** It kept the result until the next verdict, and replayed each new intent onto it. But the replay goes by age, and a seal that has waited is older than the lane's last, so it dropped the result.
+With a backlog on the hot row, every seal then went to as many as 2,048 cold seals. On 21 machines that was 15% of the leader's thread at 5,000 a second, and 43% in a run that collapsed at 6,000.
+No log from four cores showed it, since none has a full window of one row's adds. Now the row's changes lie in one list that follows the lane. With a full window a seal costs 6 µs near a bound, and 0.6 far from one (`BenchmarkSeriesOfAFullLane`). That has not run on separate machines.
 
 Two scans remain. A seal that overwrites a row looks at that row's writers in the lane, whose number its own claim soon stops. And one that reads a record of a store that decides compares its value with that of every pending reader.
 
@@ -79,6 +92,7 @@ Two scans remain. A seal that overwrites a row looks at that row's writers in th
 | --- | --- | --- |
 | **locks enter the index only where somebody has asked for their mode** (31234739) | seals and verdicts took 36, 38 and 36% of the thread, and then 37, 37 and 35%. Behind a slow database the thread took 78.1, 81.4, 109.0 against 76.4, 80.0, 107.0 | Seven of a `ship`'s nine locks are never asked about. It gained 1 to 2% for 120 lines under I25, and was taken out |
 | prefetching a verdict's locks and its intent's row | 100.9, 95.0, 97.2 against 101.6, 96.1, 96.2 | |
+| prefetching a seal that has waited, as it is woken | behind a slow database, 135.1, 164.0, 162.7 against 136.2, 157.7, 162.5 | |
 | not wiping a room | 101.6, 96.1, 96.2 against 99.7, 93.9, 101.6 | |
 | a seal's text in memory that is not cleared first | 55.9, 58.7, 55.3 against 57.5, 60.4, 55.0 | The misses move to the copy |
 
@@ -88,7 +102,7 @@ Two scans remain. A seal that overwrites a row looks at that row's writers in th
 
 ## What is left
 
-The profile is flat. Of about 20 µs, the copy takes 3, the locks and the gate 3, hints 2.5, the lane's bookkeeping and its push 2.5, the tail 1, and the repairs of one seal in nine 1.
+The profile is flat. Of about 22 µs, the copy takes 3, the locks and the gate 3, hints 2.5, the lane's bookkeeping and its push 2.5, the tail 1, and the repairs of one seal in nine 1.
 
-- **Decoding and copying on another goroutine,** while the entry is replicated, might take 4 µs off the thread. A decoding stage has [twice gained nothing](orderer.md), since the commands then come from another core's cache. It was not built.
+- **Decoding and copying on another goroutine,** while the entry is replicated, might take 4 µs off the thread. A stage that only decodes has gained nothing [twice](orderer.md) and [once more](lean-submissions.md), since the commands then come from another core's cache. One that also copies was not built.
 - **Fewer bytes in the log.** Of 3,300 a workflow, 830 are the held calls' payloads and 360 the lane's steps. The records repeat the steps in 460, and a verdict repeats their names in 150. To leave those out would save a fifth of the bytes, and the orderer would have to decode the steps. It was not built.
