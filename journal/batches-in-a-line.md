@@ -45,7 +45,7 @@ An earlier prototype raced some of these on 12 cores, with the driver alone.
 **A follower normally starts as the `COMMIT` ahead leaves, and adds no round trip.** Its first request reads its own rows, waits in the server for the lane's row or the vote, and reads the shared rows.
 So it has the four round trips of any batch, and a batch ends every 8 ms in place of 13.
 
-**Only if 48 intents wait does it start sooner.** It then reads its own rows in one more round trip, and writes those that it is sure of in another.
+**Only if 48 intents wait, or more on slow links, does it start sooner.** It then reads its own rows in one more round trip, and writes those that it is sure of in another.
 
 Three things came out simpler than in the prototype.
 
@@ -57,11 +57,45 @@ The prototype had up to 1% of its followers fail a guard. A server frees a trans
 
 ## What each change gained
 
-RESULTS
+Waits are medians, in ms, from an intent to its verdict. "Before" is 259a65fc or the code just before it, with open batches. Its verdicts left in parts, so the race's repairs were 2 or 3 ms shorter for it.
+
+**On 32 quiet cores,** one run each, at 7a500bb0. That still had the leak below, and lacked the counters' statement.
+
+| | before | the line |
+| --- | --- | --- |
+| `real-day.toml --for 45s`: median and p99 | 71.8; 196 | **62.4; 168** |
+| its commit's median | 43.4 | 35.0 |
+| the p99 of `ship`, `ship-split` and `ship-hot` | 157; 645; 520 | 88; 343; 1,193 |
+| the race's ceiling | 7,066 | 15,275 and 16,213, at which the window was full |
+| its wait and the top row's turn, at 3,000 | 20.0; 22.6 | 18.1; 24.3 |
+| at 6,000 | 38.3; 33.8 | 30.3; 29.8 |
+| at 12,000 | | 56.1; 61.0 |
+
+`ship-hot`'s tail is the pause of a model that claims the hot row, and differs as much between any two runs. At 6,000, a follower that started with 24, 48 or 128 intents gave waits of 37.8, 30.3 and 34.9.
+**So at 6,000 the top row's turn is still too long** for 34 overwrites a second, unless its collection has chains.
+
+**With synchronous standbys, on four cores** of a busy machine, which also ran all four servers. Two runs each, in turn, at 2764dcbb. Those cores were full at the ceiling, and **no run was made on more.** The aim was 18,000.
+
+| | ceiling | wait at 3,000 | turn at 3,000 |
+| --- | --- | --- | --- |
+| before | 5,772; 4,710 | 39; 62 | 31; 49 |
+| **all** | **17,408; 14,848** | 28; 30 | 28; 29 |
+| with one batch at a time | 5,834; 5,946 | 40; 37 | 31; 28 |
+| with no early write | 12,117; 2,645 in a stall | | |
+| with a probe for each of a counter's versions | 14,507; 9,557 | | |
+| with the server's wait for a standby, and then the driver's | 15,189; 14,677 | 61; 35 | 47; 34 |
+
+Others' work on those cores moves such figures by a half. Three more rounds without standbys, beside a run of CI, had waits of 23 to 68 for every build, and showed nothing.
+
+- **The pause for a successor** took the turn from 25.1 and 25.8 to 21.8 and 21.7, on four cores and not in turn.
+- **An audit trigger's table** writes nothing early, and still gains from the overlap. On `audited.toml` the race's ceiling rose from 5,743 and 5,943 to 9,216 and 11,776, and its wait at 3,000 fell from 18.3 and 13.0 to 13.9 and 11.1. The whole workload was not run.
+- **`crowded-row.toml`'s row** had a turn of 6.6 and 6.4 before, and 6.5 and 6.2 after, in the race.
+- **Less Go.** An intent is decoded once, a step's values are parsed once, and an add to an integer needs no JSON. These were not timed apart. With all else, the race's process took 61 to 71 µs an intent at the ceiling, against 79 to 102.
+- **On links of 3 ms,** 48 intents always wait, and two more round trips cost more than they hide. So that number, and the patience for a successor, grow with the round trip. Two noisy pairs had waits of 43 and 63 without that, and 38 and 65 with it: it rests on arithmetic.
 
 ## Wrong guesses
 
-- **We meant to keep open batches for light loads.** With the pause for a successor the line matched their turn, and the other intents no longer wait for that turn. The last commit with them is 259a65fc.
+- **We meant to keep open batches for light loads.** With the pause for a successor the line matched their turn, and the other intents no longer wait for that turn. The last commit with them is 259a65fc. In the race at 3,000 the two turns are within each other's noise.
 - **The line alone left the row's turn at 25 ms,** three batches, because a successor nearly always came just after a batch had started. The pause makes it two.
 - **The line first leaked every batch.** Each knew the rows of those ahead, and through them all earlier ones, for as long as the line was never empty. No test or benchmark noticed, and we found it by reading.
 - **A subordinate may not commit locally just because the url lists every standby that streams.** An unlisted synchronous standby may be down for a moment, and the server would have waited for it.
@@ -76,7 +110,7 @@ RESULTS
 | `models/line.pml` | holds in 3.7 million states, and in 272,000 with a failover. Its eight mutants fail |
 | the simulator | runs the relay's own line in half of the seeds that have a lane. Its database makes no early write |
 | `TestALineAgreesWithTheStepperThroughACutAtEveryMessage` | gives the real relay batches of three on two databases. Each of 48 rounds breaks a connection, kills the relay or freezes it, at its own message |
-| `TestALine` | has a case for each rule of a follower's. Nine mutants in `internal/lab/mutants/line.go` break one each |
+| `TestALine` | has a case for each rule of a follower's, apart from the guard's. `internal/lab/mutants/line.go` breaks nine rules |
 
 ## What is left
 
