@@ -83,7 +83,7 @@ func Next(w *wire.Window, s Sample) {
 		w.PhaseUs, w.Size = 0, 0
 	default:
 		w.PhaseUs = lasted(w.PhaseUs, s, !w.Held && s.WaitUs <= TargetUs)
-		if w.CalmUs = lasted(w.CalmUs, s, s.WaitUs < TargetUs/4); w.CalmUs == s.ElapsedUs {
+		if w.CalmUs = lasted(w.CalmUs, s, s.WaitUs < TargetUs/4); w.CalmUs == s.ElapsedUs && !s.AtEnd {
 			w.Working = max(w.Working, working) // the queue has gone, and may have been only a pause
 		}
 		w.Size = size(w, s, lifeUs)
