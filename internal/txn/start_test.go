@@ -71,6 +71,7 @@ func TestOneGatewaysQueueHoldsBackOnlyItsWorkers(t *testing.T) {
 	wantGrants(t, each(w, 100, 110, "submit j#"), 10, "beside a swamped gateway")
 	queueFor(w, 900, 0)
 	wantGrants(t, each(w, 110, 120, "submit j#"), 0, "on it")
+	wantGrants(t, w.playSeam("grant idle", "take idle"), 1, "of a worker there that has none")
 }
 
 func TestAFullLaneHoldsBackTheNamesThatUseItAndRefusesNoGrant(t *testing.T) {

@@ -2195,7 +2195,7 @@ type PaceRow struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Window        *Window                `protobuf:"bytes,1,opt,name=window,proto3" json:"window,omitempty"`            // the whole cluster's
 	Most          int64                  `protobuf:"varint,2,opt,name=most,proto3" json:"most,omitempty"`               // that may run until the next sweep
-	Swamped       []uint64               `protobuf:"fixed64,3,rep,packed,name=swamped,proto3" json:"swamped,omitempty"` // the gateways whose workers get no grants until then
+	Swamped       []uint64               `protobuf:"fixed64,3,rep,packed,name=swamped,proto3" json:"swamped,omitempty"` // the gateways whose workers get one grant at a time until then
 	Lanes         []*LaneWindow          `protobuf:"bytes,4,rep,name=lanes,proto3" json:"lanes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

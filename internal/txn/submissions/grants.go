@@ -286,10 +286,10 @@ func (s *Table) hasRoom(r *batch, taker *wire.TakerRow, row *Row) bool {
 	if len(row.HandedBackBy) > 0 && !mayFit(row, offerOf(taker, row.Name).GetSchema()) {
 		return false
 	}
-	if hasItsMost(r, taker) || slices.Contains(s.pace().GetSwamped(), taker.Waiter.Gateway) {
+	h := s.holding(taker.Lease)
+	if hasItsMost(r, taker) || h.len() > 0 && slices.Contains(s.pace().GetSwamped(), taker.Waiter.Gateway) {
 		return false
 	}
-	h := s.holding(taker.Lease)
 	return h.len() < int(taker.Slots) && h.suspects.admits(row) && r.bytesOf(taker) < wire.PageBytes
 }
 

@@ -16,7 +16,7 @@ import (
 //	the gateways and the log      every name                                    while the cluster's window has room
 //	a lane that has a queue       the names that have many seals in that        while the lane's window has room
 //	a queue that has halted       a name whose latest workflows all met that    once in tryEveryUs, to show whether that is still so
-//	one gateway                   the workers that are connected to it          unless its queue is much longer than the others'
+//	one gateway                   the workers that are connected to it          one at a time, if its queue is much longer than the others'
 //
 // What has been granted is refused by none of these that moves. Otherwise:
 //
