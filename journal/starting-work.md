@@ -52,6 +52,30 @@ These were tried in `admission`'s model, which runs the gateway's real controlle
 **What it costs.** The target is 100 ms of queueing, and not the prototype's 30. On four cores, 3,400, 5,200 and 7,700 open workflows had committed 650, 820 and 870 a second, since a short queue means small batches. So direct work beside a backlog now meets 100 ms a trip, where it met 40.
 A lane shows its queue only a life after the starts. So a surge that only a lane cannot take is let in for that long: in the model, twenty times a lane's rate left a wait of 78 s, and 44 s of that was left 85 s later. Holding that back would also hold back a cold start.
 
+## What it gained
+
+**The thread's time for a commit,** in µs, by `sluice tape`. Each build recorded on four crowded cores and replayed its own log, three times in turn. The new build also has that day's work on seals, decoding and checkpoints, which is the whole gain of the first row.
+
+| tape | before | after | commits a second | commands a commit | the process, in µs |
+| --- | --- | --- | --- | --- | --- |
+| steady | 153, 154, 180 | 48, 59, 76 | 641, 579, as offered | 6.1 to 6.6 | 253 to 88 |
+| a full lane | 290, 298, 281 | 129, 100, 124 | 345 to 629 | 8.6 to 4.2 | 516 to 149 |
+| 350,000 waiting | 274, 266, 263 | 84, 77, 73 | 416 to 534 | 25.5 to 5.0 | 805 to 219 |
+
+The aim was 1.25 times the steady figure. A backlog costs 1.3 times that, and a full lane 2.1, so **both miss it.** The full lane also had the new pipelined batches, so its rate is not the window's alone. Its seals are repaired more often, and wait at the gate.
+One Watch for each caller by itself took 22.6 commands from a commit, and added 3.4 queries. The lane's pace by the relay's time has a test, and was not timed alone.
+
+**On 32 cores,** one run of each. None had a violation or a failed workflow, and status always answered within 900 ms.
+
+| workload | result | aim |
+| --- | --- | --- |
+| `lost-leases.toml` | the longest wait was 20.3 s | 30 s |
+| `extra/half-the-cores.toml`, for 85 s | waits were normal 12 s after the cores' return. Sixteen cores carried the load, so no window closed. At a fifth of the size on four cores one did, and that took 8 s | 20 s |
+| `rush.toml`, for 100 s | 1.02 attempts a workflow, and **2,026 commits a second.** The host withheld 1,838 core-seconds in that run of 292 s | 1.1, and 5,000 |
+| `extra/million.toml`, for 100 s | 931,000 waited. They drained at **4,300 to 5,600 a second,** with 1.04 attempts each. A replica peaked at 3,969 MiB, and the leader's thread was 87% busy | as fast as 300,000, and 4 GB |
+
+The million's rate rose from 4,400 to 5,600 as its backlog fell below 300,000. Its last 23,000 took 75 s more, with a change of leader and few running. That was not traced. They may have been waiting for the popular rows.
+
 ## Giving way
 
 A worker has 100 slots, and orders that waited for one dead carrier took them all. No rule by name helps, since sick and healthy orders share one. So such a workflow aborts, and waits in an overflow as for a halted lane (W32). The door then works for these too.
@@ -62,7 +86,9 @@ A worker has 100 slots, and orders that waited for one dead carrier took them al
 | an intent in doubt leaves its worker, as after a yes | the log does not know whether the worker has work to do after the commit |
 | the service's circuit breaker says that it is down | deliveries that fail would keep a read that works from ever being tried |
 
-So calls that were sent in the outage's first `timeout` keep their slots. That is 50 at five orders a second, and may be every slot at a higher rate.
+With one of two carriers down, 0 of 215 orders for the other had committed. Now 206 of 206 did, and as many beside a carrier that gives holds, and beside a locked row.
+
+Calls that were sent in the outage's first `timeout` keep their slots. That is 50 at five orders a second, and may be every slot at a higher rate.
 
 ## Suspects
 

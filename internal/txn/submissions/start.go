@@ -257,7 +257,7 @@ func (s *Table) paceLanes(pace *wire.PaceRow, elapsedUs int64, lanes []Lane) {
 		if lane.WaitUs < window.TargetUs/4 && row.Window.GetSize() == 0 {
 			continue
 		}
-		if s.log.ClockUs >= row.LookUs {
+		if s.log.ClockUs >= row.LookUs && running < s.running {
 			names := len(row.Names)
 			running += s.addUsers(row, lane)
 			changed = changed || len(row.Names) > names
@@ -274,11 +274,13 @@ func (s *Table) paceLanes(pace *wire.PaceRow, elapsedUs int64, lanes []Lane) {
 	}
 }
 
-// addUsers looks at every waiting seal, so it is done only twice a second. It returns how many workflows the new users have running.
+// addUsers looks at every waiting seal, so it is done twice a second at most, and less often if they are many.
+// It returns how many workflows the new users have running.
 func (s *Table) addUsers(row *wire.LaneWindow, lane Lane) (running int) {
 	row.LookUs = s.log.ClockUs + 500_000
 	waiting := map[string]int{}
 	for workflow := range lane.Waiting {
+		row.LookUs += 50
 		if submission := s.rows.inMemory.Get(workflow); submission != nil {
 			waiting[submission.Name]++
 		}
