@@ -5,6 +5,7 @@ package node_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -97,10 +98,19 @@ func TestAnOrdinarySchemaSharesItsCommitWithACall(t *testing.T) {
 }
 
 func TestCodeThatMayReadAnyRowHasItsDatabaseToItself(t *testing.T) {
-	c := startInvoicing(t, false)
+	t.Run("by a statement", func(t *testing.T) { invoiceTwice(t, "invoice", "'customer':'ann'") })
+	t.Run("by a put", func(t *testing.T) { invoiceTwice(t, "bill", "'row':{'customer':'ann'}") })
+}
+
+func invoiceTwice(t *testing.T, tool, arguments string) {
+	c := preparePromising(t, ownURL).addInvoices(false)
+	c.text += "[records.invoices]\nservice = 'db'\ntable = 'invoices'\nkey_columns = ['request']\ncolumns = ['customer']\n" +
+		"[tools.bill]\nrecords = 'invoices'\nop = 'put'\nkey = '{key}'\nvalue = 'row'\n"
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	first, second, outcome := c.begin("first"), c.begin("second"), make(chan response, 1)
 	for seat, w := range map[string]attempt{"7": first, "8": second} {
-		w.call("invoice", "{'key':'"+seat+"','customer':'ann'}")
+		w.call(tool, "{'key':'"+seat+"',"+arguments+"}")
 		w.call("ship", "{'key':'"+seat+"'}")
 	}
 	answer := c.send(first)
@@ -181,6 +191,7 @@ func TestASweepEndsWhatAPausedRelayHasPrepared(t *testing.T) {
 	words[1] = "1" // a promise that has long ended
 	c.db.Run(t, "BEGIN; INSERT INTO invoices (request) VALUES ('orphan'); PREPARE TRANSACTION '"+strings.Join(words, " ")+"'")
 	c.await("the orphan has been ended", func() bool { return !strings.Contains(c.db.Text(t, listPrepared), "sluice-promise 1 ") })
+	time.Sleep(time.Second)                               // for the rest of that sweep
 	if left := c.db.Text(t, listPrepared); left != open { // which is the older of the two
 		t.Fatalf("%q is prepared, want %q", left, open)
 	}

@@ -5,6 +5,7 @@ The stock and the revenue are late, and the rest is early. Other programs sell, 
 without a drain, partly as replicas. Gateways, replicas and databases are killed, and each database fails over once.
 
 --seconds N and --rate N say how much. --binary PATH runs another build, such as a mutant's.
+--calm leaves out the faults, so that far more bookings meet the other programs.
 --control leaves out the faults and the other programs, and reports the wait that Sluice adds to a booking."""
 
 import collections
@@ -280,7 +281,7 @@ class Shop:
                     replica,
                 ),
             ]
-        return [*others, _lab.Later(self.break_things)]
+        return others if "--calm" in sys.argv else [*others, _lab.Later(self.break_things)]
 
     def look(self):
         with contextlib.suppress(Exception):
