@@ -87,6 +87,53 @@ A command has changed a partition if it has shut that partition's writers out, w
 A promise of 0.4.0 finishes under a new gateway, since its second pass needs only its pins and entries, and 20 lines that store a row as it was read back. Late promises go on beside the old guard until the level is raised.
 One that needs a prepared transaction is turned away at level 5, and may be run again. To serve it would have kept all the guard's code for reads, or needed a stage that old replicas lack.
 
+## What it costs now
+
+All of this ran on four cores of a crowded host, with PostgreSQL 15. Nothing was timed on a quiet machine.
+
+**Late writes.** `BenchmarkPromisedPayments` ran each version in turn, four times.
+
+| version | µs for both passes of a payment |
+| --- | --- |
+| 0.3.0 | 180, 215, 195, 215 |
+| 0.4.0 | 383, 384, 410, 435 |
+| with no trigger on each write, and no foreign keys on pins | 249, 291, 270, 294 |
+| with owned rows left out of the radix tree, and one held row rehearsed for each table. The gain is within the noise | 245, 226, 291, 272 |
+
+So about two thirds of what the bug fixes cost is back. Samples of `pg_stat_activity` show the rest: the guard's four entries take 23% of the time, and the rehearsal of inserts about 10%.
+We kept that rehearsal, since no probe sees a foreign key or an index's limits. One entry for each promise, with its owned rows in an array, might save a tenth more.
+
+**Early writes.** `workloads/extra/shared-orders.toml` overwrites a shared row in each of 100 bookings a second. Two runs of 30 s had a median added wait of 160 and 151 ms, and a p99 of 341 and 1,752.
+
+The oracle's shop has triggers on its stock and two databases. At 15 bookings a second it had a median of 71 ms. **Offered 100 it made about 55, so the aim of a p99 of 300 ms is missed there.**
+The databases were mostly waiting for the gateway. A table with triggers takes a round trip for each step of both passes, which is the likely limit. With three such shops on the same cores, 15 a second was already too much.
+
+**Other programs,** beside a guarded table of 180 partitions. Each is the median of eleven.
+
+| ms | no guard | with it |
+| --- | --- | --- |
+| `CREATE TEMP TABLE` | 1.1 | 2.4 |
+| dropping that | 0.4 | 16 |
+| `CREATE INDEX` on another table | 1.1 | 9.2 |
+| `ALTER` of another table | 0.3 | 15 |
+
+Checking, installing and checking again took 0.9 s. A bulk update at REPEATABLE READ [costs what it does without Sluice](bugs/bulk-write-at-repeatable-read.md).
+
+## What the tests found
+
+`admitted/oracle.py` compares both databases with the carrier's list, beside other programs, twelve kills, two crashes and two failovers. It found no violation on PostgreSQL 15 or 18, in 129 and 157 bookings.
+
+**It is a weak judge of mutants** at that size. Each of the ten new ones in `lab/mutants/promises.go` fails a Go test, though two of those tests had to be sharpened first.
+
+| break | the oracle |
+| --- | --- |
+| a promise is only rehearsed | finds lost orders |
+| no units are held, or a pinned row can be deleted | had not ended after 75 s, where a sound run takes 40 |
+| the guard passes every migration, or a report sees half a promise | passes, with 6 migrations and 16 reports |
+| the separate read lock is missing, a credit has no entry, or a minimum is not held | passes, since nothing in its shop depends on those alone |
+
+An older script showed that [a booked check starved behind read locks](bugs/booked-check-starves-behind-readers.md). Five failures of the simulator were its own database's, which judged a prepared transaction at its commit and had no table locks.
+
 ## What is left
 
 - A call cannot quote an id that a statement has returned.

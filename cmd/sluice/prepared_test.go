@@ -48,9 +48,11 @@ func TestToolsCheckSaysWhichToolsCannotShareAWorkflow(t *testing.T) {
 	if out, err := onDatabases(t, unable.Another(t), unable, "", "tools", "check"); err != nil || !strings.Contains(out, conflict) {
 		t.Errorf("with the setting in neither: %v\n%s", err, out)
 	}
-	out, err := onDatabases(t, able, able, deciding, "tools", "check", "--offline")
-	if !strings.Contains(out, "tools.buy cannot share a workflow with tools.write_a, tools.write_b") {
+	if out, err := onDatabases(t, able, able.Another(t), deciding, "tools", "check", "--offline"); err != nil || strings.Contains(out, "share a workflow") {
 		t.Errorf("with a deciding call: %v\n%s", err, out)
+	}
+	if out, err := onDatabases(t, able, unable, deciding, "tools", "check"); !strings.Contains(out, setting+", and a promise is a prepared transaction") {
+		t.Errorf("with a deciding call, and the setting in one: %v\n%s", err, out)
 	}
 }
 

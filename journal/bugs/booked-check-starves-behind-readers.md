@@ -12,7 +12,9 @@ A busy second pass keeps no new promise waiting. 0.3.0 has no guard, and applies
 
 **Fix.** The guard passes every update that changes the held column, which only Sluice writes.
 
-**Test.** `TestWhatAPromiseHasReadIsKept`, and `record/booked_check_starves_behind_readers.py`.
+**It came back** when reads became [locks of a prepared transaction](../prepared-promises.md), with or without a trigger, and this script found it before a release. The log now has a promise that locks a row or its table take turns with one that holds units there (`lockedRow`, `reachedByHolds`).
+
+**Test.** `record/booked_check_starves_behind_readers.py`.
 
 **Cost.** A promise that has read `updated_at` does not keep it from a hold. A program that writes `held`, against the manual, passes the guard.
 

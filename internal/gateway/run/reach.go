@@ -83,18 +83,15 @@ func (t *Attempt) tablesOfEarlyWrite(ctx context.Context, c *Call) (read string,
 	return wire.TableResource(service, someTableRead), written
 }
 
-// reachedByHolds returns the databases in which a promised check may write any row, since its held units fire its table's triggers.
+// reachedByHolds returns what a promised check writes. Its held units update its row, and fire its table's triggers.
 // A rehearsal cannot show what those will do in the second pass. Otherwise:
 //
 //	A and B get a row, and check a count whose trigger leaves that row alone for now     both calls are accepted
 //	A's trigger now stamps the row, and waits for B's read                               and B's waits for A's
 func (t *Attempt) reachedByHolds(ctx context.Context, seal *wire.Seal, calls []*Call) (written []string) {
 	for _, c := range calls {
-		if reservationOf(seal, c) != wire.Reservation_SHARED || record.Writes(c.opAsTold()) {
-			continue
-		}
-		if everything := wire.TableResource(c.Tool.Service.Name, allTables); slices.Contains(t.tablesReachedBy(ctx, c.Tool), everything) {
-			written = append(written, everything)
+		if reservationOf(seal, c) == wire.Reservation_SHARED && !record.Writes(c.opAsTold()) {
+			written = append(written, t.tablesReachedBy(ctx, c.Tool)...)
 		}
 	}
 	return written

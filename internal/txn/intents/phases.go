@@ -28,6 +28,11 @@ const (
 	phaseUs = 2_000_000
 	// wholeDatabase is the prefix under which a promise shares its databases, and a statement that may use any table needs them alone.
 	wholeDatabase = "(database)/"
+	// lockedRow is the prefix under which a promise that has a row's read lock meets one that only holds units of it, and so must update it. Otherwise:
+	//
+	//	A checks a count, and its call is accepted     B, C and D read that row in turn, each before the last has ended
+	//	A's apply never gets the row, to lower `held`
+	lockedRow = "(row)/"
 )
 
 // phases is the indexes of the promises' locks, and of the seals that have waited for them.
@@ -46,8 +51,15 @@ func promiseUses(timestamp frontier.Timestamp, seal *wire.Seal) (uses []frontier
 		}
 	}
 	for _, a := range seal.Records {
-		if a.Decided {
-			add(modeOf(a, isPromise(seal)), a.Base.Resource)
+		if !a.Decided {
+			continue
+		}
+		mode := modeOf(a, isPromise(seal))
+		add(mode, a.Base.Resource)
+		if mode == frontier.Read && a.Reservation == wire.Reservation_EARLY {
+			add(frontier.Read, lockedRow+a.Base.Resource)
+		} else if mode == frontier.Answers && a.Reservation == wire.Reservation_SHARED {
+			add(frontier.Add, lockedRow+a.Base.Resource)
 		}
 	}
 	for _, read := range seal.OpaqueReads {

@@ -330,6 +330,10 @@ class Postgres:
         except Exception:
             return None
 
+    def await_end_or_lock(self, other):
+        """Returns once another program's thread has ended, or waits for a lock."""
+        assert until(lambda: not other.is_alive() or self.sql("SELECT 1 FROM pg_locks WHERE NOT granted"), 30)
+
     def wait(self):
         assert until(lambda: self.tries("SELECT pg_is_in_recovery()") == [(False,)], 60), self.lab.tail(self.primary)
 

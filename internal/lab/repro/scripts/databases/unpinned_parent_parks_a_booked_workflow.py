@@ -28,9 +28,12 @@ def story(lab, control):
     lab.stub("/set", stuck=["book"])
     booking = database_lab.Later(_shop.attempt, client, "load-1", book, 10)
     assert database_lab.until(lambda: "book" in lab.stub("/state")["arrivals"], 10, 0.02)
-    deleted = bool(db.tries("DELETE FROM drivers RETURNING id"))
+    other = database_lab.Later(db.tries, "DELETE FROM drivers RETURNING id")
+    db.await_end_or_lock(other)
     lab.stub("/set", stuck=[])
     booking.get(20)
+    deleted = bool(other.get(20))
+    assert not other.is_alive()
     rows, booked, parked = (
         db.sql("TABLE loads"),
         _shop.made(lab, "book"),

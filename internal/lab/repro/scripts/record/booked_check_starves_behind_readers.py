@@ -1,5 +1,5 @@
 """Stock has the usual `updated_at` trigger. A workflow checks that there are 2 units,
-and books. Meanwhile other bookings, which only read that row, begin to overlap.
+and books. Meanwhile other bookings, which only read that row, by a get or with SQL, begin to overlap.
 The first one's carrier says yes, but its order and its mail wait while they go on.
 --control: there is no trigger."""
 
@@ -26,6 +26,12 @@ field = "n"
 min = "n"
 schema.properties = { key.type = "string", n = { type = "integer", minimum = 1 } }
 
+[tools.total]
+service = "a"
+tier = "read"
+resources = []
+request.sql = "SELECT sum(n)::int AS n FROM stock"
+
 [tools.book_a_count]
 service = "carrier"
 decides = true
@@ -44,16 +50,18 @@ def story(lab, control):
         tx.call("book", {"key": "o1"})
         tx.call("mail", {"key": "o1"})
 
-    def count(id):
+    def count(id, by_sql):
         def body(tx):
-            tx.call("put_orders", {"key": id, "value": tx.call("get_stock", {"key": "pallet"})})
+            row = tx.call("total", {})["rows"][0] if by_sql else tx.call("get_stock", {"key": "pallet"})
+            tx.call("put_orders", {"key": id, "value": row})
             tx.call("book_a_count", {"key": id})
 
         client.run(body, id=id)
 
     def others():
         while not over.wait(0.2):
-            database_lab.Later(count, f"count-{time.monotonic_ns()}")
+            for by_sql in False, True:
+                database_lab.Later(count, f"count-{time.monotonic_ns()}", by_sql)
 
     lab.stub("/set", stuck=["pay"], slow={"hold": 1})
     shipment = database_lab.Later(lambda: client.run(ship, id="ship"))

@@ -27,9 +27,13 @@ def story(lab, control):
     shipment = database_lab.Later(lambda: client.run(ship, id="ship"))
     assert database_lab.until(lambda: _shop.arrived(lab, "pay"), 30), shipment.error
     table = "permits" if control else "permits_2027"
-    db.tries(f"DO $$BEGIN LOCK orders; IF NOT EXISTS (SELECT FROM orders) THEN TRUNCATE {table}; END IF; END$$")
+    job = f"DO $$BEGIN LOCK orders; IF NOT EXISTS (SELECT FROM orders) THEN TRUNCATE {table}; END IF; END$$"
+    other = database_lab.Later(db.tries, job)
+    db.await_end_or_lock(other)
     lab.stub("/set", stuck=[])
     shipment.get(30)
+    other.get(30)
+    assert not other.is_alive()
     orders, permits = db.sql("SELECT id FROM orders"), db.sql("SELECT year FROM permits")
     return bool(orders and permits), "an order and its permit", f"orders {orders}, permits {permits}"
 
