@@ -117,3 +117,5 @@ Others' work on those cores moves such figures by a half. Three more rounds with
 - A follower's turn still judges every intent, and checks every table for alterations. Those are about a third of a full turn, and 5% of a light one.
 - A lane's window is at most 2,048 intents, which is near what a full line holds.
 - Promises that need a guard, and tables with loggers, write nothing early.
+- On a starved host, at 3,000, half or more of the batches started early, and the top row's turn was 33 to 36 ms. Whether that is cause or symptom is not known: on quiet cores, early starts from 24 intents did no harm at that rate.
+  The threshold has since come to grow with a slow `COMMIT`. To forbid early starts while a successor is expected has not been tried.
