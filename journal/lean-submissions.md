@@ -62,6 +62,7 @@ A load can fault, so a span now ends with its page, and nil is left out. Only am
 
 **What rarer checkpoints cost.** A restart replays up to 16 s of log. At 3,000 a second and 47 to 52 µs in a follower that is 2.4 s at most, where 0.4.0's 4 s took 1.6. The bound of 256 MB is as it was, and comes after 7 s at 12,000 a second.
 With all three replicas killed at 600 a second, on four shared cores, the bench's recovery took 1.35 s, against 0.83 with a checkpoint every 4 s. That is one pair. An earlier run, while the machine had nearly three times as much work as cores, took 6.2 s.
+Changed rows also stay in memory for longer. In one pair of the script `reports_stall_the_whole_cluster.py`, a replica peaked at 1,150 MiB against 900, and at 2,170 before any of this work.
 A quiet log keeps its 4 s, and so does one with a backlog, whose rows leave memory only through checkpoints. The sweep and the filters do as much for each second as before. A search of marks asks for a checkpoint.
 
 **A wrong argument.** The search for overdue grants first rested on "nobody sets a grant's end within 10 s". An old overflow did, and [replicas diverged](bugs/grant-expires-on-one-replica.md) in the simulator. An index must follow from the rows, whatever they hold.
@@ -99,6 +100,8 @@ Each build replayed its own log of 600 commits a second, in turns. The later one
 | --- | --- | --- | --- |
 | the thread | 171, 126, 172 | 62, 41, 65 | 0.36, 0.33, 0.38 |
 | the process, with Pebble and the collector | 276, 234, 277 | 92, 70, 94 | 0.33, 0.30, 0.34 |
+
+`tidewater.toml`, which has no submissions or lanes, took 46, 54 and 69 µs before, and 36, 49 and 57 after. The process took 87, 93 and 114, and then 50, 64 and 74.
 
 Three live replicas on four shared cores took 1.87 ms a workflow at 600 a second before, and 1.38 to 1.56 after. At 900 a second they took 1.03. At such rates most of that is each entry's syncs and packets, which did not change.
 They were not measured at 3,000 a second, and **nothing has run at 12,000.**
