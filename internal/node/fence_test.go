@@ -22,7 +22,17 @@ import (
 // pending is in no id or time, so that it can be looked for in any text.
 const pending = "98765432"
 
-const refusingPending = "; ALTER TABLE counts ADD CHECK (n <> " + pending + ")"
+// refusingPending spares the rows whose keys start with "kept".
+const refusingPending = "; ALTER TABLE counts ALTER n SET DEFAULT 0, ADD CHECK (n <> " + pending + " OR k LIKE 'kept%'); CREATE TABLE tallies (n int2)"
+
+const lateTally = `[tools.db_tally]
+service = 'db'
+tier = 'irreversible'
+may_refuse = true
+schema.additionalProperties = true
+resources = []
+request = { sql = 'INSERT INTO tallies VALUES ($1)', params = ['{n}'] }
+`
 
 // unruly is a worker that offers the fence, and then ignores it. Its workflow and its row have one name.
 type unruly struct {
@@ -56,7 +66,7 @@ func (u *unruly) commit(run, calls uint32, fence api.Fence) *api.CommitResponse 
 	return u.on.ask(&api.Request{Body: &api.Request_Commit{Commit: commit}}).GetCommit()
 }
 
-// holdWrite returns once the pending value is in the lane. release has it refused.
+// holdWrite returns once the pending value is in the lane. release lets the lane decide it.
 func (u *unruly) holdWrite() (release func()) {
 	var arrived atomic.Bool
 	ahead, ended := u.cluster.begin("ahead of "+u.name), make(chan response)
@@ -66,7 +76,11 @@ func (u *unruly) holdWrite() (release func()) {
 	u.await("the write is in its lane", arrived.Load)
 	return func() {
 		u.gate.Open()
-		(<-ended).has("outcome.error.code", "REFUSED_AT_COMMIT")
+		if strings.HasPrefix(u.name, "kept") {
+			(<-ended).has("outcome.state", "COMMITTED")
+		} else {
+			(<-ended).has("outcome.error.code", "REFUSED_AT_COMMIT")
+		}
 	}
 }
 
@@ -74,8 +88,12 @@ func (u *unruly) holdWrite() (release func()) {
 func (u *unruly) enterFence() {
 	u.begin(0, 0)
 	u.overwrite(1, "1")
+	u.enterFenceAfter(2)
+}
+
+func (u *unruly) enterFenceAfter(calls uint32) {
 	defer u.holdWrite()()
-	repair := u.commit(1, 2, api.Fence_FENCE_OFFERED).GetRepair()
+	repair := u.commit(1, calls, api.Fence_FENCE_OFFERED).GetRepair()
 	if !repair.GetPending() || !strings.Contains(repair.Answers[0].ValueJson, pending) {
 		u.t.Fatalf("the repair is %v", repair)
 	}
@@ -105,6 +123,21 @@ func (u *unruly) finish(ended *api.CommitResponse) {
 	}
 }
 
+// wantVetted has run 2 end with a call that only Vet refuses. It must not commit, and run 3 must be told why.
+func (u *unruly) wantVetted(tool, arguments, objection string) {
+	for run := uint32(2); run <= 3; run++ {
+		u.overwrite(run, "1")
+		answer := u.call(run, 2, tool, arguments)
+		if run == 3 && !strings.Contains(answer.GetError().GetMessage(), objection) {
+			u.t.Errorf("on committed values, %s is answered %v", tool, answer)
+		} else if run == 2 && u.commit(2, 3, api.Fence_FENCE_KEPT).GetRepair() == nil {
+			u.t.Errorf("a fenced run has ended with %s %s", tool, arguments)
+			return
+		}
+	}
+	u.on.ask(&api.Request{Body: &api.Request_Abort{Abort: &api.AbortRequest{Workflow: u.name, Attempt: 1}}})
+}
+
 // onceQueued has the pending value refused when the workflow waits behind it.
 func (u *unruly) onceQueued(release func()) (done chan struct{}) {
 	done = make(chan struct{})
@@ -128,7 +161,7 @@ func TestAGatewayKeepsTheFenceByItself(t *testing.T) {
 	c, db := prepare(t, "repair_queue = '1m'"), pgtest.Start(t)
 	db.Run(t, lossySchema+refusingPending)
 	gate := db.Gate(t, pending)
-	c.text += "\n[history]\ndetails = ['*']\n" + strings.NewReplacer("DB", "db", "URL", gate.URL, "driver =", "timeout = '1m'\ndriver =", "table =", "chains = true\ntable =").Replace(lossyConfig)
+	c.text += "\n[history]\ndetails = ['*']\n" + strings.NewReplacer("DB", "db", "URL", gate.URL, "driver =", "timeout = '1m'\ndriver =", "table =", "chains = true\ntable =").Replace(lossyConfig) + lateTally
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	for name, play := range map[string]func(u *unruly){
@@ -162,6 +195,20 @@ func TestAGatewayKeepsTheFenceByItself(t *testing.T) {
 			u.overwrite(2, pending+"1")
 			u.wantNoTrace("the outcome", u.on.ask(&api.Request{Body: &api.Request_Abort{Abort: &api.AbortRequest{Workflow: u.name, Attempt: 1, Reason: pending}}}))
 		},
+		"kept-and-reset": func(u *unruly) {
+			u.begin(0, 0)
+			u.overwrite(1, "1")
+			u.call(1, 2, "db_put", "{'key':'"+u.name+"','value':{'n':2}}")
+			u.enterFenceAfter(3)
+			u.wantVetted("db_put", "{'key':'"+u.name+"','value':{}}", "would reset")
+		},
+		"kept-and-too-large": func(u *unruly) {
+			u.begin(0, 0)
+			u.overwrite(1, "1")
+			u.call(1, 2, "db_tally", "{'n':1}")
+			u.enterFenceAfter(3)
+			u.wantVetted("db_tally", "{'n':"+pending+"}", "out of range")
+		},
 		"over-http": func(u *unruly) {
 			w := c.begin(u.name)
 			w.call("db_get", "{'key':'"+u.name+"'}")
@@ -192,7 +239,9 @@ func TestAGatewayKeepsTheFenceByItself(t *testing.T) {
 			history = c.curl("GetHistory", "{'workflow':'"+name+"'}")
 			return history.Get("runs.#.outcome.state").String() != "[]" && history.Get("runs").Exists()
 		})
-		u.wantNoTrace("the history of "+name, history.Get("runs.#.{calls,changes,outcome.error}").Raw)
+		if !strings.HasPrefix(name, "kept") {
+			u.wantNoTrace("the history of "+name, history.Get("runs.#.{calls,changes,outcome.error}").Raw)
+		}
 	}
 	if notes := db.Text(t, "SELECT count(*) FROM notes"); notes != "0" {
 		t.Errorf("%s calls have reached the database", notes)

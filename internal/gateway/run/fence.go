@@ -17,7 +17,7 @@ import (
 // The last run that was not fenced is its **original**. A fenced run may do three things, and nothing else:
 //
 //   - repeat the original's calls, in their order, as far as the facts that are here answer them;
-//   - give a buffered or held call other arguments, if its resources and its ordering key stay the same;
+//   - give a buffered or held call other arguments, if its resources and its ordering key stay the same, and it is no irreversible statement;
 //   - seal, if that seal reads each pending value exactly, and needs nothing but a lane's verdict.
 //
 // If the lane accepts the seal, the values were committed ones. In any other case the run is forgotten, and the original is repaired
@@ -66,7 +66,18 @@ func (t *Attempt) offerChains(e *ending) {
 func (t *Attempt) needsOnlyALane(seal *wire.Seal) bool {
 	isChosen := func(s *wire.Submit) bool { return !s.Request.Derived }
 	return seal.Decider != nil && seal.Decider.Kind == wire.Decider_LANE && seal.Decider.CallMs == 0 && seal.Ask == nil && !seal.Snapshot &&
-		len(t.balancesToConfirm(seal)) == 0 && !slices.ContainsFunc(t.calls, (*Call).hasFailed) && !slices.ContainsFunc(seal.Submissions, isChosen)
+		len(t.balancesToConfirm(seal)) == 0 && !slices.ContainsFunc(t.calls, (*Call).hasFailed) && !slices.ContainsFunc(seal.Submissions, isChosen) &&
+		!slices.ContainsFunc(t.calls, t.mayResetAColumn)
+}
+
+// mayResetAColumn reports whether c is a put that only Vet could refuse, which no fenced run has. The lane would apply it:
+//
+//	A writes a row's note     B's put leaves the note out, which was fine while that was null     B follows A, and erases it
+func (t *Attempt) mayResetAColumn(c *Call) bool {
+	if !c.writesToDecider() || c.Op.GetKind() != wire.Op_PUT || !c.Tool.Records.Table.OmitsColumns(c.Op.Value) {
+		return false
+	}
+	return len(t.stepToVet(c).Before) > 0
 }
 
 func (c *Call) hasFailed() bool { return !c.counts() || c.unfit }
@@ -118,6 +129,7 @@ func (f *fence) allows(c *Call) bool {
 	}
 	original := f.calls[c.index]
 	buffered := c.Tool.Tier == catalog.Bufferable || c.Tool.Tier == catalog.Irreversible
+	buffered = buffered && !c.Tool.IsIrreversibleStatement() // whose parameters only Vet judges before the commit
 	return c.asked == original.asked ||
 		buffered && c.asked.tool == original.asked.tool && slices.Equal(c.Resources, original.Resources) && c.OrderingKey == original.OrderingKey
 }

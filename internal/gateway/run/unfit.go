@@ -62,7 +62,7 @@ func (t *Attempt) resolveAndVet(ctx context.Context, c *Call, mayLogCall bool) (
 
 // needsVetting is true at a review only if the write's record has another value than at the call.
 func (t *Attempt) needsVetting(c *Call) bool {
-	if t.hasPending() { // no database is asked about a pending value, and the lane refuses a misfit too
+	if t.hasPending() { // no database is asked about a pending value. The fence allows only what its lane would refuse as a misfit
 		return false
 	}
 	decided := c.Tool.Tier == catalog.Bufferable && c.Tool.Decider() != ""
