@@ -110,6 +110,25 @@ func TestAPutResetsNoColumnThatItOmits(t *testing.T) {
 	wantRow(t, db, "SELECT count(*) FROM wallets WHERE tier = 'gold'", "2")
 }
 
+func TestAPutResetsNoColumnWhenItsCheckIsCutOff(t *testing.T) {
+	t.Parallel()
+	db, c := pgtest.Start(t), prepare(t)
+	db.Run(t, walletSchema)
+	var cuts atomic.Bool
+	url := db.Tap(t, func(data []byte, toServer bool) bool {
+		return !toServer || !cuts.Load() || !strings.Contains(string(data), "pg_get_expr(tree, 0)")
+	})
+	c.text += "\n[services.db]\ndriver = 'postgres'\ntimeout = '2m'\nurl = '" + url + "'\n" + walletTools
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	w := c.begin("w")
+	w.call("get_wallet", "{'id':'bob'}")
+	cuts.Store(true)
+	w.call("put_wallet", "{'id':'bob','row':{'cents':1,'currency':'EUR'}}").has("code", "SERVICE_FAILED").has("retryable", "true")
+	cuts.Store(false)
+	w.call("put_wallet", "{'id':'bob','row':{'cents':1,'currency':'EUR'}}").fails(400, "INVALID", "would reset its member")
+}
+
 func TestAPutKeepsTheSpellingOfAColumnThatItPutsBack(t *testing.T) {
 	db, c := startWithWallets(t, "")
 	w := c.begin("w")

@@ -16,7 +16,7 @@ type Decider interface {
 	Driver
 	// Vet answers Refused, with a reason that a model can act on, if the service's own types rule
 	// out a write, and otherwise Done. It is given the step's Before. It changes nothing, and Done
-	// is no promise: only Decide has the last word.
+	// is no promise: only Decide has the last word. Retry says that it could not judge what Decide will not.
 	Vet(ctx context.Context, deadline time.Time, step *Step) Answer
 	// Decide applies each intent wholly or not at all. The first verdict that the service makes
 	// durable is final, and any later request for that intent gets a verdict of the same kind.

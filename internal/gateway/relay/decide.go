@@ -111,6 +111,7 @@ func (e *retryLoop) stepOf(step *wire.Step, databases ...string) (driver.Step, e
 }
 
 // Vet returns an error if a decider's own types rule out a write. Without an answer it returns none, since the verdict will tell.
+// Where that would not, the error is retryable.
 func (c *Relay) Vet(ctx context.Context, tool *catalog.Tool, step *wire.Step) *api.Error {
 	e := c.newRead(tool.Service)
 	decider, decides := e.driver.(driver.Decider)
@@ -122,8 +123,11 @@ func (c *Relay) Vet(ctx context.Context, tool *catalog.Tool, step *wire.Step) *a
 	if tool.IsIrreversibleStatement() { // its workflow can commit without the database, so a silent one must not hold it up for long
 		deadline = e.now().Add(tool.Service.Timeout / 4)
 	}
-	if answer := decider.Vet(ctx, deadline, &vetted); answer.Kind == driver.Refused {
+	switch answer := decider.Vet(ctx, deadline, &vetted); answer.Kind {
+	case driver.Refused:
 		return api.Errorf(api.Error_INVALID, "tool %s: %s", tool.Name, answer.Reason)
+	case driver.Retry:
+		return e.failed(true, "%s was not checked: %s", tool.Name, answer.Reason)
 	}
 	return nil
 }

@@ -91,13 +91,16 @@ func (t *Attempt) stepToVet(c *Call) *wire.Step {
 func (t *Attempt) vet(ctx context.Context, c *Call, step *wire.Step) (misfit *api.Error, ofArguments bool, err error) {
 	t.unlocked(func() {
 		misfit, ofArguments = t.runner.Relay.Vet(ctx, c.Tool, step), step.Op == nil
-		if misfit != nil && step.Op.GetKind() == wire.Op_PUT && !c.Expects() {
+		if misfit != nil && !misfit.Retryable && step.Op.GetKind() == wire.Op_PUT && !c.Expects() {
 			bare := &wire.Step{Resource: step.Resource, Op: step.Op, Before: []byte("{}")}
 			ofArguments = t.runner.Relay.Vet(ctx, c.Tool, bare).GetMessage() == misfit.Message
 		}
 	})
 	if ctx.Err() != nil {
 		return nil, false, unavailable(ctx.Err())
+	}
+	if misfit.GetRetryable() {
+		return nil, false, misfit
 	}
 	return misfit, ofArguments, nil
 }

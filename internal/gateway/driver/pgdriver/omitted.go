@@ -39,6 +39,18 @@ func (t *table) omitted(step *driver.Step) (before value, columns []int) {
 	return before, columns
 }
 
+// mayReset reports whether a step needs checkOmitted, which no lane repeats. It goes by the last description, however old.
+func (d *Driver) mayReset(step *driver.Step) bool {
+	if step.Op.GetKind() != wire.Op_PUT || len(step.Before) == 0 {
+		return false
+	}
+	if last, known := d.tables.Load(step.Records); known {
+		_, columns := last.(*table).omitted(step)
+		return len(columns) > 0
+	}
+	return step.Records.Table.OmitsColumns(step.Op.Value)
+}
+
 // keepOmitted returns to, with what from has in each column that to omits. checkOmitted cannot see what a run's own put will leave:
 //
 //	a run puts a new order with no price, and a trigger fills that in     the run puts the order again, with no price

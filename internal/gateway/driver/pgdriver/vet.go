@@ -23,7 +23,7 @@ import (
 )
 
 // Vet implements driver.Decider. A write that plainly fits the cached description costs no round trip. A refusal
-// always comes from a fresh description. If the server cannot be asked, the question is left to Decide.
+// always comes from a fresh description. If the server cannot be asked, the question is left to Decide, if that would ask it.
 func (d *Driver) Vet(ctx context.Context, deadline time.Time, step *driver.Step) driver.Answer {
 	vet := d.vetWrite
 	switch {
@@ -43,7 +43,9 @@ func (d *Driver) Vet(ctx context.Context, deadline time.Time, step *driver.Step)
 		return driver.Answer{Kind: driver.Done}
 	}
 	refusal, refused := d.refusal(err, pgx.ReadWrite)
-	if !refused {
+	if !refused && d.mayReset(step) {
+		return d.failed(driver.Retry, err)
+	} else if !refused {
 		return driver.Answer{Kind: driver.Done}
 	}
 	if about, ok := errors.AsType[columnError](err); ok {
