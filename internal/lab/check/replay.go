@@ -172,11 +172,9 @@ func (c *checker) checkUncommittedRuns() {
 				continue
 			}
 			run := &c.w.Runs[r]
-			if c.isFenced(run) && !c.takeAcceptedDecline(r) {
-				continue
-			}
-			c.checkReads(run)
-			if refusedByValue(run) {
+			discarded := c.isFenced(run) && !c.takeAcceptedDecline(r)
+			c.checkReads(run, discarded)
+			if !discarded && refusedByValue(run) {
 				c.checkRefusal(run)
 			}
 		}
@@ -227,9 +225,10 @@ func explains(run *history.Run, i int, value int64) bool {
 
 // checkReads sees that each record's value had been committed. It may be stale, since
 // only a commit validates it; and a stub's balance may show entries that are pending.
-func (c *checker) checkReads(run *history.Run) {
+// A fenced run that was discarded is excused its records, but not its balances, since no account chains.
+func (c *checker) checkReads(run *history.Run, discarded bool) {
 	for i, s := range run.Steps {
-		if !isExactRead(s.Verb) || s.Verb == history.Balance && !c.buffersEntries() {
+		if !isExactRead(s.Verb) || s.Verb == history.Balance && !c.buffersEntries() || s.Verb == history.Get && discarded {
 			continue
 		}
 		k := c.key(s.Key)

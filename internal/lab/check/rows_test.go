@@ -191,3 +191,20 @@ func TestTwoDatabases(t *testing.T) {
 		})
 	}
 }
+
+func TestAFencedRunIsNotExcusedItsBalances(t *testing.T) {
+	s := newLedgerStory(t, workload.Keyed, 1)
+	isBalance := func(step history.Step) bool { return step.Verb == history.Balance }
+	w := s.last(func(w *flow) bool { return len(w.Runs) == 1 && slices.ContainsFunc(w.Runs[0].Steps, isBalance) })
+	fenced := w.Runs[0]
+	fenced.Steps, fenced.Fenced, fenced.Ending, fenced.At = slices.Clone(fenced.Steps), true, history.Interrupted, fenced.At-1
+	fenced.Run++
+	w.Runs, s.manifest.Chains = []history.Run{fenced, w.Runs[0]}, true
+	if v := Check(s.load()); v.Violations() > 0 {
+		t.Fatalf("with the right balance: %v", v)
+	}
+	fenced.Steps[slices.IndexFunc(fenced.Steps, isBalance)].Value += 10_000_000
+	if v := Check(s.load()); v.Violations() == 0 {
+		t.Error("a balance that nobody has committed is excused")
+	}
+}
