@@ -114,8 +114,20 @@ A run of 45 s with two failovers, a killed leader, a killed worker and a paused 
 
 The tests first held a write in its lane with a trigger that slept. On a loaded machine the lane's limit of 250 ms put it out. They now hold it in the network.
 
+## The attempt to break it
+
+A tester read every way out of a run, in the log, the gateway and the three SDKs, and found none for a pending value that the list above lacks, apart from the last two points below.
+The weak side was the way in: **a fenced run's review is shorter than any other's,** and three things committed that should have failed. See [fenced-run-skips-a-review](bugs/fenced-run-skips-a-review.md). Whoever adds a check to the review must ask whether `prepareFenced` has it.
+
+With the mutant that has no fence, 20 s of `popular-row.toml` at 0.4 of its rate gave the checker 55 dirty reads. The real code gave none.
+The checker excused a discarded run all its reads, and now still checks its balances.
+
+The same tester read the table shortcuts, and found nothing. The review answers each of their calls again, and a put is offered only with all its columns.
+
 ## What is left
 
 - Where a trigger changes a row's columns, every pending value is wrong. The row then takes what it would without chains, and its workflows waste up to eight runs.
 - The database is sent a fenced run's writes. It rolls them back, but not a sequence's number, or what a trigger does outside it.
 - An operator who resolves a stopped lane's intent as done, where the database has not applied it, vouches for its reads. That is so of any intent.
+- Go's `Tx.Cancel` ends the attempt in a fenced run too, since it may come from outside. Only its cause is withheld.
+- What is no error of the function passes through the SDK: Python's `SystemExit`, or the cause with which it cancels its caller's own context.

@@ -616,3 +616,11 @@ A reader who had written none of them checked these.
 | `TestARestoredClusterTakesNoWorkUntilItIsOpened` | As strict. A `Take` for no slots grants nothing, and one with a slot must still be refused |
 | `TestNoTriggerOfAReversibleStatementUsesACollectionsTable` | Stricter. A disguised `FOR SHARE` is now refused, and so is the update of a key that the server reports alike |
 | `done_is_refused_for_a_restored_tick.py` | As strict. It waits for the schedule's first due time before its backup, and its assertions are the same |
+
+## Chains and the table shortcuts
+
+| test | verdict |
+| --- | --- |
+| the checker's allowance for a fenced run | As strict without `--chains`. With it, a discarded run was excused its balances too, though no account chains. They are checked again, and `TestAFencedRunIsNotExcusedItsBalances` pins that |
+| the mutant `chain-has-no-fence` | Sound. Besides the simulator, the bench's checker catches it: 55 dirty reads in 1,579 workflows, and none without it |
+| `Within` in catalog/shortcut_test.go and the simulator | As strict: only a new argument |

@@ -25,13 +25,23 @@ const pending = "98765432"
 // refusingPending spares the rows whose keys start with "kept".
 const refusingPending = "; ALTER TABLE counts ALTER n SET DEFAULT 0, ADD CHECK (n <> " + pending + " OR k LIKE 'kept%'); CREATE TABLE tallies (n int2)"
 
-const lateTally = `[tools.db_tally]
+const tallyTools = `[tools.db_tally]
 service = 'db'
 tier = 'irreversible'
 may_refuse = true
 schema.additionalProperties = true
 resources = []
 request = { sql = 'INSERT INTO tallies VALUES ($1)', params = ['{n}'] }
+[tools.db_glance]
+service = 'db'
+tier = 'read'
+isolation = 'snapshot'
+resources = ['tally']
+request.sql = 'SELECT sum(n) FROM tallies'
+[tools.db_reset]
+service = 'db'
+resources = ['other']
+request.sql = 'UPDATE tallies SET n = 0'
 `
 
 // unruly is a worker that offers the fence, and then ignores it. Its workflow and its row have one name.
@@ -161,7 +171,7 @@ func TestAGatewayKeepsTheFenceByItself(t *testing.T) {
 	c, db := prepare(t, "repair_queue = '1m'"), pgtest.Start(t)
 	db.Run(t, lossySchema+refusingPending)
 	gate := db.Gate(t, pending)
-	c.text += "\n[history]\ndetails = ['*']\n" + strings.NewReplacer("DB", "db", "URL", gate.URL, "driver =", "timeout = '1m'\ndriver =", "table =", "chains = true\ntable =").Replace(lossyConfig) + lateTally
+	c.text += "\n[history]\ndetails = ['*']\n" + strings.NewReplacer("DB", "db", "URL", gate.URL, "driver =", "timeout = '1m'\ndriver =", "table =", "chains = true\ntable =").Replace(lossyConfig) + tallyTools
 	c.configure()
 	c.launch(replica.Config{Found: true}, vfs.NewMem())
 	for name, play := range map[string]func(u *unruly){
@@ -209,6 +219,19 @@ func TestAGatewayKeepsTheFenceByItself(t *testing.T) {
 			u.enterFenceAfter(3)
 			u.wantVetted("db_tally", "{'n':"+pending+"}", "out of range")
 		},
+		"kept-after-a-snapshot": func(u *unruly) { // a decline's review does not guard the overwrites that its repair may commit
+			u.begin(0, 0)
+			u.overwrite(1, "1")
+			u.call(1, 2, "db_glance", "{}")
+			u.call(1, 3, "db_reset", "{}")
+			released := u.onceQueued(u.holdWrite())
+			commit := &api.CommitRequest{Workflow: u.name, Attempt: 1, Run: 1, Calls: new(uint32(4)), Fence: api.Fence_FENCE_OFFERED, Decline: "no"}
+			if repair := u.on.ask(&api.Request{Body: &api.Request_Commit{Commit: commit}}).GetCommit().GetRepair(); repair == nil || repair.Pending {
+				t.Fatalf("the repair is %v", repair)
+			}
+			<-released
+			u.on.ask(&api.Request{Body: &api.Request_Abort{Abort: &api.AbortRequest{Workflow: u.name, Attempt: 1}}})
+		},
 		"over-http": func(u *unruly) {
 			w := c.begin(u.name)
 			w.call("db_get", "{'key':'"+u.name+"'}")
@@ -233,15 +256,15 @@ func TestAGatewayKeepsTheFenceByItself(t *testing.T) {
 	} {
 		db.Run(t, "INSERT INTO counts VALUES ($1, 0)", name)
 		u := &unruly{cluster: c, gate: gate, name: name}
-		play(u)
+		if play(u); strings.HasPrefix(name, "kept") {
+			continue
+		}
 		var history response
 		c.await("the history of "+name, func() bool {
 			history = c.curl("GetHistory", "{'workflow':'"+name+"'}")
 			return history.Get("runs.#.outcome.state").String() != "[]" && history.Get("runs").Exists()
 		})
-		if !strings.HasPrefix(name, "kept") {
-			u.wantNoTrace("the history of "+name, history.Get("runs.#.{calls,changes,outcome.error}").Raw)
-		}
+		u.wantNoTrace("the history of "+name, history.Get("runs.#.{calls,changes,outcome.error}").Raw)
 	}
 	if notes := db.Text(t, "SELECT count(*) FROM notes"); notes != "0" {
 		t.Errorf("%s calls have reached the database", notes)

@@ -62,12 +62,12 @@ func (t *Attempt) offerChains(e *ending) {
 }
 
 // needsOnlyALane reports whether a seal goes straight to a lane, with no person, no deciding call and no other service before that.
-// A chosen id must be looked up, and the log may refuse its input.
+// A chosen id must be looked up, and the log may refuse its input. A snapshot's reads may have to be made again (I52).
 func (t *Attempt) needsOnlyALane(seal *wire.Seal) bool {
 	isChosen := func(s *wire.Submit) bool { return !s.Request.Derived }
 	return seal.Decider != nil && seal.Decider.Kind == wire.Decider_LANE && seal.Decider.CallMs == 0 && seal.Ask == nil && !seal.Snapshot &&
 		len(t.balancesToConfirm(seal)) == 0 && !slices.ContainsFunc(t.calls, (*Call).hasFailed) && !slices.ContainsFunc(seal.Submissions, isChosen) &&
-		!slices.ContainsFunc(t.calls, t.mayResetAColumn)
+		!slices.ContainsFunc(t.calls, t.mayResetAColumn) && !t.followsASnapshot(len(t.calls))
 }
 
 // mayResetAColumn reports whether c is a put that only Vet could refuse, which no fenced run has. The lane would apply it:
