@@ -98,3 +98,6 @@ Calls that were sent in the outage's first `timeout` keep their slots. That is 5
 | a prototype that held such losses blameless | the same 3 a second |
 | a worker takes three more suspects for each that it survives | none failed. But it needs four rounds to reach 256, keeps a count that no row explains, and a third pause leaves each alone again |
 | **companies that shrink** | chosen. It needs one small number in the row, and bounds the rounds whatever the number of pauses |
+
+`extra/carrier-out.toml` ran once, at 360 a second on four cores of a very crowded host. None failed, and waits were normal 21 s after the outage. But the shapes that do not use the carrier had a p99 of 6 to 7 s, **against an aim of 300 ms.**
+That was not traced. All of the bench's shapes share one name, so they may have waited behind the others when those came back.
