@@ -122,7 +122,7 @@ The weak side was the way in: **a fenced run's review is shorter than any other'
 With the mutant that has no fence, 20 s of `popular-row.toml` at 0.4 of its rate gave the checker 55 dirty reads. The real code gave none.
 The checker excused a discarded run all its reads, and now still checks its balances.
 
-The same tester read the table shortcuts, and found nothing. The review answers each of their calls again, and a put is offered only with all its columns.
+The same tester read the table shortcuts, and found no wrong answer: the review answers each of their calls again, and a put is offered only with all its columns. A repair could get [the wrong coordinator](bugs/repaired-shortcut-has-the-wrong-coordinator.md).
 
 ## What is left
 

@@ -624,3 +624,4 @@ A reader who had written none of them checked these.
 | the checker's allowance for a fenced run | As strict without `--chains`. With it, a discarded run was excused its balances too, though no account chains. They are checked again, and `TestAFencedRunIsNotExcusedItsBalances` pins that |
 | the mutant `chain-has-no-fence` | Sound. Besides the simulator, the bench's checker catches it: 55 dirty reads in 1,579 workflows, and none without it |
 | `Within` in catalog/shortcut_test.go and the simulator | As strict: only a new argument |
+| the "shortcuts" workflow of `TestAWorkflowUsesThreeDatabases` | Now three, and the first is a second run. The first run comes last, where the lanes may keep their coordinator, so only the second run is sure to fail without the question |

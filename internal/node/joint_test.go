@@ -74,12 +74,16 @@ func TestAWorkflowUsesThreeDatabases(t *testing.T) {
 		w.call("mail", "{'key':'"+n+"'}")
 	}
 
-	// The gateway has been asked about neither write, and must still find that only b can coordinate.
-	c.begin("shortcuts")
-	made := []*api.MadeCall{{Tool: "add_a", ArgumentsJson: `{"key":"y","n":-1}`}, {Index: 1, Tool: "add_b", ArgumentsJson: `{"key":"y","n":1}`}}
-	commit := &api.CommitRequest{Workflow: "shortcuts", Attempt: 1, Run: 1, Calls: new(uint32(2)), Made: made}
-	if r, err := api.NewSluiceClient(c.connect(c.gateways[0])).Commit(t.Context(), commit); r.GetOutcome().GetState() != api.Outcome_COMMITTED {
-		t.Fatalf("got %v, %v", r, err)
+	// The gateway has been asked about neither write, and must still find that only b can coordinate. A second run may follow a decline.
+	for i, run := range []uint32{2, 2, 1} {
+		name, n := fmt.Sprint("shortcuts", i), 1-2*(i%2)
+		c.begin(name)
+		add := func(n int) string { return fmt.Sprintf(`{"key":"y","n":%d}`, n) }
+		made := []*api.MadeCall{{Tool: "add_a", ArgumentsJson: add(-n)}, {Index: 1, Tool: "add_b", ArgumentsJson: add(n)}}
+		commit := &api.CommitRequest{Workflow: name, Attempt: 1, Run: run, Calls: new(uint32(2)), Made: made}
+		if r, err := api.NewSluiceClient(c.connect(c.gateways[0])).Commit(t.Context(), commit); r.GetOutcome().GetState() != api.Outcome_COMMITTED {
+			t.Fatalf("run %d got %v, %v", run, r, err)
+		}
 	}
 
 	w := c.begin("repaired")

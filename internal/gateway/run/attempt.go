@@ -93,6 +93,8 @@ type Attempt struct {
 	submittedCaller *Attempt // of a snapshot: see forcaller.go
 	snapshotOutages snapshotOutages
 
+	askedOfShortcuts bool // see askHindrancesOfShortcuts
+
 	idUndecided  bool
 	failedLookup *wire.Payload // of an id that it submits, whose home is down
 

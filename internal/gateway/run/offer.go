@@ -97,11 +97,12 @@ func (t *Attempt) nullTag() tag {
 	return t.null
 }
 
-// askHindrancesOfShortcuts is askHindrance for the writes that a client has answered.
+// askHindrancesOfShortcuts is askHindrance for the writes that a client has answered. Once will do, but the first run may have declined.
 func (t *Attempt) askHindrancesOfShortcuts(ctx context.Context, calls []*Call, steps *wire.Steps) {
-	if t.run > 1 || !slices.ContainsFunc(calls, func(c *Call) bool { return c.Tool.Service != calls[0].Tool.Service }) {
+	if t.askedOfShortcuts || !slices.ContainsFunc(calls, func(c *Call) bool { return c.Tool.Service != calls[0].Tool.Service }) {
 		return
 	}
+	t.askedOfShortcuts = true
 	for i, c := range calls {
 		if !c.hindranceAsked && c.Op != nil && c.writesToDecider() {
 			var hindrance driver.Hindrance
