@@ -132,7 +132,7 @@ Checking, installing and checking again took 0.9 s. A bulk update at REPEATABLE 
 | the guard passes every migration, or a report sees half a promise | passes, with 6 migrations and 16 reports |
 | the separate read lock is missing, a credit has no entry, or a minimum is not held | passes, since nothing in its shop depends on those alone |
 
-An older script showed that [a booked check starved behind read locks](bugs/booked-check-starves-behind-readers.md). Five failures of the simulator were its own database's, which judged a prepared transaction at its commit and had no table locks.
+An older script showed that [a booked check starved behind read locks](bugs/booked-check-starves-behind-readers.md). The outside trial `shipments` showed that the code for the upgrade turned away every late booking that had searched documents, at any level. Five failures of the simulator were its own database's, which judged a prepared transaction at its commit and had no table locks.
 
 ## What is left
 

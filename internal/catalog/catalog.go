@@ -222,6 +222,8 @@ type Tool struct {
 	Records *Records // nil for an opaque tool
 	// Searches is the collection in which it finds records, or nil.
 	Searches *Records
+	// ScansDocuments is true for the statement behind a search, whose table only Sluice writes.
+	ScansDocuments bool
 	// Unlisted says that it came with a collection of documents. It is for code, and no model is shown it.
 	Unlisted bool
 	// Hold is a reversible opaque tool that runs at the call, with the same arguments.

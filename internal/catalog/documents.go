@@ -142,6 +142,9 @@ func (c *Catalog) addDocumentTools(file *table) {
 				records.scans[kind+field] = add(name+kind+field, map[string]any{
 					"service": records.Service.Name, "tier": "read", "retired": true, "request": scanRequest(records, kind, field),
 				})
+				if scan := records.scans[kind+field]; scan != nil {
+					scan.ScansDocuments = true
+				}
 			}
 		}
 	}

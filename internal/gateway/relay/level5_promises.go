@@ -14,7 +14,7 @@ func (c *Relay) takesOldGuards() bool { return c.config.AtLevel != nil && !c.con
 func refuseUnkeptReads(intent *driver.Intent) {
 	isUnkept := func(step driver.Step) bool {
 		if step.Call != nil {
-			return step.Call.Tool.ReadsWhatOthersWrite()
+			return step.Call.Tool.ReadsWhatOthersWrite() && !step.Call.Tool.ScansDocuments
 		}
 		return step.Reservation == wire.Reservation_KEPT || !step.ReservesRow() && step.Records.OthersMayWrite()
 	}
