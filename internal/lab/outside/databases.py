@@ -15,7 +15,7 @@ if TYPE_CHECKING:
 Standby = Literal["sync", "async"] | None
 AS_OWNER = ["setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups", "--pdeathsig=KILL"]
 SETTINGS = ["max_connections=300", "log_min_messages=fatal", "log_checkpoints=off", "max_prepared_transactions=100"]
-JOINT_SETTINGS = ["track_commit_timestamp=on"]
+SETTINGS += ["track_commit_timestamp=on"]
 
 # The second database has the first one's schema. Its keys end in "b", and its tools start with "pg2_".
 SECOND = {
@@ -69,9 +69,10 @@ class Database:
         url = url_of(self.c.address(self.primary))
         return subprocess.run([*command, url], input=text, text=True, capture_output=True)
 
-    def rows(self, table: str) -> list[dict[str, Any]]:
-        """With two databases, each row also says when its transaction committed."""
-        at = ", extract(epoch FROM pg_xact_commit_timestamp(xmin)) AS at" if len(self.c.databases) > 1 else ""
+    def rows(self, table: str, timed: bool = False) -> list[dict[str, Any]]:
+        """If timed, or with two databases, each row also says when its transaction committed."""
+        timed = timed or len(self.c.databases) > 1
+        at = ", extract(epoch FROM pg_xact_commit_timestamp(xmin)) AS at" if timed else ""
         query = f"SELECT coalesce(json_agg(t), '[]') FROM (SELECT *{at} FROM {table} ORDER BY 1) t"
         return json.loads(self.sql(query).stdout)
 
@@ -134,7 +135,7 @@ class Database:
         return data
 
     def serve(self, host: str) -> None:
-        settings = SETTINGS + (JOINT_SETTINGS if len(self.c.databases) > 1 else [])
+        settings = list(SETTINGS)
         place = ["-D", self.c.folder / host, "-p", self.c.address(host).split(":")[1], "-k", ""]
         self.c.may_end.add(host)
         self.c.run(host, *self.command("postgres"), *place, *(f"--{setting}" for setting in settings))

@@ -111,7 +111,10 @@ def collect(shop: Shop) -> Json:
         "clients": clients,
         "outcomes": {event["id"]: c.insist("GetOutcome", workflow=event["id"]) for event in of(clients, "begin")},
         "carrier": list(shop.carrier.events.values()),
-        "tables": {table: shop.database(table).rows(table) for table in (*rules.COUNTED, "parcels", "records_labels")},
+        "tables": {
+            table: shop.database(table).rows(table, timed=table == "parcels")
+            for table in (*rules.COUNTED, "parcels", "records_labels")
+        },
         "changes": [row for database in c.databases for row in database.rows("changes")],
         "reserved": shop.reserved() + c.prepared(),
         "parked": c.insist("ListParked")["parked"],

@@ -3,7 +3,6 @@
 import copy
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
-from datetime import datetime
 from typing import Any
 
 from .shop import DDL, Json
@@ -42,7 +41,7 @@ def effects(r: Json) -> Verdicts:
     for event in r["carrier"]:
         seen[event["key"]].append((event["k"], event["t"]))
     for row in r["tables"]["parcels"]:
-        seen[row["key"]].append(("row", row.get("at") or datetime.fromisoformat(row["made"]).timestamp()))
+        seen[row["key"]].append(("row", row["at"]))
     for id in r["outcomes"].keys() | seen.keys():
         kinds = [kind for kind, _ in sorted(seen[id], key=lambda pair: pair[1])]
         if id in committed and any(tool == "book" for tool, _, _ in committed[id]["result"]):

@@ -71,8 +71,6 @@ class Shop:
         c.boot(text.replace("LEDGER", "db2" if two else "db") + (SECOND if two else ""))
         for database in c.databases:
             assert (done := database.sql((HERE / "schema.sql").read_text())).returncode == 0, done.stderr
-        if not two:  # whose rows say when they were committed
-            self.sql("parcels", "ALTER TABLE parcels ADD made timestamptz DEFAULT clock_timestamp()")
         passed_before, said = self.check()
         databases = {"db" + database.number: database for database in c.databases}
         ran = [databases[name].sql(ddl) for name, ddl in re.findall(r"\n-- .* of service (\w+)\n(.*)", said)]
