@@ -55,3 +55,34 @@ That is one row's queue, and it grows for the whole run: the longest waits were 
 1. **The p99 is one row's turn.** It must stay under 29 ms, and the median commit alone takes 56. So the workflows must coordinate in fewer steps, and more cores would not help.
 2. **The applying thread is nearly full at 3,000 a second,** at 270 µs for each workflow in the leader and 245 in a follower. A replay of a recorded log had given 155. It would be full at about 3,700. Every turn of the row passes that thread twice, so its queue is part of the first point.
 3. **The lane waits more than it works,** for round trips and for its relay.
+
+## After the rebuild of the replicas and the lane, at 6ca3729f
+
+The same command and kind of machine, with no profile, three times in turn with 0.4.0. No run of this build had a violation or a failed workflow. Chains were off.
+
+| added wait | the limit | median | p90 | p99 | mean in the slowest 1% |
+| --- | --- | --- | --- | --- | --- |
+| start | 5 | 7.0, 7.1, 7.3 | 9, 9, 10 | 13, 13, 13 | 8, 7, 8 |
+| the first run's calls | 11 | 16, 17, 17 | 24, 24, 24 | 30, 30, 31 | 22, 21, 19 |
+| repairs, with their queues | 0 | 0, 0, 0 | 7, 7, 7 | 41, 43, 56 | 122, 127, 424 |
+| the last seal's commit | 15 | **32, 32, 34** | 39, 40, 44 | 55, 56, 68 | 136, 153, 341 |
+| **all** | **31, and about 60 at p99** | **56, 57, 59** | | **113, 115, 202** | |
+| all, in 0.4.0 | | 67,225; 88; 89 | | 151,184; 1,680; 1,090 | |
+
+The host kept the cores waiting for 2, 2 and 7 s in these runs, and for 654, 9 and 23 s in those of 0.4.0. So 0.4.0's first run, in which 2,323 workflows failed, says only that it collapses on a starved machine. This build has not been timed on one as starved.
+
+| | this build | 0.4.0's last two runs |
+| --- | --- | --- |
+| `ship-split`'s p99, ms | 176, 165, 507 | 3,253; 3,379 |
+| `ship-hot`'s p99 | 804; 809; 1,225 | 1,413; 1,342 |
+| the longest wait | 2,719; 2,003; 4,377 | 6,363; 6,352 |
+| the release lag's p99 | 22, 22, 23 | 39, 43 |
+| the runtime's CPU for a commit, ms | 2.70, 2.70, 2.86 | 4.00, 4.06 |
+| of that, in the replicas | 0.77, 0.77, 0.81 | 1.47, 1.51 |
+| the leader's applying thread, by the clock | 163, 164, 173 µs; about half busy | |
+
+### What follows
+
+1. **The third run missed 200 ms.** Half of its slowest 1% were `ship-hot`, which waits while a repair of `rebalance-hot` asks its model again. In the others most were `ship-split`.
+2. **The commit is twice its limit, and is still most of the median.** It is round trips, so [separate machines](two-databases-apart.md) make it longer, and the popular row's turn with it.
+3. **The leader's thread takes three times as long live as in a replay,** mostly for [cold caches](lean-submissions.md). That should shrink as entries grow, but 12,000 a second needs under 60 µs, and nothing has shown that.

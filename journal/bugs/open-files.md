@@ -13,6 +13,7 @@ And Pebble leaves the tables that it evicts to goroutines that close them, up to
 
 A replica that is given no share takes the limit of its process as its share.
 A table waits to be opened while a quarter more are open than the cache keeps (`internal/replica/store/files.go`). It waits for 250 ms at most, since the others may all be in use.
+The script failed once more on a crowded machine, probably because the closers were later than that. So an open that the system refuses for want of files is now tried again for 10 s, where it used to end the replica.
 
 ## Tests
 

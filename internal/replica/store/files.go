@@ -1,8 +1,10 @@
 package store
 
 import (
+	"errors"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +15,7 @@ const (
 	leastOpenTables = 64
 	// maxCloseWait is how long a table waits for another to be closed. Those may all be in use, and so may wait for this one.
 	maxCloseWait = 250 * time.Millisecond
+	maxFilesWait = 10 * time.Second
 )
 
 // boundedFS has a table wait to be opened while too many are. Pebble leaves the tables that it evicts to goroutines
@@ -29,14 +32,23 @@ func boundOpenTables(fs vfs.FS, kept int) vfs.FS {
 
 func (fs boundedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	if !strings.HasSuffix(name, ".sst") || !fs.admit() {
-		return fs.FS.Open(name, options...)
+		return fs.openPatiently(name, options)
 	}
-	file, err := fs.FS.Open(name, options...)
+	file, err := fs.openPatiently(name, options)
 	if err != nil {
 		<-fs.open
 		return nil, err
 	}
 	return countedFile{file, sync.OnceFunc(func() { <-fs.open })}, nil
+}
+
+// openPatiently outlasts a moment at which the process has no file to spare, since an error here ends the replica.
+func (fs boundedFS) openPatiently(name string, options []vfs.OpenOption) (vfs.File, error) {
+	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+		if file, err := fs.FS.Open(name, options...); !errors.Is(err, syscall.EMFILE) || time.Since(began) > maxFilesWait {
+			return file, err
+		}
+	}
 }
 
 func (fs boundedFS) admit() bool {

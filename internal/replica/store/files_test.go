@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -26,6 +27,32 @@ func (fs *slowToClose) Open(name string, options ...vfs.OpenOption) (vfs.File, e
 	}
 	fs.most.Store(max(fs.most.Load(), fs.open.Add(1)))
 	return countedFile{file, func() { time.Sleep(time.Millisecond); fs.open.Add(-1) }}, nil
+}
+
+// outOfFiles opens nothing before a time.
+type outOfFiles struct {
+	vfs.FS
+	until time.Time
+}
+
+func (fs outOfFiles) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if time.Now().Before(fs.until) {
+		return nil, fmt.Errorf("open %s: %w", name, syscall.EMFILE)
+	}
+	return fs.FS.Open(name, options...)
+}
+
+func TestATableWaitsWhileItsProcessHasNoFileToSpare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		_, err := disk.Create("1.sst", vfs.WriteCategoryUnspecified)
+		must(t, err)
+		_, err = boundOpenTables(outOfFiles{disk, time.Now().Add(time.Second)}, 1).Open("1.sst")
+		must(t, err)
+		if _, err = boundOpenTables(outOfFiles{disk, time.Now().Add(time.Hour)}, 1).Open("1.sst"); err == nil {
+			t.Error("it has waited for an hour")
+		}
+	})
 }
 
 func TestTablesThatWaitToBeClosedCountAsOpen(t *testing.T) {
