@@ -29,6 +29,7 @@ type call struct {
 	kind    link.Kind
 	payload []byte
 	patient bool              // as in wire.Query, or a command that only waits
+	isWatch bool              // that waits: see watches.go
 	hurried bool              // a command that is not to wait for company in the leader
 	reply   chan *wire.Reply  // nil if nobody waits; closed if the link is
 	heard   func(*wire.Reply) // gets the reply first, on the reader's goroutine
@@ -185,7 +186,7 @@ func (l *channel) rewind() {
 	defer l.mu.Unlock()
 	l.unsent, l.piggybacked, l.watches, l.untaken = nil, nil, nil, nil
 	for c := l.ring.next; c != &l.ring; c = c.next {
-		if c.isWatch() {
+		if c.isWatch {
 			l.watches = append(l.watches, c)
 		} else {
 			l.unsent = append(l.unsent, c)

@@ -1,6 +1,7 @@
 package leaderclient
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -44,11 +45,30 @@ func TestANewConnectionGetsItsWatchesAFewAtATime(t *testing.T) {
 		l.ordered.remove(answered.id)
 		for i, leave := range []int{1 + watchesAtOnce, watchesAtOnce, 1, 0} {
 			commands, _, _ := l.ordered.next(nil, nil)
-			if len(commands) != leave || i == 0 && commands[0].isWatch() {
+			if len(commands) != leave || i == 0 && commands[0].isWatch {
 				t.Errorf("at step %d, %d commands leave", i, len(commands))
 			}
 			time.Sleep(watchesEvery)
 			synctest.Wait()
+		}
+	})
+}
+
+// The second Take is that of a worker which stops. If the first came after it, that worker would be granted more.
+func TestANewConnectionGetsItsTakesAtOnceAndInOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := &Link{ordered: newChannel(link.Ordered)}
+		for range 2 * watchesAtOnce {
+			l.Start(t.Context(), &wire.Command{Body: &wire.Command_Watch{Watch: &api.GetSubmissionRequest{WaitMs: 1000}}}, nil)
+		}
+		var takes []*call
+		for _, slots := range []uint32{10, 0} {
+			l.Start(t.Context(), &wire.Command{Body: &wire.Command_Take{Take: &wire.Take{Request: &api.Take{Slots: slots}}}}, nil)
+			takes = append(takes, l.ordered.ring.prev)
+		}
+		l.ordered.rewind()
+		if commands, _, _ := l.ordered.next(nil, nil); !slices.Equal(commands[:2], takes) {
+			t.Errorf("the Takes leave at places %d and %d", slices.Index(commands, takes[0]), slices.Index(commands, takes[1]))
 		}
 	})
 }

@@ -163,7 +163,10 @@ func (l *Link) command(ctx context.Context, c *wire.Command) (*channel, *call, e
 		c.Id |= link.UrgentID
 	}
 	payload, err := core.EncodeCommand(c)
-	return channel, &call{ctx: ctx, id: c.Id, kind: link.Commands, payload: payload, patient: onlyWaits(c), hurried: holdsOthersUp(c)}, errors.Join(err, checkSize(payload))
+	return channel, &call{
+		ctx: ctx, id: c.Id, kind: link.Commands, payload: payload,
+		patient: onlyWaits(c), isWatch: c.GetWatch().GetWaitMs() != 0, hurried: holdsOthersUp(c),
+	}, errors.Join(err, checkSize(payload))
 }
 
 // onlyWaits reports whether a command asks to be told of something that is usually yet to happen: a workflow's end, or a worker's next one.
