@@ -46,14 +46,20 @@ func (k *keptWatches) keep(workflow string, w *watch) {
 	}
 }
 
-// take returns nil if there is none.
+// take returns nil if there is none, or if it has been answered: its id may have been forgotten since, and submitted anew.
 func (k *keptWatches) take(workflow string) *watch {
 	kept, found := k.LoadAndDelete(workflow)
 	if !found {
 		return nil
 	}
-	kept.(*watch).expiry.Stop()
-	return kept.(*watch)
+	w := kept.(*watch)
+	w.expiry.Stop()
+	select {
+	case <-w.answered:
+		return nil
+	default:
+		return w
+	}
 }
 
 func watchCommand(workflow string, waitMs uint32) *wire.Command {

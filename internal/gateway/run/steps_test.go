@@ -34,5 +34,9 @@ func TestGatheredStepsAreLoggedBeforeTheirGrantEnds(t *testing.T) {
 }
 
 func (l rigLeaderClient) Start(ctx context.Context, c *wire.Command, done func(*wire.Reply, error)) func() {
+	if c.GetWatch() != nil { // whose caller waits only when it gives up
+		go func() { done(l.Do(ctx, c)) }()
+		return func() {}
+	}
 	return func() { done(l.Do(ctx, c)) }
 }
