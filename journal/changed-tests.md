@@ -625,3 +625,17 @@ A reader who had written none of them checked these.
 | the mutant `chain-has-no-fence` | Sound. Besides the simulator, the bench's checker catches it: 55 dirty reads in 1,579 workflows, and none without it |
 | `Within` in catalog/shortcut_test.go and the simulator | As strict: only a new argument |
 | the "shortcuts" workflow of `TestAWorkflowUsesThreeDatabases` | Now three, and the first is a second run. The first run comes last, where the lanes may keep their coordinator, so only the second run is sure to fail without the question |
+
+## Submissions and the start of work
+
+| test | verdict |
+| --- | --- |
+| `TestDirectAndSubmittedWorkflowsShareAnOverloadedGateway` | Eased without need: the share is 0.51 from 25 to 45 s. That span is checked again, beside the later one |
+| `TestABacklogOfSubmittedWorkflowsStaysInTheLog` | Its successor no longer checked that the gateway's limit ends. `TestABacklogLeavesNoLimitBehind` does, with the old surge and bounds |
+| the model's case of a fifth of the cores | Its load was lowered from 0.6 to 0.5 to pass. At 0.6 the backlog lasts 26 s after the fault, **and not 20.** That load is now a test of its own, with 30 s |
+| `TestATakeThatIsHeldBackIsNotLoggedAfterItsWorkerStops` | Its code has gone, but its rule [was broken elsewhere](bugs/takes-wait-behind-watches.md), and has a test again |
+| `TestASubmittedWorkflowIsSentBackBeforeItsGrantCanExpire` | Rightly deleted: such a Begin never waits |
+| `submission_waits_for_admission` | As strict. Only gateways of 0.4.0 bound a Take, so it starts at level 5 |
+| `TestSeedsWithStages` | It has the same 60 seeds and 60 more. So it checks more runs, but notices later that a case has become rare |
+| `TestAGrantsLaterStepsAreDroppedWithItsFirst` | As strict: it reads the steps as a worker is given them |
+| `reports_stall_the_whole_cluster.py`, `refused_searches_stall_the_leader.py` | As strict. Only the wait for a checkpoint before the trial is longer, by the one time that an idle replica may have put it off |

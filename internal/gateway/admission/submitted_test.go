@@ -152,14 +152,39 @@ func TestTheBacklogOfAFaultIsSoonGone(t *testing.T) {
 	}
 }
 
+// A deep loss of cores leaves a backlog that takes 15 s at the spare capacity, and a workflow lives for 6 s.
+func TestTheBacklogOfADeepFaultIsGoneInHalfAMinute(t *testing.T) {
+	t.Parallel()
+	m := submitting(1000, steady(0.6))
+	m.length, m.speed = 80*second, during(1, 0.2, 20*second, 35*second)
+	m.run(1)
+	if late := m.over(65, 80); late.backlog > 0 || m.cluster.Size != 0 {
+		t.Errorf("30 s later the window is %d: %+v", m.cluster.Size, late)
+	}
+}
+
+func TestABacklogLeavesNoLimitBehind(t *testing.T) {
+	t.Parallel()
+	m := submitting(1000, surge(2, 15*second, 45*second))
+	m.length = 140 * second
+	m.run(1)
+	if share := m.share(25, 80); share < 0.9 {
+		t.Errorf("committed %.2f of the capacity", share)
+	}
+	if limit := m.controllers[0].Limit(); limit != 0 || m.cluster.Size != 0 || m.backlog > 100 {
+		t.Errorf("at the end the limit is %d, the window %d, and the backlog %.0f", limit, m.cluster.Size, m.backlog)
+	}
+}
+
 func TestDirectAndSubmittedWorkflowsShareAnOverloadedGateway(t *testing.T) {
 	t.Parallel()
 	m := submitting(1000, during(0.5, 2, 15*second, time.Hour))
 	m.offered, m.maxWait = steady(2), 10*second
 	m.run(1)
-	late := m.over(40, 100)
-	if share := float64(late.submitted) / float64(late.committed); share < 0.4 || share > 0.6 {
-		t.Errorf("submitted workflows had %.2f of the admissions", share)
+	for _, span := range []tally{m.over(25, 45), m.over(45, 100)} {
+		if share := float64(span.submitted) / float64(span.committed); share < 0.4 || share > 0.6 {
+			t.Errorf("submitted workflows had %.2f of the admissions", share)
+		}
 	}
 }
 
