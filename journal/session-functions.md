@@ -19,3 +19,6 @@ The result is made JSON before the commit, so one that cannot be sent is a refus
 An engine with `AUTOCOMMIT` would commit the key and each statement apart. The first `SAVEPOINT` fails there, and the call is refused before anything is written.
 
 **Not built.** A session does not join the workflow's transaction. Other programs see a reversible call's rows until its undo.
+
+**The attempt to break it,** by a reader who had not written it. A session could [leave its transaction](bugs/session-leaves-its-transaction.md) in two ways. Two sound programs were refused: a `SERIALIZABLE` session that only read a collection's table, since `pg_locks` lists its predicate locks, and any session with `autobegin=False`. All four are mended.
+By reading, these held: a lost answer to the commit, twin runs of one key, quoted table names, a result that is too large, and an operator's retry of a stored refusal, which has a new key.

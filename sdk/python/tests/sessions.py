@@ -7,7 +7,7 @@ from decimal import Decimal
 import pytest
 from sqlalchemy import create_engine, event, text
 from sqlalchemy.ext.asyncio import async_sessionmaker, create_async_engine
-from sqlalchemy.orm import sessionmaker
+from sqlalchemy.orm import Session, sessionmaker
 
 import sluice
 from sluice.sqlalchemy import Database
@@ -40,6 +40,12 @@ def write(db, how: str) -> tuple[int, Decimal]:
         return object()
     if how == "deadlocks once" and len(runs) == 1:
         db.execute(text("DO $$BEGIN RAISE deadlock_detected; END$$"))
+    if how.startswith("connection"):
+        connection = db.connection()
+        if how == "connection starts again" and len(runs) < 3:
+            connection.rollback()
+            connection.exec_driver_sql("INSERT INTO notes DEFAULT VALUES")
+        connection.commit()
     if how.isupper():
         db.execute(text(how))
     return id, Decimal("0.10")
@@ -50,6 +56,25 @@ elsewhere = Database(app, sessionmaker(engine), service="").reversible(undo=eras
 autocommitting = Database(app, sessionmaker(engine.execution_options(isolation_level="AUTOCOMMIT")))
 unsafe = autocommitting.reversible(undo=erase, name="unsafe", **UNDOABLE)(write)
 later = shop.irreversible(never_refuses=True, name="later", resources=["notes"])(write)
+
+
+class Routing(Session):
+    def get_bind(self, *_, **__):
+        return observer
+
+
+def tool_on(name, sessions):
+    return Database(app, sessions).reversible(undo=erase, name=name, **UNDOABLE)(write)
+
+
+routed = tool_on("routed", sessionmaker(engine, class_=Routing))
+serializable = tool_on("serializable", sessionmaker(create_engine(URL, isolation_level="SERIALIZABLE")))
+
+
+@Database(app, sessionmaker(engine, autobegin=False)).read(resources=["notes"])
+def begins_itself(db) -> int:
+    with db.begin():
+        return db.scalar(text("SELECT 1"))
 
 
 @shop.read(resources=["notes"])
@@ -101,6 +126,8 @@ def test_a_call_stands_with_its_commit_and_is_undone_by_an_abort():
     ("how", "reason"),
     [
         ("commits and raises", "LookupError: no such currency"),
+        ("connection commits", "call the session's"),
+        ("connection starts again", "call the session's"),
         ("returns no JSON", "write"),
         ("SELECT 1 / 0", "division by zero"),
         ("UPDATE NOTES SET PARENT = -1", "foreign key"),
@@ -117,6 +144,22 @@ def test_an_error_is_a_refusal_that_leaves_nothing(how, reason):
 def test_only_a_write_of_this_services_collection_is_barred():
     app.run(lambda tx: [note(tx, "SELECT * FROM SHELF FOR SHARE"), elsewhere(tx, "UPDATE SHELF SET QTY = 1")] and None)
     assert notes() == 2
+
+
+def test_a_serializable_read_of_a_collection_is_no_write():
+    app.run(lambda tx: serializable(tx, "SELECT * FROM SHELF")[0])
+    assert notes() == 1
+
+
+def test_a_session_that_picks_another_connection_is_refused_before_any_effect():
+    with pytest.raises(sluice.RefusedError) as refusal:
+        app.run(lambda tx: routed(tx, "commits and raises"))
+    assert notes() == 0
+    assert "get_bind" in str(refusal.value)
+
+
+def test_a_session_need_not_begin_by_itself():
+    assert app.run(begins_itself).value == 1
 
 
 def test_a_deadlock_has_the_call_run_again():

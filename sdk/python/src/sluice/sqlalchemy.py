@@ -5,11 +5,12 @@ which act on a savepoint.
 """
 
 import inspect
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterator
+from contextlib import contextmanager
 from datetime import timedelta
 from typing import Any, Concatenate, ParamSpec, Protocol, TypeVar, Unpack, cast, overload
 
-from sqlalchemy import Connection, Engine
+from sqlalchemy import Connection, Engine, event
 from sqlalchemy.ext.asyncio import AsyncEngine, async_sessionmaker
 from sqlalchemy.orm import Session, sessionmaker
 from sqlalchemy.util import await_only
@@ -29,6 +30,7 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 _KEY_LIFETIME = timedelta(days=7)
+_JOINED = {"join_transaction_mode": "create_savepoint", "expire_on_commit": False, "autobegin": True}
 _Run = Callable[[Connection], Any]
 _Plain = Callable[..., Any]
 
@@ -125,8 +127,7 @@ class Database:
 
         def plain(*args: Any, **kwargs: Any) -> Any:
             def run(connection: Connection) -> Any:
-                with cast(Session, self._sessions(bind=connection, join_transaction_mode="create_savepoint")) as db:
-                    db.expire_on_commit = False
+                with cast(Session, self._sessions(bind=connection, **_JOINED)) as db, _confined(db, connection):
                     value = function(db, *args, **kwargs)
                     db.commit()
                     return value
@@ -135,16 +136,16 @@ class Database:
                 return around(run, connection)
 
         async def awaited(*args: Any, **kwargs: Any) -> Any:
-            async def run() -> Any:
-                options = {"bind": connection, "join_transaction_mode": "create_savepoint", "expire_on_commit": False}
-                async with cast(async_sessionmaker[Any], self._sessions)(**options) as db:
-                    value = await function(db, *args, **kwargs)
-                    await db.commit()
-                    return value
+            async def run(own: Connection) -> Any:
+                async with cast(async_sessionmaker[Any], self._sessions)(bind=connection, **_JOINED) as db:
+                    with _confined(db.sync_session, own):
+                        value = await function(db, *args, **kwargs)
+                        await db.commit()
+                        return value
 
             with _RetryIfPassing():
                 async with cast(AsyncEngine, engine).connect() as connection:
-                    return await connection.run_sync(lambda own: around(lambda _: await_only(run()), own))
+                    return await connection.run_sync(lambda own: around(lambda _: await_only(run(own)), own))
 
         outer: Any = awaited if isinstance(engine, AsyncEngine) else plain
         outer.__name__ = outer.__qualname__ = name_of(function)
@@ -153,6 +154,26 @@ class Database:
         hints["return"] = signature.return_annotation
         outer.__annotations__ = {name: hint for name, hint in hints.items() if hint is not signature.empty}
         return cast(_Plain, outer)
+
+
+@contextmanager
+def _confined(session: Session, connection: Connection) -> Iterator[None]:
+    """Keeps a function inside the transaction that has its key. What it committed elsewhere would outlast a refusal."""
+
+    def stay(_: Session, __: object, chosen: Connection) -> None:
+        if chosen is not connection:
+            chosen.invalidate()  # or a function that catches the error could go on with it
+            raise TypeError("its session's get_bind has picked another connection: give the Database a plain session")
+
+    def refuse() -> None:
+        raise TypeError("its connection cannot commit or roll back: call the session's commit or rollback")
+
+    event.listen(session, "after_begin", stay)
+    vars(connection).update(commit=refuse, rollback=refuse)
+    try:
+        yield
+    finally:
+        del connection.commit, connection.rollback
 
 
 class _RetryIfPassing:

@@ -35,7 +35,7 @@ _ANSWER = text(
 _WRITTEN = text(
     """SELECT name FROM json_array_elements_text(CAST(:tables AS json)) name, LATERAL parse_ident(name) parts
     JOIN pg_class c ON relname = parts[cardinality(parts)] JOIN pg_namespace n ON n.oid = relnamespace
-    JOIN pg_locks ON pid = pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock')
+    JOIN pg_locks ON pid = pg_backend_pid() AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'SIReadLock')
         AND (relation = c.oid OR relation IN (SELECT relid FROM pg_partition_tree(c.oid)))
     WHERE cardinality(parts) = 1 OR nspname = parts[cardinality(parts) - 1] LIMIT 1"""
 )
