@@ -134,6 +134,13 @@ Checking, installing and checking again took 0.9 s. A bulk update at REPEATABLE 
 
 An older script showed that [a booked check starved behind read locks](bugs/booked-check-starves-behind-readers.md). The outside trial `shipments` showed that the code for the upgrade turned away every late booking that had searched documents, at any level. Five failures of the simulator were its own database's, which judged a prepared transaction at its commit and had no table locks.
 
+## The attempt to break it
+
+A model that had not written it read the code, and tried four things on real servers. All four failed, and are fixed: [a failover between the early commit and the lane's](bugs/early-writes-commit-on-an-old-primary.md), [two releases that took too much](bugs/release-after-takes-too-much.md), and [a replay behind read locks](bugs/replay-waits-for-ended-read-locks.md).
+Each was something done to a prepared transaction beside the lane, and so without the lane's proofs.
+
+These held, by reading alone: two services or two collections that share rows are refused, a replay makes one intent at a time, a restore reuses no promise's number, and a receipt is looked for after the list.
+
 ## What is left
 
 - A call cannot quote an id that a statement has returned.

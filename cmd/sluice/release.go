@@ -20,7 +20,8 @@ func releaseCommand() *cobra.Command {
 	cmd.Long = `Roll back the prepared promises in a configuration's databases, so that their locks end and vacuum can go on.
 
 The workflows stay open, and other workflows still wait for their rows. Other programs no longer do.
-If a call is then accepted, its writes are made again. The workflow is parked if they no longer fit.`
+If a call is then accepted, its writes are made again. The workflow is parked if they no longer fit.
+That is not so of a workflow that a restore of Sluice has ended, so resolve those first.`
 	cmd.Flags().DurationVar(&minAge, "older-than", time.Minute, "release only those that were prepared at least this long ago")
 	return cmd
 }

@@ -284,3 +284,47 @@ func TestARestoreLeavesAPreparedPromiseToItsOperator(t *testing.T) {
 		})
 	}
 }
+
+func TestReleaseAfterSparesWhatNoYesCouldMakeAgain(t *testing.T) {
+	c := preparePromising(t, ownURL).addInvoices(false)
+	c.text = strings.Replace(c.text, "[services.db]", "[services.db]\nrelease_after = '4s'", 1)
+	c.configure()
+	stopReplicas := c.launchForBackups()
+	backup := c.backUp()
+	answer := c.send(c.order("first", "ann", "7"))
+	name := c.db.Text(t, listPrepared)
+	(<-answer()).has("outcome.state", "COMMITTED")
+	stopAll(c.stops, stopReplicas)
+	c.db.Run(t, "BEGIN; INSERT INTO invoices (request) VALUES ('lost'); PREPARE TRANSACTION '"+name+"'") // as if it had died during the call
+
+	c.launchRestored(backup)
+	time.Sleep(2 * time.Second) // and a sweep waits as long again for an orphan
+	words := strings.Fields(name)
+	words[1] = "1"
+	c.db.Run(t, "BEGIN; INSERT INTO invoices (request) VALUES ('orphan'); PREPARE TRANSACTION '"+strings.Join(words, " ")+"'")
+	c.await("a sweep has ended the orphan", func() bool { return !strings.Contains(c.db.Text(t, listPrepared), "sluice-promise 1 ") })
+	time.Sleep(time.Second) // for the rest of that sweep
+	if left := c.db.Text(t, listPrepared); left != name {
+		t.Fatalf("%q is prepared, want %q, which is all that is left of a booking", left, name)
+	}
+}
+
+func TestNoReplayWaitsForReadLocksWhoseEndWasLost(t *testing.T) {
+	c, db := prepareLossyPromising(t)
+	c = c.addInvoices(true)
+	db.cluster = c.cluster
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	answer := c.send(c.order("first", "ann", "7"))
+	name := strings.Replace(c.db.Text(t, listPrepared), "writes", "reads", 1)
+	(<-answer()).has("outcome.state", "COMMITTED")
+	c.awaitInvoices("first ref-7 14.49")
+	c.db.Run(t, "BEGIN; SELECT FROM counts FOR SHARE; PREPARE TRANSACTION '"+name+"'") // as just after its apply
+	db.detach()
+	_, _ = c.db.Exec(t.Context(), "ROLLBACK PREPARED '"+name+"'") // unless a sweep has done that
+	c.once("next", "pick", "{'key':'a','n':1}")
+	db.promote()
+	c.db = db.standby
+	c.awaitLost("['next']")
+	c.replay("db").has("replayed", "1")
+	c.want("6 0 0 0")
+}

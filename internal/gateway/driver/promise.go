@@ -63,10 +63,12 @@ type Preparer interface {
 	// With outlast, what they have only read stays locked after their commit, until the promise's APPLY has committed in every database.
 	Prepare(ctx context.Context, deadline time.Time, intent *Intent, outlast bool) *wire.Verdict
 	// Leftovers lists a cluster's promises of which the database has had something for longer than a lane needs to end it. It reports whether
-	// the log should be asked about them. It releases those that are older than the service's release_after.
+	// the log should be asked about them.
 	Leftovers(ctx context.Context, deadline time.Time, cluster string) (promises []uint64, due bool)
-	// EndLeftovers takes the log's answer.
+	// EndLeftovers takes the log's answer. It also releases those whose calls are out, and that are older than the service's release_after.
 	EndLeftovers(ctx context.Context, deadline time.Time, cluster string, ended *wire.PromiseList) Answer
+	// EndReadLocks takes promises that have ended. It ends no writes, so the database may lack commits.
+	EndReadLocks(ctx context.Context, deadline time.Time, cluster string, ended []uint64)
 }
 
 // Reach is the tables that a write may change, or on which a SQL read may depend.

@@ -85,19 +85,37 @@ func earlyShares(steps []driver.Step) (shares []*share) {
 // its confirmed commits, or a prepared transaction there may be one whose COMMIT was lost, and which a replay will need.
 func (c *Relay) sweepPromises(ctx context.Context, service *catalog.Service) {
 	e := c.newRead(service)
+	if preparer, ended := e.askAboutLeftovers(ctx); ended != nil && e.prove(ctx).Kind == driver.Done {
+		preparer.EndLeftovers(ctx, e.deadline(), e.config.Cluster, ended) // if that fails, there is the next sweep
+	}
+}
+
+// endReadLocks follows a busy try of a replay, before whose end no sweep can help. Otherwise:
+//
+//	a standby has a promise's apply, but not the end of its read locks     the replay of a later write waits for those for ever
+func (c *Relay) endReadLocks(ctx context.Context, service *catalog.Service) {
+	e := c.newRead(service)
+	if preparer, ended := e.askAboutLeftovers(ctx); len(ended.GetIds()) > 0 {
+		preparer.EndReadLocks(ctx, e.deadline(), e.config.Cluster, ended.Ids)
+	}
+}
+
+// askAboutLeftovers returns the log's answer, or nil.
+func (e *retryLoop) askAboutLeftovers(ctx context.Context) (driver.Preparer, *wire.PromiseList) {
 	preparer, ok := e.driver.(driver.Preparer)
 	if !ok || e.takesOldGuards() {
-		return
+		return nil, nil
 	}
 	promises, due := preparer.Leftovers(ctx, e.deadline(), e.config.Cluster)
 	if !due {
-		return
+		return nil, nil
 	}
-	asked := &wire.Query{Body: &wire.Query_Promises{Promises: &wire.PromiseList{Database: service.Name, Ids: promises}}}
+	asked := &wire.Query{Body: &wire.Query_Promises{Promises: &wire.PromiseList{Database: e.service.Name, Ids: promises}}}
 	reply, err := e.do(ctx, &wire.Command{Body: &wire.Command_Query{Query: asked}})
-	if err == nil && reply.EndedPromises != nil && e.prove(ctx).Kind == driver.Done {
-		preparer.EndLeftovers(ctx, e.deadline(), e.config.Cluster, reply.EndedPromises) // if that fails, there is the next sweep
+	if err != nil {
+		return nil, nil
 	}
+	return preparer, reply.EndedPromises
 }
 
 // SweepPromises looks in each database at once.

@@ -245,6 +245,7 @@ func (r replayer) replayOne(ctx context.Context, next *wire.ReplayReply) (_ *wir
 	case intent.Revoked && (!mayFail || step.Step != wire.Replay_KEPT || next.Intent.GetSurplus()):
 	case v.Kind == wire.Verdict_BUSY && v.Readiness != wire.Readiness_NEEDED, v.Kind == wire.Verdict_REVOKED && !intent.Revoked, v.Retryable:
 		step.Step, step.Reason = wire.Replay_AGAIN, v.Reason
+		r.endReadLocks(ctx, r.service)
 	case mayFail:
 		step.Step = wire.Replay_REPLAYED
 	case v.Kind == wire.Verdict_STALE:

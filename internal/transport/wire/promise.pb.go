@@ -251,6 +251,7 @@ type PromiseList struct {
 	Database      string                 `protobuf:"bytes,1,opt,name=database,proto3" json:"database,omitempty"`
 	Ids           []uint64               `protobuf:"varint,2,rep,packed,name=ids,proto3" json:"ids,omitempty"`
 	EndedBefore   uint64                 `protobuf:"varint,3,opt,name=ended_before,json=endedBefore,proto3" json:"ended_before,omitempty"` // in the answer: so have all below this
+	Calling       []uint64               `protobuf:"varint,13000,rep,packed,name=calling,proto3" json:"calling,omitempty"`                 // in the answer: those that await their calls' answers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +305,13 @@ func (x *PromiseList) GetEndedBefore() uint64 {
 		return x.EndedBefore
 	}
 	return 0
+}
+
+func (x *PromiseList) GetCalling() []uint64 {
+	if x != nil {
+		return x.Calling
+	}
+	return nil
 }
 
 // Pass is one of a promised intent's two passes through its lane.
@@ -513,11 +521,12 @@ const file_internal_transport_wire_promise_proto_rawDesc = "" +
 	"\vPreparation\x12%\n" +
 	"\x04pass\x18\x01 \x01(\v2\x11.sluice.wire.PassR\x04pass\x12\x1c\n" +
 	"\tdatabases\x18\x02 \x03(\tR\tdatabases\x12>\n" +
-	"\rlost_promises\x18\x03 \x03(\v2\x19.sluice.wire.LostPromisesR\flostPromises\"^\n" +
+	"\rlost_promises\x18\x03 \x03(\v2\x19.sluice.wire.LostPromisesR\flostPromises\"y\n" +
 	"\vPromiseList\x12\x1a\n" +
 	"\bdatabase\x18\x01 \x01(\tR\bdatabase\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\x04R\x03ids\x12!\n" +
-	"\fended_before\x18\x03 \x01(\x04R\vendedBefore\"\xbf\x01\n" +
+	"\fended_before\x18\x03 \x01(\x04R\vendedBefore\x12\x19\n" +
+	"\acalling\x18\xc8e \x03(\x04R\acalling\"\xbf\x01\n" +
 	"\x04Pass\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.sluice.wire.Pass.KindR\x04kind\x12\x18\n" +
 	"\apromise\x18\x02 \x01(\x04R\apromise\x12\x19\n" +

@@ -331,17 +331,20 @@ func (in *Table) ExplainParked(e *wire.Effect) {
 }
 
 // EndedPromises says which of a database's prepared transactions may be rolled back (I54). It does not say that
-// of a promise that a restore has cut off, whose call may stand.
+// of a promise that a restore has cut off, whose call may stand. It also names those that a later yes would make again.
 func (in *Table) EndedPromises(asked *wire.PromiseList) *wire.PromiseList {
-	open := make(map[uint64]bool, len(in.promises))
+	open, calling := map[uint64]bool{}, map[uint64]bool{}
 	lost := wire.Intents{OrphansBefore: in.log.Position, LostPromises: in.log.LostPromises}
 	ended := &wire.PromiseList{}
 	ended.EndedBefore, _ = lost.Orphans(asked.Database)
 	for born := range in.promises {
-		id := in.rows.Get(born).Promise.Id
-		open[id], ended.EndedBefore = true, min(ended.EndedBefore, id)
+		p := in.rows.Get(born).Promise
+		open[p.Id], calling[p.Id], ended.EndedBefore = true, p.Stage == wire.Promise_CALLING, min(ended.EndedBefore, p.Id)
 	}
 	for _, id := range asked.Ids {
+		if calling[id] {
+			ended.Calling = append(ended.Calling, id)
+		}
 		isLost := func(lost *wire.LostPromises) bool { return lost.Has(asked.Database, id) }
 		if !open[id] && id <= in.log.Position && !slices.ContainsFunc(in.log.LostPromises, isLost) {
 			ended.Ids = append(ended.Ids, id)

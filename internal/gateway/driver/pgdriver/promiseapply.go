@@ -60,7 +60,8 @@ type settlement struct {
 type holdings struct {
 	cluster   string
 	promises  []uint64
-	isRead    bool // by an intent that must not see half of a promise
+	isRead    bool   // by an intent that must not see half of a promise
+	server    string // that gave the states
 	states    map[uint64]early.State
 	hasMarker bool
 	err       error
@@ -156,6 +157,7 @@ func (s *settlement) look(ctx context.Context) {
 					l.hasMarker, err = database.books.HasMarker(ctx)
 				}
 				if err == nil && len(l.promises) > 0 {
+					l.server = database.Server()
 					l.states, err = database.books.States(ctx, l.cluster, l.promises...)
 				}
 				return err
@@ -304,7 +306,7 @@ func (s *settlement) forLane() *driver.Batch {
 		return s.batch
 	}
 	batch := *s.batch
-	batch.Intents = slices.Clone(batch.Intents)
+	batch.Intents, batch.Permit = slices.Clone(batch.Intents), s.permit
 	for _, e := range s.passes {
 		steps := slices.DeleteFunc(slices.Clone(e.Steps), isEarlyStep)
 		for _, database := range s.databasesOf(e.Intent, isEarlyStep) {
@@ -316,6 +318,18 @@ func (s *settlement) forLane() *driver.Batch {
 		batch.Intents[place].Revoked, batch.Intents[place].Instead = true, verdict
 	}
 	return &batch
+}
+
+// permit keeps the lane to the servers on which the prepared transactions were ended. Otherwise:
+//
+//	the early writes commit on a primary, and its standby is promoted without that     the lane accepts the apply there, and a sweep rolls them back
+func (s *settlement) permit(ctx context.Context, name, server string) driver.Answer {
+	for database, l := range s.databases {
+		if database.service.Name == name && l.err == nil && len(l.promises) > 0 && l.server != server {
+			return driver.Answer{Kind: driver.Retry, Reason: "service " + name + ": " + errOldServer.Error()}
+		}
+	}
+	return s.batch.Permits(ctx, name, server)
 }
 
 // follow takes the lane's verdicts. The lane does not wait for what it starts. If that fails, a sweep ends the read locks.

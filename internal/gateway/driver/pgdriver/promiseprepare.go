@@ -242,25 +242,31 @@ func (d *Driver) Leftovers(ctx context.Context, deadline time.Time, cluster stri
 func (d *Driver) EndLeftovers(ctx context.Context, deadline time.Time, cluster string, ended *wire.PromiseList) driver.Answer {
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	if err := d.books.Forget(ctx, cluster, ended.Ids, ended.EndedBefore); err != nil {
+	err := d.books.Forget(ctx, cluster, ended.Ids, ended.EndedBefore)
+	if limit := d.service.Postgres.ReleaseAfter; limit > 0 && len(ended.Calling) > 0 {
+		_, failure := d.books.Release(ctx, func(t early.Transaction) bool {
+			return t.Cluster == cluster && t.Age >= limit && slices.Contains(ended.Calling, t.ID)
+		})
+		err = errors.Join(err, failure)
+	}
+	if err != nil {
 		return d.failed(driver.Retry, err)
 	}
 	return driver.Answer{Kind: driver.Done}
 }
 
+// EndReadLocks implements driver.Preparer.
+func (d *Driver) EndReadLocks(ctx context.Context, deadline time.Time, cluster string, ended []uint64) {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	_ = d.books.EndReadLocks(ctx, cluster, ended) // or else the replay stays busy, and asks again
+}
+
 // ReleasePromises rolls back the prepared promises of any cluster that are at least so old, and returns them. A later yes has them made again.
-func (d *Driver) ReleasePromises(ctx context.Context, minAge time.Duration) (released []early.Transaction, _ error) {
+func (d *Driver) ReleasePromises(ctx context.Context, minAge time.Duration) ([]early.Transaction, error) {
 	ctx, cancel := context.WithTimeout(ctx, d.service.Timeout)
 	defer cancel()
-	all, err := d.books.List(ctx)
-	for _, t := range all {
-		if err != nil || t.Age < minAge {
-			break
-		}
-		if err = d.books.RollBack(ctx, t.Name); err == nil {
-			released = append(released, t)
-		}
-	}
+	released, err := d.books.Release(ctx, func(t early.Transaction) bool { return t.Age >= minAge })
 	if err != nil {
 		return released, errors.New(d.reason(err))
 	}

@@ -151,6 +151,17 @@ func TestEarlyWrites(t *testing.T) {
 			l.end("busy", wire.Pass_APPLY, 1, nil, writes)
 			l.want(preparedKinds, "")
 		},
+		"a release takes both of a promise's transactions, or its writes could commit on reads that no longer hold": func(l *lab) {
+			writes := append(l.startInvoicing(), l.get("customers/bob"))
+			l.prepare("accepted", 1, writes...)
+			name := l.db.Text(l, "SELECT gid FROM pg_prepared_xacts WHERE database = current_database() AND gid ~ 'writes'")
+			l.db.Run(l, "ROLLBACK PREPARED '"+name+"'")
+			time.Sleep(500 * time.Millisecond)
+			l.prepare("accepted", 1, writes...) // so those are younger than the read locks
+			_, err := l.driver.ReleasePromises(l.Context(), 500*time.Millisecond)
+			l.must(err)
+			l.want(preparedKinds, "")
+		},
 		"a sweep ends only what the log names": func(l *lab) {
 			l.startPromising(shopSchema, shopConfig)
 			l.prepare("accepted", 1, l.add("stock/a", 1))
@@ -181,6 +192,22 @@ func TestEarlyWrites(t *testing.T) {
 			l.one("accepted", l.read("look"))
 		},
 	})
+}
+
+// The old primary still answers, as when it has been cut off from its standby.
+func TestNoApplyRestsOnEarlyWritesThatAnOldPrimaryCommitted(t *testing.T) {
+	t.Parallel()
+	l := newLab(t, pgtest.Start(t))
+	standby, address := l.db.Standby(t), l.lineTo(l.db)
+	writes := l.startInvoicing()
+	l.useHosts(address.address)
+	l.prepare("accepted", 1, writes...)
+	(&pair{lab: l, standby: standby}).awaitStandby()
+	standby.Run(t, "SELECT pg_promote()")
+	address.target.Store(standby)
+	l.db = standby
+	l.awaitApply(1, nil, writes)
+	l.want(invoiced, "1 2")
 }
 
 func shortly() time.Time { return time.Now().Add(200 * time.Millisecond) }

@@ -1,7 +1,9 @@
 package early
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -42,16 +44,11 @@ const (
 )
 
 // Leftovers lists a cluster's promises that have a marker, or a transaction that is not new. It reports whether there are any, or many receipts.
-// It first rolls back the transactions that are older than releaseAfter, unless that is 0.
+// One that is as old as releaseAfter is not new, unless that is 0.
 func (b *Books) Leftovers(ctx context.Context, cluster string, releaseAfter time.Duration) (ids []uint64, due bool, _ error) {
 	var batch pgx.Batch
-	var overdue []string
 	queueList(&batch, func(t Transaction) {
-		switch {
-		case t.Cluster != cluster:
-		case releaseAfter > 0 && t.Age >= releaseAfter:
-			overdue = append(overdue, t.Name)
-		case t.Age >= leftOverAfter:
+		if t.Cluster == cluster && t.Age >= min(leftOverAfter, cmp.Or(releaseAfter, leftOverAfter)) {
 			ids = append(ids, t.ID)
 		}
 	})
@@ -64,7 +61,52 @@ func (b *Books) Leftovers(ctx context.Context, cluster string, releaseAfter time
 		return nil, false, err
 	}
 	ids = append(ids, marked...)
-	return ids, due || len(ids) > 0, b.RollBack(ctx, overdue...)
+	return ids, due || len(ids) > 0, nil
+}
+
+// Release rolls back each promise that has a transaction for which isDue is true, and returns its transactions. Its writes go first. Otherwise:
+//
+//	the read locks are the older, and go alone     another program changes what was read, and a yes commits the writes unchecked
+func (b *Books) Release(ctx context.Context, isDue func(Transaction) bool) (released []Transaction, _ error) {
+	all, err := b.List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	due := map[Promise]bool{}
+	for _, t := range all {
+		due[t.Promise] = due[t.Promise] || isDue(t)
+	}
+	for _, kind := range []Kind{Writes, Reads} {
+		for _, t := range all {
+			if t.Kind != kind || !due[t.Promise] {
+				continue
+			}
+			switch err := b.end(ctx, "ROLLBACK", t.Name); {
+			case errors.Is(err, ErrGone): // it may have committed, and then its late writes need the read locks
+				due[t.Promise] = false
+			case err != nil:
+				return released, err
+			default:
+				released = append(released, t)
+			}
+		}
+	}
+	return released, nil
+}
+
+// EndReadLocks takes promises that have ended. It leaves those whose writes are still prepared.
+func (b *Books) EndReadLocks(ctx context.Context, cluster string, ended []uint64) error {
+	states, err := b.States(ctx, cluster, ended...)
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, state := range states {
+		if state.Writes == "" {
+			names = append(names, state.Reads)
+		}
+	}
+	return b.RollBack(ctx, names...)
 }
 
 // Forget ends all that the database has of some promises that have ended, and deletes the receipts of all below a number.
