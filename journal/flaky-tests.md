@@ -226,3 +226,8 @@ The shop now answers 503 to such repeats until the test lets it go on. With a pa
 ## The wrong replica was stopped
 
 `TestNewWorkIsRefusedWhileAMajorityLacksRoomOnDisk` failed 2 runs of 10. It fills the first replica's disk and stops the third. But the rig listed its replicas in a map's order, so it sometimes stopped the first, and the other two rightly went on. The rig now starts them by id.
+
+## A cancelled call that left its attempt open
+
+`TestOnACluster/older-cancels` failed once in CI, on a crowded host: the MCP caller heard that its call was cancelled, but the charge before it was never refunded. Twenty more runs passed, and so did one in which the cancellation came 500 ms late.
+**The cause is likely, and not shown.** A call that had been handed over was trusted to notice its own cancellation, and one whose answer comes at that moment does not. Whoever reports the cancellation now aborts the attempt in every case. The test is unchanged.

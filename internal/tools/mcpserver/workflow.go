@@ -103,7 +103,7 @@ func (w *workflow) ask(r *request) reply {
 			}
 			return w.ending
 		case <-r.ctx.Done():
-			if r.do == doCall && queue != nil && w.committingSince.Load() == nil { // as in serve, the model cannot know what the call did
+			if r.do == doCall && w.committingSince.Load() == nil { // the model cannot know what the call did, even if it has just ended
 				w.ask(&request{ctx: context.WithoutCancel(r.ctx), do: doAbort, reason: "a call was cancelled"})
 			}
 			return unknown(w.spec.ID, "the request was cancelled")
