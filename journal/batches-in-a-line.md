@@ -112,6 +112,16 @@ Others' work on those cores moves such figures by a half. Three more rounds with
 | `TestALineAgreesWithTheStepperThroughACutAtEveryMessage` | gives the real relay batches of three on two databases. Each of 48 rounds breaks a connection, kills the relay or freezes it, at its own message |
 | `TestALine` | has a case for each rule of a follower's, apart from the guard's. `internal/lab/mutants/line.go` breaks nine rules |
 
+## The attempt to break it
+
+A second reader went through the line, the early writes, the counters, the local commits and the shortcuts for adds, and tried the likeliest faults on real servers.
+
+- **A local commit could pass a synchronous standby** that a cascade hid. [Commits are now local only with one standby](bugs/local-commit-passes-a-hidden-standby.md), so a primary with two has both waits again. The races above had one.
+- **A lane was not just slower without spare sessions.** [It stood still behind a full pooler, or turned joint intents away](bugs/a-lane-lacks-its-spare-sessions.md).
+
+These held, by reading alone: no early row survives a verdict that differs, also with keys, foreign keys and a cut-short fold; a `COMMIT` that has succeeded is never followed by a second try that lacks the followers' intents;
+a follower ends its promises' prepared transactions no sooner than one longer batch would; and `count`, `parse` and `add` give what the general paths do. No failover or restore was run with a full line.
+
 ## What is left
 
 - A follower's turn still judges every intent, and checks every table for alterations. Those are about a third of a full turn, and 5% of a light one.

@@ -639,3 +639,13 @@ A reader who had written none of them checked these.
 | `TestSeedsWithStages` | It has the same 60 seeds and 60 more. So it checks more runs, but notices later that a case has become rare |
 | `TestAGrantsLaterStepsAreDroppedWithItsFirst` | As strict: it reads the steps as a worker is given them |
 | `reports_stall_the_whole_cluster.py`, `refused_searches_stall_the_leader.py` | As strict. Only the wait for a checkpoint before the trial is longer, by the one time that an idle replica may have put it off |
+
+## Batches in a line
+
+| test | verdict |
+| --- | --- |
+| relay/report_test.go, deleted | Its mechanism, verdicts that leave in parts, is gone. `TestVerdictsAreReportedInOrder` pins the order |
+| relay/successor_test.go, deleted | Replaced by line/successors_test.go and `TestNoBatchStartsWhileASuccessorIsNearlyDue`. Only the open batch's cases have no heir |
+| the fold tests' `piece` | It made batches grow, which none does now. The seeds and the verdicts are the same |
+| relay/permit_test.go | As strict. The second test now looks at a real batch |
+| `TestBatchesFollowEachOtherAtASlowDatabase` | The same seeds and plan as the open batch's test, and it must reach three events in place of one |

@@ -5,6 +5,7 @@ package pgdriver
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"sluice/internal/gateway/driver"
@@ -30,6 +31,13 @@ func (d *Driver) HasLocalSubordinate() (local bool) {
 		local = local || preparedOn(s.conn).isLocal
 	}
 	return local
+}
+
+// SwapIdleSessions has the lane's next batch take the session that it would have taken last.
+func (d *Driver) SwapIdleSessions() {
+	d.idleSessions.mu.Lock()
+	defer d.idleSessions.mu.Unlock()
+	slices.Reverse(d.idleSessions.stack)
 }
 
 // WaitingKeys counts the keys of a collection's next load.

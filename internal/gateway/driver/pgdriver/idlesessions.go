@@ -2,15 +2,23 @@ package pgdriver
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/line"
 )
 
-// spareLasts is how long a lane keeps a session that only a longer line would need.
-const spareLasts = time.Minute
+const (
+	// spareLasts is how long a lane keeps a session that only a longer line would need, and how long it does without one that it has waited for in vain.
+	spareLasts = time.Minute
+	// longestOpening is how long a follower's new session may hold up its lane.
+	longestOpening = 500 * time.Millisecond
+)
+
+var errNoSpare = errors.New("a follower has lately waited in vain for a session")
 
 // idleSessions are a lane's, between its batches. The one that has last served well is on top, so a batch that is alone
 // needs no new session even if the server has turned its followers away.
@@ -43,6 +51,22 @@ func (idle *idleSessions) push(s *laneSession, onTop bool) (spare *laneSession) 
 	return spare
 }
 
+// subordinateFor returns the session that s has in a participant, or else hands it an idle one's, since that server may have no more. It may return nil.
+func (idle *idleSessions) subordinateFor(s *laneSession, participant *Driver) *laneSession {
+	if own := s.subordinates[participant]; own != nil {
+		return own
+	}
+	idle.mu.Lock()
+	defer idle.mu.Unlock()
+	for _, other := range slices.Backward(idle.stack) {
+		if found := other.subordinates[participant]; found != nil && other.lane == s.lane && other.grant == s.grant {
+			delete(other.subordinates, participant)
+			return found
+		}
+	}
+	return nil
+}
+
 func (idle *idleSessions) close() {
 	for s := idle.pop(); s != nil; s = idle.pop() {
 		s.close()
@@ -61,6 +85,29 @@ func (d *Driver) takeSession(ctx context.Context, batch *driver.Batch) (*laneSes
 		}
 		s.close()
 	}
+	return d.openSessionAt(ctx, batch.Place(), batch)
+}
+
+// openSessionAt is openSession for a batch that may be a follower. That one soon gives up once the batch ahead has ended. Otherwise:
+//
+//	a pooler is full, and lets a follower's session wait     the lane stands still until the time-out, beside a session that is idle
+func (d *Driver) openSessionAt(ctx context.Context, place driver.Place, batch *driver.Batch) (*laneSession, error) {
+	if !place.Follows() {
+		return d.openSession(ctx, batch)
+	}
+	if last := d.gaveUpOpening.Load(); last != nil && time.Since(*last) < spareLasts {
+		return nil, errNoSpare
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer cancel()
+	watching.Go(func() {
+		if place.Await(ctx, line.Decided, d.service.Timeout); pause(ctx, min(longestOpening, d.longLimit()/2)) {
+			d.gaveUpOpening.Store(new(time.Now()))
+			cancel()
+		}
+	})
 	return d.openSession(ctx, batch)
 }
 

@@ -92,7 +92,7 @@ func (d *Driver) newJoint(s *laneSession, batch *driver.Batch, mayAge bool) *joi
 		participant := batch.Participants[name].(*Driver)
 		reason := participant.whyAbsent()
 		if reason == "" || s.needsEveryVote(batch) {
-			j.parts = append(j.parts, j.newPart(participant, s.subordinates[participant]))
+			j.parts = append(j.parts, j.newPart(participant, d.idleSessions.subordinateFor(s, participant)))
 			continue
 		}
 		for i, intent := range batch.Intents[:j.size] {

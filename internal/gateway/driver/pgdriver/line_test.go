@@ -194,6 +194,37 @@ func earlyWrites(table string, count *atomic.Int64) tap {
 	}
 }
 
+// behindAFullPooler answers no further session of a lane's in one database.
+func behindAFullPooler(pooled string) func(*testing.T, databases) {
+	return func(t *testing.T, all databases) {
+		var full atomic.Bool
+		var asked atomic.Int64
+		r := all.patientLine(t, 1, func(service string, data []byte, toServer bool) bool {
+			if full.Load() && service == pooled && toServer && bytes.Contains(data, []byte("sluice lane ")) && bytes.Contains(data, []byte("user\x00")) {
+				asked.Add(1)
+				<-t.Context().Done()
+			}
+			return true
+		})
+		if pooled == "p" { // a follower gets its session in the coordinator now, however slow the machine
+			r.run("accepted accepted", steps{r.add("s/a", 1)}, steps{r.add("s/b", 1)})
+		}
+		r.patient.Store(false)
+		full.Store(true)
+		twoBatches := func() bool {
+			r.run("accepted accepted", steps{r.add("s/a", 1), r.add("p/a", 1)}, steps{r.add("s/a", -1), r.add("p/a", -1)})
+			return asked.Load() > 0
+		}
+		r.await(twoBatches)
+		for range 3 {
+			twoBatches()
+		}
+		if asked.Load() != 1 {
+			t.Fatalf("the lane has waited %d times for a session", asked.Load())
+		}
+	}
+}
+
 func TestALine(t *testing.T) {
 	t.Parallel()
 	server := pgtest.Start(t)
@@ -254,6 +285,21 @@ func TestALine(t *testing.T) {
 			full.Store(true)
 			r.run("accepted accepted", steps{r.add("s/a", 1), r.add("p/a", 1)}, steps{r.add("s/b", 1), r.add("p/b", 1)})
 			r.wantFollowers(0, 1)
+		},
+		"and if a pooler lets a new one wait": behindAFullPooler("s"),
+		"or a participant's pooler":           behindAFullPooler("p"),
+		"and if its last follower has had no participant": func(t *testing.T, all databases) {
+			var full atomic.Bool
+			r := all.patientLine(t, 1, func(service string, data []byte, toServer bool) bool {
+				return !full.Load() || service != "p" || !toServer || !bytes.Contains(data, []byte("user\x00"))
+			})
+			full.Store(true)
+			r.run("accepted accepted", steps{r.add("s/a", 1)}, steps{r.add("s/b", 1)})
+			r.wantFollowers(1, 0)
+			for range 2 { // whichever session has ended last
+				r.run("accepted", steps{r.add("s/a", 1), r.add("p/a", 1)})
+				r.driver.SwapIdleSessions()
+			}
 		},
 		"a frozen relay's follower loses its rows": func(t *testing.T, all databases) {
 			var frozen atomic.Bool

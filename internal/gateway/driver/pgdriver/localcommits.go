@@ -8,7 +8,7 @@ import (
 )
 
 // With a synchronous standby, a commit waits for that standby twice: the server does, and then the driver asks (standbys.go).
-// While the driver asks every standby of the server, it makes one wait of the two.
+// While the server has just one standby, and the driver's questions reach that, it makes one wait of the two.
 //
 //   - A subordinate prepares and commits on the primary's disk alone. The driver's wait follows both, as ever. Nobody sees a prepared
 //     transaction, and one that a failover takes back to that state is committed again.
@@ -29,11 +29,13 @@ var errWasLocal = errors.New("its primary has begun to wait for a client that it
 // noteSenders follows a commit's wait for the listed standbys. It fails if the commit was local, and should not have been. Otherwise:
 //
 //	a standby that is not listed becomes synchronous     a local commit is confirmed without it, and it is promoted
+//
+// If the server has one standby, whatever a listed one has received has passed through that. Of several, the listed ones may all stream from the same.
 func (p *primary) noteSenders(session *prepared, end *logEnd, listed int) error {
 	s := &end.senders
 	awaited, names := parseStandbyNames(s.standbyNames)
 	candidates := slices.DeleteFunc(slices.Clone(s.standbys), func(client string) bool { return isPassedOver(names, client) })
-	if len(s.all) == len(s.standbys) && len(s.standbys) <= listed && len(candidates) >= awaited {
+	if len(s.all) == 1 && listed > 0 && len(candidates) >= awaited {
 		p.askedAll.Store(&askedAll{end.started})
 		return nil
 	}

@@ -130,7 +130,7 @@ func (p *part) createDecision(ctx context.Context) error {
 func (p *part) connect(ctx context.Context) (err error) {
 	if p.opened = p.session == nil || !p.driver.primary.has(p.session.conn); p.opened {
 		p.session.close()
-		if p.session, err = p.driver.openSession(ctx, p.asLane()); err != nil {
+		if p.session, err = p.driver.openSessionAt(ctx, p.joint.batch.Place(), p.asLane()); err != nil {
 			return err
 		}
 	}

@@ -64,8 +64,9 @@ type Driver struct {
 	settingReaders settingReaders
 
 	idleSessions      idleSessions
-	commitTrip        atomic.Int64 // the mean, in nanoseconds (foldbehind.go)
-	evicted           atomic.Int64 // when evictFollowers last ran, in nanoseconds
+	commitTrip        atomic.Int64              // the mean, in nanoseconds (foldbehind.go)
+	evicted           atomic.Int64              // when evictFollowers last ran, in nanoseconds
+	gaveUpOpening     atomic.Pointer[time.Time] // see openSessionAt
 	putOff            atomic.Pointer[putOff]
 	refusers          refusers
 	suspects          suspects

@@ -6,7 +6,10 @@ import (
 	"context"
 	"fmt"
 	"net/url"
+	"strconv"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -115,6 +118,35 @@ func TestASubordinateIsLocalOnlyWhileEveryAwaitedStandbyIsAsked(t *testing.T) {
 	})
 	r.wantStock("s", "a,102;b,100")
 	p.requireStandby("east")
+	verdicts, _ := answer()
+	r.wantVerdicts(verdicts, "accepted")
+}
+
+// The url lists as many standbys as the primary has, but one of them streams from the other.
+func TestNoSubordinatePassesASynchronousStandbyThatACascadeHides(t *testing.T) {
+	p := startPair(t)
+	second, unlisted := p.standby.Standby(t), p.db.Standby(t)
+	p.follow(p.standby, p.db, "east")
+	p.follow(unlisted, p.db, "west")
+	p.requireStandby("FIRST 2 (east, west)")
+	all := newDatabases(t, pgtest.Start(t), p.db)
+	all["p"].URL = strings.Replace(all["p"].URL, p.db.Address, p.db.Address+","+p.standby.Address+","+second.Address, 1)
+	r := all.relay(t, 1, nil).awaitingStandbys()
+	both := func() steps { return steps{r.add("s/a", 1), r.add("p/a", 1)} }
+	for range 2 {
+		r.decide("accepted", both())
+	}
+	receiver, err := strconv.Atoi(unlisted.Text(t, "SELECT pid FROM pg_stat_wal_receiver"))
+	p.must(err)
+	p.must(syscall.Kill(receiver, syscall.SIGSTOP))
+	resume := sync.OnceFunc(func() { p.must(syscall.Kill(receiver, syscall.SIGCONT)) })
+	defer resume()
+	answer := r.inBackground(r.batch(both()))
+	p.await(func() bool {
+		r.wantStock("s", "a,102;b,100")
+		return p.db.Text(t, "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND starts_with(query, 'PREPARE')") == "1"
+	})
+	resume()
 	verdicts, _ := answer()
 	r.wantVerdicts(verdicts, "accepted")
 }
