@@ -15,3 +15,5 @@ A run's calls of the tool count together and without their signs, or two refunds
 A tool whose hold needs approval always asks, since the hold's arguments are not among the calls that are added up.
 
 The role `approver` has two methods, `ListApprovals` and `Judge`. The SDKs' `Approver` holds no lease, so it needs no stream.
+
+**The attempt to break it,** by a reader who had not written it, was by reading only, and found nothing. It covered leading zeros, exponents, escapes, repeated names, placeholders as amounts, holds, and the approver's two methods.

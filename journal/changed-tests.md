@@ -649,3 +649,14 @@ A reader who had written none of them checked these.
 | the fold tests' `piece` | It made batches grow, which none does now. The seeds and the verdicts are the same |
 | relay/permit_test.go | As strict. The second test now looks at a real batch |
 | `TestBatchesFollowEachOtherAtASlowDatabase` | The same seeds and plan as the open batch's test, and it must reach three events in place of one |
+
+## Short holds and compared databases
+
+| test | verdict |
+| --- | --- |
+| four tests of holds that were expected to fail | Rightly replaced. They demanded a booking where none can be had, and `deciding_hold_test.go` demands all or nothing. Their stories remain true under `may_refuse`, as [the conditions](../docs/conditions.md) say |
+| fixtures that gained `may_refuse` | As strict. They still buy after the commit, with the same assertions. So the outside check tries no purchase that decides |
+| Tidewater's hold of 48 hours | True of its stub, which ends a hold only when a test tells it to |
+| `TestAnAddressThatComesToLead...` and `TestNoRunWritesToADatabaseThroughOneService...` | As strict. A silent twin is now refused with its file, so the address turns to the same database afterwards. The assertions are the same |
+| `TestEveryLostCommitIsNamed` | Stricter. Some effects are now resolved by hand and the rest by the operator's word, and the second restore must name them all |
+| `statusOfOutcome` in the load generator | Sound. A submitted workflow whose commit is refused counts as declined, as a direct one already did |

@@ -23,3 +23,5 @@ The replicas needed no change. A deciding purchase's hold is a pending call like
 **Cost.** Conflicting workflows wait for the purchase's call, as for any [deciding call](deciding-writes.md). The real day's carrier refuses nothing and has no hold, so it is unchanged. Tidewater's example has workflows with two bookings, so neither can decide. Its carrier is a stub that keeps a hold until it is cancelled, and the example now declares two days where it declared an hour.
 
 **Tests.** The four tests that were expected to fail demanded a booking in stories where, by their own proofs, none can be had. They played the state machine with a purchase after the commit, which a file can now ask for only in so many words. They are replaced by tests that demand all or nothing.
+
+**The attempt to break it,** by a reader who had not written it, found nothing. On a real cluster, a purchase that was parked in doubt kept its hold and its charge. `done` and `retry` then committed it with its mail, and giving it up undid both. An abort during the venue's outage waited for the answer, and undid no hold. A hold past half of its lifetime was undone and repaired before any purchase left.
