@@ -120,7 +120,8 @@ A second reader went through the line, the early writes, the counters, the local
 - **A lane was not just slower without spare sessions.** [It stood still behind a full pooler, or turned joint intents away](bugs/a-lane-lacks-its-spare-sessions.md).
 
 These held, by reading alone: no early row survives a verdict that differs, also with keys, foreign keys and a cut-short fold; a `COMMIT` that has succeeded is never followed by a second try that lacks the followers' intents;
-a follower ends its promises' prepared transactions no sooner than one longer batch would; and `count`, `parse` and `add` give what the general paths do. No failover or restore was run with a full line.
+a follower ends its promises' prepared transactions no sooner than one longer batch would; and `count`, `parse` and `add` give what the general paths do.
+So did eight failovers of a full line, four of each database, at a random message and beside another writer: both databases had just the accepted intents. No restore was run, and no promise in a follower.
 
 ## What is left
 
