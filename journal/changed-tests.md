@@ -617,6 +617,13 @@ A reader who had written none of them checked these.
 | `TestNoTriggerOfAReversibleStatementUsesACollectionsTable` | Stricter. A disguised `FOR SHARE` is now refused, and so is the update of a key that the server reports alike |
 | `done_is_refused_for_a_restored_tick.py` | As strict. It waits for the schedule's first due time before its backup, and its assertions are the same |
 
+## Prepared promises
+
+| test | verdict |
+| --- | --- |
+| the simulated database | Right, by reading. `COMMIT PREPARED` checks no constraint, and a table's lock does stop a write at its call. An apply that is stale still fails the run. But the room is no longer judged for the late steps of a promise that prepares, and with no receipts, markers or sweep it could see none of [the bugs in those](prepared-promises.md#the-attempt-to-break-it). The five seeds were not run again |
+| the checker's Torn rule | Weaker only as far as the product is. A booking that overwrites a shared record may have two commits, one for all its overwrites and one for its adds, and a split within either is still torn. It does not check which comes first |
+
 ## Chains and the table shortcuts
 
 | test | verdict |

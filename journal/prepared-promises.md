@@ -139,11 +139,14 @@ An older script showed that [a booked check starved behind read locks](bugs/book
 A model that had not written it read the code, and tried four things on real servers. All four failed, and are fixed: [a failover between the early commit and the lane's](bugs/early-writes-commit-on-an-old-primary.md), [two releases that took too much](bugs/release-after-takes-too-much.md), and [a replay behind read locks](bugs/replay-waits-for-ended-read-locks.md).
 Each was something done to a prepared transaction beside the lane, and so without the lane's proofs.
 
-These held, by reading alone: two services or two collections that share rows are refused, a replay makes one intent at a time, a restore reuses no promise's number, and a receipt is looked for after the list.
+A second round found that a promise which read an inheritance parent with SQL, and wrote its child, waited for itself. It now locks each table alone. It also found that a read row which the promise's own statement locks `FOR UPDATE` is free as early as one that it writes. That is not fixed, and is among the conditions.
+
+These held on real servers: a statement that sets its role, a deferred trigger that writes a row which was read, and a driver that starts beside an open promise.
+These held by reading alone: two services or two collections that share rows are refused, a replay makes one intent at a time, a restore reuses no promise's number, and a receipt is looked for after the list.
 
 ## What is left
 
 - A call cannot quote an id that a statement has returned.
-- A row that the promise has read and also written is free once its database has committed. So is a table that it has read with SQL and written, if a second database is like that too.
+- A row that the promise has read, and also written or locked for an update, is free once its database has committed. So is a table that it has read with SQL and written, if a second database is like that too.
 - A program above READ COMMITTED that waits for a read lock goes on with its older snapshot. The guard used to refuse it.
 - A committed statement that deletes a pinned row, or needs held units, no longer has a queue, and can wait for as long as promises keep coming.

@@ -301,6 +301,14 @@ func TestWhatAPromiseHasReadIsLocked(t *testing.T) {
 			l.prepare("accepted", 1, look[0], l.put("customers/cy", `{}`))
 			l.wantBlocked(rename + " WHERE k = 'ann'")
 		},
+		"also in a table whose child it writes": func(l *lab) {
+			l.startPromising(shopSchema+"CREATE TABLE log (n int); CREATE TABLE old_log () INHERITS (log); CREATE TABLE new_log () INHERITS (log);",
+				shopConfig+promisableRead("TABLE log")+statement("note", "bufferable", "INSERT INTO new_log VALUES (1)", ""))
+			l.prepare("accepted", 1, l.read("look"), l.call("note", `{}`))
+			for _, table := range []string{"log", "old_log", "new_log"} {
+				l.wantBlocked("INSERT INTO " + table + " VALUES (2)")
+			}
+		},
 		"after the writers that began before it": func(l *lab) {
 			_, look := l.startLooking("TABLE names")
 			writer := l.outsider(rename)

@@ -25,7 +25,7 @@ import (
 const (
 	// usedTablesSQL lists the tables that the session has locked, apart from Sluice's own, each as a usedTable. It needs no knowledge of views or functions.
 	usedTablesSQL = `SELECT coalesce(json_agg(json_build_object('Schema', root.relnamespace::regnamespace, 'Name', quote_ident(root.relname),
-			'Stored', c.relkind IN ('r', 'p'), 'View', c.relkind = 'v',
+			'Stored', c.relkind IN ('r', 'p'), 'View', c.relkind = 'v', 'Partitioned', root.relkind = 'p',
 			'Lockable', CASE c.relkind WHEN 'v' THEN has_any_column_privilege(c.oid, 'SELECT') ELSE has_table_privilege(root.oid, 'UPDATE, DELETE, TRUNCATE') END,
 			'Written', mode NOT IN ('AccessShareLock', 'RowShareLock')) ORDER BY root.oid), '[]')
 		FROM pg_locks JOIN pg_class c ON c.oid = relation JOIN pg_class root ON root.oid = coalesce(pg_partition_root(c.oid), c.oid)
@@ -50,6 +50,7 @@ type usedTable struct {
 	Schema, Name string // as they would stand in SQL
 	Stored       bool   // it is no foreign table or materialized view, which no lock keeps
 	View         bool
+	Partitioned  bool
 	Lockable     bool // by the role
 	Written      bool
 }
@@ -57,11 +58,16 @@ type usedTable struct {
 func (u usedTable) String() string { return u.Schema + "." + u.Name }
 
 // lock keeps a view only from being replaced. Its tables are used too, and so have their own locks.
+// So have a table's inheritance children, one of which the promise may have written.
 func (u usedTable) lock() query {
 	if u.View {
 		return query{sql: "SELECT FROM " + u.String() + " LIMIT 0", parseAgain: true}
 	}
-	return query{sql: "LOCK TABLE " + u.String() + " IN SHARE MODE", parseAgain: true}
+	only := "ONLY "
+	if u.Partitioned {
+		only = ""
+	}
+	return query{sql: "LOCK TABLE " + only + u.String() + " IN SHARE MODE", parseAgain: true}
 }
 
 // checkLockable says why a promise could not keep the table as a tool has read it.
