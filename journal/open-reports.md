@@ -33,6 +33,8 @@ Models that tested e5696c85 saw these, most of them once, and had no time for a 
 | [function-reorders-its-writes](bugs/function-reorders-its-writes.md) | In a function with over 32 writes, a constraint can refuse the commit for want of a put that was left out. It is only a refusal before any effect: the whole workflow aborts, and the same writes commit outside a transactional function |
 | [go-schema-is-not-its-json](bugs/go-schema-is-not-its-json.md) | A call with a nil embedded pointer still fails its schema. It is only a refusal before any effect: the function does not run, and the error names the missing members |
 | [a fenced run](chains.md#what-is-left), only with `chains = true` | Go's `Tx.Cancel` and Python's `SystemExit` end it, so a caller learns that much of a value that may abort. A replayed snapshot does not stop a provisional result. Just after a move, only the SDK stops an abort's reason, a snapshot or a pause. None has been reproduced |
+| [a function with a session](../docs/sqlalchemy.md) | A `COMMIT` or `ROLLBACK` that it sends as SQL, against the guide, can leave its call in doubt or make it twice. A deferred trigger on the table of calls could refuse the first |
+| `backup --keep` | It never removes the `.partial-*` folder of a job that was killed |
 | a schedule that was just added | If a backup is taken before the schedule's first due time is logged, which takes about 250 ms, a tick of the lost time is neither parked nor run again after a restore |
 
 [The verdicts](verdicts.md) say which promises have not been tried, and why.
