@@ -189,6 +189,7 @@ func (u *leaderClient) command(ctx context.Context, c *wire.Command) (*channel, 
 	if c.Id = u.nextID(); c.GetHeartbeatBatch() != nil || c.GetGrant() != nil {
 		l, c.Id = &u.urgent, c.Id|link.UrgentID
 	}
+	u.world.announce(c.GetJoin())
 	payload, err := core.EncodeCommand(c)
 	must(err)
 	return l, &request{ctx: ctx, id: c.Id, payload: payload, take: c.GetTake() != nil}

@@ -57,6 +57,7 @@ type plan struct {
 	Hosted           hostedPlan
 	Homes            []homePlan
 	ReconfigureEvery time.Duration // the most time between two changes of the configuration, or 0
+	UpgradeAfter     time.Duration // unless 0: see upgrade.go
 	Revisions        revisions     // of the latest configuration that the operator has written
 
 	Storm, FaultGap          time.Duration
@@ -83,6 +84,9 @@ func FreshSeed() uint64 {
 	}
 	if rand.IntN(16) == 0 {
 		return FirstSeedWithOldPrimaries + rand.Uint64N(1e12)
+	}
+	if rand.IntN(16) == 0 {
+		return FirstSeedWithAnUpgrade + rand.Uint64N(1e12)
 	}
 	if rand.IntN(12) == 0 {
 		return FirstSeedWithChains + rand.Uint64N(1e12)

@@ -149,6 +149,7 @@ func (w *world) build() {
 	w.plan.drawMix(w.result.Seed)
 	w.plan.drawLine(w.result.Seed)
 	w.plan.drawChains(w.result.Seed)
+	w.plan.drawUpgrade(w.result.Seed)
 	if w.scenario != nil {
 		w.scenario(w.plan)
 	}
@@ -255,6 +256,9 @@ func (w *world) startStorm() {
 	}
 	if w.plan.ReconfigureEvery > 0 {
 		w.reconfigure()
+	}
+	if w.plan.UpgradeAfter > 0 {
+		w.after(nil, w.plan.UpgradeAfter, w.finishUpgrade)
 	}
 }
 
