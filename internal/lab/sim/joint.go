@@ -250,7 +250,9 @@ func (s *service) endPrepared(token uint64, commit bool) driver.Answer {
 //	the board commits A, whose row of the stock is only prepared     another program writes a second row     a snapshot sees that, and not A
 func (s *service) placeLast(intent driver.Intent) {
 	w := s.world
-	i := slices.IndexFunc(w.db.unplaced, func(t transaction) bool { return t.other == nil && !t.onlyPromised && t.seal == w.audit.intents[intent.ID] })
+	i := slices.IndexFunc(w.db.unplaced, func(t transaction) bool {
+		return t.other == nil && !t.onlyPromised && t.seal == w.audit.intents[intent.ID]
+	})
 	if i >= 0 && s == w.services["store"] {
 		t := w.db.unplaced[i]
 		w.db.unplaced = append(slices.Delete(w.db.unplaced, i, i+1), t)
