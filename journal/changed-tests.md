@@ -667,3 +667,14 @@ A reader who had written none of them checked these.
 | `TestAnAddressThatComesToLead...` and `TestNoRunWritesToADatabaseThroughOneService...` | As strict. A silent twin is now refused with its file, so the address turns to the same database afterwards. The assertions are the same |
 | `TestEveryLostCommitIsNamed` | Stricter. Some effects are now resolved by hand and the rest by the operator's word, and the second restore must name them all |
 | `statusOfOutcome` in the load generator | Sound. A submitted workflow whose commit is refused counts as declined, as a direct one already did |
+
+## Lean seals and a row's turn
+
+| test | verdict |
+| --- | --- |
+| `intent_locks_its_footprint` | As strict. The call still waits for the intent, now on the room itself. `level5_intent_keeps_its_pins` has the old wait |
+| the frontier's tests | As strict: only names changed. A new one covers the hash table and the long sets |
+| the mutants that followed moved code | The same breaks. `escrow-counts-pending-credits` breaks only the replay, which decides whenever the sums are in doubt. They were read, and not run |
+| `successor_watches_its_row`, `successor_need_not_await_the_verdict` | Both follow the new rule, but they left two things unpinned: that a successor is sent back only a few times, and that it watches once at level 5. `successor_watches_a_few_times` and `level5_successor_watches_once` pin those |
+| flow_test.go, `adds_follow_a_repair_in_its_batch` | Stricter: they print for how long a successor watches |
+| `TestAHistoryFollowsItsDatabasesID` | Stricter. One file that was accepted must now be refused, and nine cases are new |
