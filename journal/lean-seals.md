@@ -113,7 +113,7 @@ A tester who had written none of this, nor [the rules of a row's turn](a-rows-tu
 
 | what was tried | result |
 | --- | --- |
-| 464 logs of 0.4.0's simulator, 250,000 entries, applied by this build at level 5, also from 0.4.0's checkpoints | The same replies. The rows were the same but for waiting seals that submit, where a field that this build no longer knows is written last. Four logs were compared only up to their restore |
+| 464 logs of 0.4.0's simulator, 250,000 entries, applied by this build at level 5, also from 0.4.0's checkpoints | The same replies. The same rows too, except that 48 logs had a row of attempts with other bytes. In the one that was read, a field that this build no longer knows had moved within a waiting seal. Four logs were compared only in part |
 | 488 logs of this build at level 5, 118,000 entries, applied by 0.4.0 | The same replies and rows |
 | a search of the whole machine for pointers into a room, before each of 2,000 wipes | Only the scratch of a reply, a push and a new effect had any, and each is overwritten before its next use |
 | a switch from level 5 to 6 in the storm, beside replicas that restart | No seed had one. Those from `FirstSeedWithAnUpgrade` now do, and 700 passed |
@@ -122,6 +122,3 @@ A recorded log cannot be given a switch afterwards: its later commands answer de
 
 **Seed 57000000003247, which failed at 6a69b2fe, was the simulator's mistake.** A joint commit had its verdict, and its row of the stock was only prepared, when another program wrote a second row.
 A snapshot saw that write without the commit, which was not yet confirmed. That is a serial order. But the simulator had placed the commit at its verdict, and now does so when its prepared part commits. With that alone the seed passes at that commit.
-
-**One thing was only read.** A lane's write to a record that nobody watches leaves no time of change. A call that is a snapshot by itself does not start a watch, so its answer may count as known (I32) though such a write has overtaken it.
-That needs a later call on the very record whose undo leaves a trace. A read of the whole collection had the same gap before.
