@@ -678,3 +678,15 @@ A reader who had written none of them checked these.
 | `successor_watches_its_row`, `successor_need_not_await_the_verdict` | Both follow the new rule, but they left two things unpinned: that a successor is sent back only a few times, and that it watches once at level 5. `successor_watches_a_few_times` and `level5_successor_watches_once` pin those |
 | flow_test.go, `adds_follow_a_repair_in_its_batch` | Stricter: they print for how long a successor watches |
 | `TestAHistoryFollowsItsDatabasesID` | Stricter. One file that was accepted must now be refused, and nine cases are new |
+
+## Prepared promises
+
+| test | verdict |
+| --- | --- |
+| `_closing.py`, whose other program is now at READ COMMITTED | **Weaker, and it had to be.** A SERIALIZABLE program now waits, and then closes the account on its older snapshot, where the guard refused it. The guide and the changelog say what such a program must do |
+| the simulated database | Rightly blamed. It judged a prepared transaction's constraint at the commit, and let writes pass its table locks, which PostgreSQL does not. The four seeds are kept. But an apply with early steps now meets no constraint at all there |
+| the checker's rule for a torn commit | Looser only for a booking that overwrites a shared row: its overwrites and its adds may commit apart. Its test shows that two overwrites still may not |
+| the trial `shipments` | As strict. Each probe names its error, and there is one more. A parcel is timed by its commit, which is when others can see it |
+| `TestPromisesOnDrawnSchemas`, and the cases that went from "refused" to "early" | As strict, since `wantEarly` needs the reason and the readiness. Only fold and stepper may now differ between those two verdicts |
+| the deleted tests of read-back and of pinned parents | Their code has gone. Such a write is early, and `TestPromises` shows that of a new parent |
+| cmd/sluice/prepared_test.go | As strict. The refusal that it pinned has gone, and it pins the new obstacle |

@@ -144,6 +144,13 @@ A second round found that a promise which read an inheritance parent with SQL, a
 These held on real servers: a statement that sets its role, a deferred trigger that writes a row which was read, and a driver that starts beside an open promise.
 These held by reading alone: two services or two collections that share rows are refused, a replay makes one intent at a time, a restore reuses no promise's number, and a receipt is looked for after the list.
 
+## The attempt to break late writes
+
+A model that had not written them found [a wrong value](bugs/own-statement-misses-a-late-add.md) and [three ways to undo a reservation](bugs/late-writes-lose-their-footing.md). All four are fixed.
+
+A pinned row could not be deleted under a key of any of six types. By reading alone, these held too: a first pass locks its rows outside its rehearsal, so none can go before its entry commits.
+A participant that has yet to commit keeps the read locks, since the log holds that verdict and no sweep takes the promise for ended. The guard's migration drains before it drops anything.
+
 ## What is left
 
 - A call cannot quote an id that a statement has returned.

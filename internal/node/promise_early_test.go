@@ -97,6 +97,21 @@ func TestAnOrdinarySchemaSharesItsCommitWithACall(t *testing.T) {
 	}
 }
 
+func TestAStatementSeesItsOwnWorkflowsTake(t *testing.T) {
+	c := preparePromising(t, ownURL).addInvoices(true)
+	c.text = strings.Replace(c.text, "VALUES ($1, $2) RETURNING id", "SELECT $1, $2 || n FROM counts WHERE k = 'a' FOR NO KEY UPDATE RETURNING id", 1)
+	c.configure()
+	c.launch(replica.Config{Found: true}, vfs.NewMem())
+	w := c.begin("first")
+	w.call("pick", "{'key':'a','n':3}").has("answer.kind", "OK")
+	w.call("invoice", "{'key':'first','customer':'leaves '}").has("answer.kind", "HELD")
+	w.call("ship", "{'key':'7'}").has("answer.kind", "HELD")
+	w.commit().has("outcome.state", "COMMITTED")
+	if got := c.db.Text(t, "SELECT customer FROM invoices"); got != "leaves 7" {
+		t.Fatalf("the invoice says %q", got)
+	}
+}
+
 func TestCodeThatMayReadAnyRowHasItsDatabaseToItself(t *testing.T) {
 	t.Run("by a statement", func(t *testing.T) { invoiceTwice(t, "invoice", "'customer':'ann'") })
 	t.Run("by a put", func(t *testing.T) { invoiceTwice(t, "bill", "'row':{'customer':'ann'}") })

@@ -12,6 +12,6 @@ A workflow read a permit, put an order and booked. During the call another progr
 
 **Test.** `TestWhatAPromiseHasReadIsKept`, and `record/truncated_partition_escapes_the_guard.py`.
 
-**Cost.** A new partition can be truncated until that SQL is run again. To refuse promises meanwhile would stop a shop whenever its nightly job adds a partition.
+**Cost.** A new partition could be truncated until that SQL was run again. [That is closed too](late-writes-lose-their-footing.md).
 
 **The attempt to break it,** by a model that had not written it. TRUNCATE of a middle partition and of a sub-partition in another schema, DROP and DETACH were all refused during a call. So, needlessly, was the TRUNCATE of a table that had been detached earlier.

@@ -45,6 +45,11 @@ func (t *Attempt) chooseForms(ctx context.Context, seal *wire.Seal, calls []*Cal
 			if use := ofStep[i]; c.Op == nil && use.Form == wire.Reservation_EARLY || use.Form.IsLate() || c.writesToDecider() {
 				tables, known := t.tablesOfStep(ctx, c)
 				use.Tables, use.AnyTables = append(use.Tables, tables...), use.AnyTables || !known
+				if !known && use.OwnRows && c.writesToDecider() {
+					var named driver.Tables
+					t.unlocked(func() { named, _, _ = t.runner.Relay.Tables(ctx, c.Tool) })
+					use.OwnRows, use.Named = named.Known, append(use.Named, named.Used...)
+				}
 				for _, resource := range c.Resources { // a read also depends on the collections that it names
 					collection, _, _ := strings.Cut(resource, "/")
 					use.Tables = append(use.Tables, wire.RecordsRoute(collection))

@@ -164,13 +164,8 @@ func (d *Driver) checkPromising(ctx context.Context, records *catalog.Records) (
 		if err != nil {
 			return err
 		}
-		var lacks string // which refuses no promise, since many tables get their partitions from a nightly job
-		_, err = exchange(ctx, conn, query{sql: partitionLacksSQL, params: texts(t.Qualified, truncateTrigger), onRow: scan(&lacks)})
 		mistakes = p.mistakes()
-		if lacks == "t" && p.Pinned && p.unkept == "" {
-			mistakes = append(mistakes, p.unkeptRemedy)
-		}
-		return err
+		return nil
 	})
 	if err != nil {
 		mistakes = append(mistakes, d.reason(err))

@@ -129,9 +129,6 @@ func fireAlways(signature string) string {
 		" LOOP EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER %I', g.tgrelid, g.tgname); END LOOP; END $each$;"
 }
 
-// partitionLacksSQL is true if a partition of the table $1 has no trigger named $2.
-const partitionLacksSQL = `SELECT EXISTS (SELECT FROM pg_partition_tree($1::text::regclass) WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relid AND tgname = $2))`
-
 func quoteText(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
 
 // KeptTable describes a table for the guard's triggers. Schema, Table and Key are as they would stand in SQL.
@@ -156,8 +153,11 @@ func (k KeptTable) signedHash(values []string) string {
 // version is the triggers' first argument, which shows whether they were made for this description.
 func (k KeptTable) version() string { return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, k))) }
 
-// truncateTrigger is in each partition of a pinned table, since PostgreSQL gives those only the table's row triggers.
+// truncateTrigger is in each partition of a pinned table, since PostgreSQL gives those only the table's row triggers. The event trigger gives it to a new one.
 const truncateTrigger = lateTrigger + "_truncate"
+
+// truncatableSQL is true if one of a table's `parts` lacks that trigger.
+const truncatableSQL = `EXISTS (SELECT FROM unnest(parts) part WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = part AND tgname = '` + truncateTrigger + `'))`
 
 // triggers counts those that Statements makes on the table itself.
 func (k KeptTable) triggers() int {
@@ -209,9 +209,8 @@ func (p *promising) judgeGuard(t *table) {
 	if describesAnother { // so the open promises' entries may have other hashes
 		statements = "IF to_regnamespace('sluice_guard') IS NOT NULL THEN PERFORM sluice_guard.drain_promises(); END IF; " + statements
 	}
-	p.unkeptRemedy = "the guard does not know that it has late writes; run: " + besidePromises(statements)
-	if len(p.Keepers) < k.triggers() || describesAnother || !p.KeepersFire {
-		p.unkept = p.unkeptRemedy
+	if len(p.Keepers) < k.triggers() || describesAnother || !p.KeepersFire || p.Pinned && p.Truncatable {
+		p.unkept = "the guard does not know that it has late writes; run: " + besidePromises(statements)
 	}
 	hash := k.hash
 	if p.OldTriggers && p.unkept != "" { // see level5_promises.go

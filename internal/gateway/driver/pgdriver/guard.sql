@@ -258,7 +258,7 @@ END $$;
 
 -- The event trigger. It compares the facts before and after a command. A command that only makes a table or a part of one needs no facts,
 -- and neither does a partition: it has changed a table if it has shut that table's writers out.
--- One that runs CONCURRENTLY commits as it goes, and may not have written before, so it is judged at its start, by its text.
+-- One that runs CONCURRENTLY commits as it goes, so it is judged at its start, by its text. DROP INDEX may not have written before, as is_kept does.
 -- Another event trigger may run commands within a command. They are all compared with the facts from before the outermost.
 CREATE OR REPLACE FUNCTION sluice_guard.keep_schema() RETURNS event_trigger LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
@@ -268,6 +268,7 @@ DECLARE
     present text[];
     locked oid[];
     changed boolean := false;
+    added record;
 BEGIN
     PERFORM set_config('sluice_guard.depth', (CASE tg_event WHEN 'ddl_command_start' THEN depth + 1 ELSE greatest(0, depth - 1) END)::text, true);
     IF (tg_event, depth) IN (('ddl_command_start', 0), ('ddl_command_end', 1)) THEN
@@ -286,7 +287,7 @@ BEGIN
             AND (relname ~ '[^[:alnum:]_]' OR lower(relname) = ANY (regexp_split_to_array(lower(current_query()), '[^[:alnum:]_]+')))
             AND ARRAY(SELECT pg_partition_ancestors(oid)::oid) || oid && ARRAY(SELECT object FROM sluice_guard.guarded_objects())) THEN
             RETURN;
-        ELSIF NOT EXISTS (SELECT FROM sluice_guard.kept) THEN
+        ELSIF tg_tag = 'DROP INDEX' AND NOT EXISTS (SELECT FROM sluice_guard.kept) THEN
             PERFORM pg_advisory_xact_lock(hashtext('sluice_guard'), 0);
             IF NOT EXISTS (SELECT FROM sluice_guard.kept) THEN
                 RETURN;
@@ -308,12 +309,23 @@ BEGIN
         IF NOT changed THEN
             RETURN;
         END IF;
-        -- It looks before it waits too, since it may hold a lock that a second pass needs.
+    END IF;
+    -- It looks before it waits too, since it may hold a lock that a second pass needs.
+    IF NOT sluice_guard.is_kept(0) THEN
+        PERFORM pg_advisory_xact_lock(hashtext('sluice_guard'), 0);
         IF NOT sluice_guard.is_kept(0) THEN
-            PERFORM pg_advisory_xact_lock(hashtext('sluice_guard'), 0);
-            IF NOT sluice_guard.is_kept(0) THEN
-                RETURN;
-            END IF;
+            -- A new partition of a pinned table gets the trigger that PostgreSQL does not copy. A dump that is being restored brings its own.
+            PERFORM set_config('sluice_guard.force', 'on', true);
+            FOR added IN SELECT tgrelid::regclass AS part, tgfoid::regprocedure AS keeper FROM pg_trigger
+                WHERE tg_tag IN ('CREATE TABLE', 'ALTER TABLE') AND current_query() !~* 'always trigger' AND tgrelid = ANY (locked)
+                AND tgname = 'sluice_room_late_delete' AND tgparentid <> 0 AND (SELECT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = tgrelid)
+                AND tgrelid NOT IN (SELECT tgrelid FROM pg_trigger WHERE tgname = 'sluice_room_late_truncate')
+            LOOP
+                EXECUTE format('CREATE TRIGGER sluice_room_late_truncate AFTER TRUNCATE ON %s EXECUTE FUNCTION %s', added.part, added.keeper);
+                EXECUTE format('ALTER TABLE %s ENABLE ALWAYS TRIGGER sluice_room_late_truncate', added.part);
+            END LOOP;
+            PERFORM set_config('sluice_guard.force', '', true);
+            RETURN;
         END IF;
     END IF;
     RAISE object_in_use USING CONSTRAINT = 'sluice_guard', MESSAGE = 'this change could rule out writes that Sluice has promised',

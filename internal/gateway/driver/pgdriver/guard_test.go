@@ -94,6 +94,18 @@ func TestASharedRowIsKept(t *testing.T) {
 			}
 			l.db.Run(l, forced+"CREATE TABLE b PARTITION OF t DEFAULT")
 			l.wantIn(l.unmet(), "the guard does not know")
+			l.wantEarly("tools check", 2, l.credit("t/a", 1))
+		},
+		"in a partition that a nightly job has added": func(l *lab) {
+			l.startPromising("CREATE TABLE t (k text PRIMARY KEY, n bigint NOT NULL) PARTITION BY LIST (k)", collection("t", "n")+"pinned = true\n"+adding("t"))
+			l.db.Run(l, "CREATE TABLE a PARTITION OF t FOR VALUES IN ('a')")
+			l.db.Run(l, "CREATE TABLE rest (LIKE t) PARTITION BY LIST (k); CREATE TABLE b PARTITION OF rest DEFAULT")
+			l.db.Run(l, "ALTER TABLE t ATTACH PARTITION rest DEFAULT; INSERT INTO t VALUES ('a', 0), ('b', 0)")
+			l.pass("accepted", wire.Pass_PROMISE, 1, l.credit("t/a", 1), l.credit("t/b", 1))
+			for _, sql := range []string{"TRUNCATE a", asReplica + "TRUNCATE b"} {
+				l.wantFailure(sql, "40001")
+			}
+			l.want("SELECT ''", l.unmet())
 		},
 		"or its write is early": func(l *lab) {
 			l.startPromising(schema, shopConfig)
@@ -101,6 +113,14 @@ func TestASharedRowIsKept(t *testing.T) {
 			l.wantEarly("tools check", 1, order(l)...)
 			l.wantIn(l.unmet(), "the guard does not know")
 		},
+	}
+	for kind, key := range map[string]string{"char(5)": "ab", "varchar(5)": "ab", "smallint": "-7", "date": "2027-01-10", "code": "ab", "uuid": "00000000-0000-0000-0000-000000000001"} {
+		checks["under a key of type "+kind] = func(l *lab) {
+			l.startPromising("CREATE DOMAIN code AS varchar(9); CREATE TABLE t (k "+kind+" PRIMARY KEY, n bigint NOT NULL); INSERT INTO t VALUES ('"+key+"', 0)",
+				collection("t", "n")+"pinned = true\n"+adding("t"))
+			l.pass("accepted", wire.Pass_PROMISE, 1, l.credit("t/"+key, 1))
+			l.wantFailure("DELETE FROM t", "40001")
+		}
 	}
 	for name, end := range map[string]func(*lab){
 		"its apply":   func(l *lab) { l.pass("accepted", wire.Pass_APPLY, 1, order(l)...) },
@@ -228,6 +248,26 @@ func TestAMigrationCannotBreakAPromise(t *testing.T) {
 			puts := start(l)
 			l.outsider("REVOKE INSERT ON t FROM PUBLIC")
 			l.pass("busy", wire.Pass_PROMISE, 1, puts[0])
+		},
+		"an index that is built concurrently, with an older snapshot": func(l *lab) {
+			start(l)
+			firstPass := l.outsider("INSERT INTO sluice_guard.kept SELECT 'c', 1, 0 WHERE sluice_guard.admit_promise()")
+			session, err := l.db.Acquire(l.Context())
+			l.must(err)
+			defer session.Release()
+			_, err = session.Exec(l.Context(), "SET default_transaction_isolation = 'repeatable read'")
+			l.must(err)
+			built := make(chan error, 1)
+			go func() {
+				_, err := session.Exec(l.Context(), "CREATE UNIQUE INDEX CONCURRENTLY rival ON t (n)")
+				built <- err
+			}()
+			l.await(func() bool {
+				return l.db.Text(l, "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND wait_event_type = 'Lock'") == "1"
+			})
+			l.must(firstPass.Commit(l.Context()))
+			l.wantIn(fmt.Sprint(<-built), "55006")
+			l.want("SELECT count(*) FROM pg_class WHERE relname = 'rival'", "0")
 		},
 		"a table's owner can drain the promises": func(l *lab) {
 			puts, owner := start(l), l.db.Text(l, "SELECT current_database()")

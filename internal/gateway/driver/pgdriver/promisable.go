@@ -52,6 +52,7 @@ const foreignKeysSQL = `(SELECT json_agg(json_build_object('Parent', format('%s.
 const promisingSQL = `SELECT json_build_object('Pins', ` + pinsNameSQL + `, 'PinsExist', pins IS NOT NULL,
 	'PinsUsable', ` + pinsUsableSQL + `, 'PinColumns', ` + pinColumnsSQL + `, 'PinsHaveKeys', ` + pinsHaveKeysSQL + `, 'OldTriggers', ` + oldTriggersSQL + `,
 	'Schema', c.relnamespace::regnamespace, 'GuardUsable', ` + guardUsableSQL + `, 'Keepers', ` + keepersSQL + `, 'KeepersFire', ` + keepersFireSQL + `,
+	'Truncatable', ` + truncatableSQL + `,
 	'UpdateRule', (SELECT min(quote_ident(rulename)) FROM pg_rewrite WHERE ev_class = c.oid AND ev_type = '2' AND ev_enabled <> 'D' AND ev_action::text ~ ':commandType [1-4] '),
 	'Policed', row_security_active(c.oid), 'Roomy', ` + roomySQL + `,
 	'Parents', ` + foreignKeysSQL + `,
@@ -89,6 +90,7 @@ type promising struct {
 	GuardUsable  *bool           // or nil if there is none (guard.go)
 	Keepers      []string
 	KeepersFire  bool
+	Truncatable  bool
 	UpdateRule   string // one that adds a query to each update
 	Policed      bool   // row security applies to the role
 	Unsteady     bool   // a check or a default may give another result the next time
@@ -103,9 +105,8 @@ type promising struct {
 	floor int64   // that the held field keeps, beside its held units
 	sql   pinStatements
 
-	unkeptRemedy string
-	bypassed     []string // how a replica's session could undo a reservation, with the remedy
-	outdated     []string // what should be changed in the schema, though promises can be made without
+	bypassed []string // how a replica's session could undo a reservation, with the remedy
+	outdated []string // what should be changed in the schema, though promises can be made without
 
 	// Each is why something cannot be late, with the remedy.
 	unshared, unexclusive, unheld, unkept string

@@ -158,7 +158,7 @@ func (r promisedRow) keepsParent(key *foreignKey, op *wire.Op, steps []driver.St
 	if !known {
 		return false
 	}
-	if slices.ContainsFunc(values, func(value []byte) bool { return value == nil }) || hasParent(key, values, steps, rows) {
+	if slices.ContainsFunc(values, func(value []byte) bool { return value == nil }) || r.hasParent(key, values, steps, rows) {
 		return true
 	}
 	present, _ := r.valuesOf(r.before, key.From)
@@ -192,12 +192,13 @@ func (r promisedRow) valuesOf(text []byte, columns []string) (values [][]byte, k
 	return values, err == nil
 }
 
-// hasParent reports whether some values refer to a row that the promise shares, or inserts itself.
-func hasParent(key *foreignKey, values [][]byte, steps []driver.Step, rows []promisedRow) bool {
+// hasParent reports whether some values refer to a row that the promise shares, or inserts itself. Another database may have a table of the same name.
+func (r promisedRow) hasParent(key *foreignKey, values [][]byte, steps []driver.Step, rows []promisedRow) bool {
+	database := r.records.Service.Name
 	for i, r := range rows {
 		var own [][]byte
 		switch step := steps[i]; {
-		case !step.ReservesRow() || r.promising == nil || r.Qualified != key.Parent:
+		case !step.ReservesRow() || r.promising == nil || r.Qualified != key.Parent || r.records.Service.Name != database:
 		case step.Reservation == wire.Reservation_SHARED && slices.Equal(key.To, r.records.Table.Key):
 			own = r.segments
 		case r.before == nil && step.Op.Kind == wire.Op_PUT:

@@ -4,9 +4,11 @@ package pgdriver_test
 
 import (
 	"math"
+	"strings"
 	"testing"
 
 	"sluice/internal/gateway/driver"
+	"sluice/internal/gateway/driver/pgdriver/pgtest"
 	"sluice/internal/transport/wire"
 )
 
@@ -178,4 +180,33 @@ func TestAPromisedCreditKeepsItsRoom(t *testing.T) {
 		}
 	}
 	runAll(t, checks)
+}
+
+func TestAParentInAnotherDatabaseKeepsNoRow(t *testing.T) {
+	foldedAndNot(t, func(t *testing.T) {
+		server := pgtest.Start(t)
+		all := newDatabases(t, server, server)
+		var config []string
+		for name, db := range all {
+			db.Run(t, `CREATE TABLE parent (k text PRIMARY KEY, n bigint NOT NULL); INSERT INTO parent VALUES ('a', 0);
+				CREATE TABLE child (k text PRIMARY KEY, of text REFERENCES parent)`)
+			text := collection("parent", "n") + "pinned = true\n" + adding("parent") + collection("child", "of") + soleWriter
+			config = append(config, strings.NewReplacer("'s'", "'"+name+"'", "records.", "records."+name, "tools.", "tools."+name, "records = '", "records = '"+name).Replace(text))
+		}
+		r := all.relay(t, 1, nil, config...)
+		for name, database := range r.drivers {
+			for _, mistake := range database.Check(r.Context(), r.catalog) {
+				if _, ddl, found := strings.Cut(mistake, "run: "); found {
+					all[name].Run(t, ddl)
+				}
+			}
+		}
+		child := func(parent, key string) steps {
+			return steps{r.credit(parent+"/a", 1), exclusive(r.put("schild/"+key, `{"of":"a"}`))}
+		}
+		r.decide("accepted accepted", child("sparent", "d"), child("pparent", "e")) // a lane's first joint batch is never folded
+		batch := r.batch(child("sparent", "b"), child("pparent", "c"))
+		batch.Intents[0].Pass, batch.Intents[1].Pass = pass(wire.Pass_PROMISE, 1).Pass, pass(wire.Pass_PROMISE, 2).Pass
+		r.wantIn(r.wantVerdicts(r.finish(batch), "accepted busy")[1].Reason, "refers to a row of public.parent")
+	})
 }

@@ -21,7 +21,8 @@ type Use struct {
 	// A read of a record has none.
 	Tables    []string
 	AnyTables bool // they are not known
-	OwnRows   bool // the user says that a write uses no rows but its own, even so
+	OwnRows   bool // even so, it uses no rows but its run's own, and only in the tables that its code names
+	Named     []string
 }
 
 func (u *Use) isEarly() bool { return u.Form == wire.Reservation_EARLY }
@@ -69,6 +70,9 @@ func (u *Use) rulesOut(other *Use) bool {
 	case !u.Writes:
 		return other.Form.IsLate() && (other.AnyTables || u.locksTables() && u.meets(other))
 	}
-	// A put may refer to what an early write inserts, and a read may see it. An add commutes with all but code that may use its row.
-	return other.Form != wire.Reservation_SHARED || other.AnyTables || u.AnyTables && !u.OwnRows
+	// A put may refer to what an early write inserts, and a read may see it. An add commutes with all but code that may use its row. Otherwise:
+	//
+	//	a run takes 3 of 10, and a statement notes what is left     the statement is made first, and notes 10
+	isNamed := func(table string) bool { return slices.Contains(u.Named, table) }
+	return other.Form != wire.Reservation_SHARED || other.AnyTables || u.AnyTables && (!u.OwnRows || slices.ContainsFunc(other.Tables, isNamed))
 }

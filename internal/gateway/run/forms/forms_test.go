@@ -16,6 +16,7 @@ func TestChoose(t *testing.T) {
 		"take": write(shared, "stock"), "take-with-code": write(shared), "check": {Form: shared, Tables: []string{"stock"}},
 		"own-put": write(exclusive, "orders"), "own-get": {}, "put": write(early, "customers"), "get": {Form: early},
 		"statement": write(early), "own-statement": {Form: early, Writes: true, AnyTables: true, OwnRows: true},
+		"stock-statement": {Form: early, Writes: true, AnyTables: true, OwnRows: true, Named: []string{"stock"}}, "credit": write(shared, "revenue"),
 		"sum-stock": {Form: early, Tables: []string{"stock"}}, "sum-prices": {Form: early, Tables: []string{"prices"}}, "function": {Form: early, AnyTables: true},
 	}
 	// Each use is a database and a kind. Those with a + must be early.
@@ -25,6 +26,7 @@ func TestChoose(t *testing.T) {
 		"a:take +a:own-put +a:own-get +a:put b:own-put",
 		"+a:take +a:statement b:take",
 		"a:take +a:own-put +a:own-statement",
+		"+a:take a:credit +a:stock-statement b:take",
 		"+a:take-with-code +a:own-statement",
 		"+a:take-with-code +a:get +a:take b:take-with-code",
 		"+a:check +b:get a:take",
