@@ -4,6 +4,17 @@
 
 A fix whose entry records no attempt to break it has had none.
 
+## In prepared promises
+
+The first was reproduced in the driver, and can give a wrong answer. The others were found by reading.
+
+- A row that a promise reads, and that its own statement locks `FOR UPDATE`, is free at the early commit, before the late writes. The case was a `get` of a customer, an `INSERT ... SELECT ... FOR UPDATE` and a late take. The guide recommends such a lock for `own_rows`. To mend it, a promise whose `keepReads` skips a locked row should make its late writes early.
+- The preparation proves no floor, so after a failover between the first pass and it, a server that lacks commits could prepare.
+- If a remaking fails in one of two databases, `done` rolls back the other's prepared writes, though the parked reason says that they may stand.
+- `release_after` can race with a yes, by milliseconds, in a database that is only read. `sluice release` takes the read locks of an apply that is under way.
+- Under steady bookings a marker may nearly always exist, so snapshots and SQL reads may starve.
+- A `SHARE` lock's short `lock_timeout` never cancels autovacuum.
+
 ## On a host that is short of CPU
 
 | name | what is reported |
