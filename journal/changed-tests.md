@@ -690,3 +690,9 @@ A reader who had written none of them checked these.
 | `TestPromisesOnDrawnSchemas`, and the cases that went from "refused" to "early" | As strict, since `wantEarly` needs the reason and the readiness. Only fold and stepper may now differ between those two verdicts |
 | the deleted tests of read-back and of pinned parents | Their code has gone. Such a write is early, and `TestPromises` shows that of a new parent |
 | cmd/sluice/prepared_test.go | As strict. The refusal that it pinned has gone, and it pins the new obstacle |
+
+## A joint commit's place in the simulator
+
+| test | verdict |
+| --- | --- |
+| `placeLast`, for the seed 57000000003247 | **Narrowly weaker,** by reading. The seed's order was valid, and a torn snapshot is still caught. But a joint commit also moves past later intents of the store's lane, which that seed does not need. So a snapshot that shows an outside write without such an intent now passes. It should move only past outside writes. The rule also rests on the outside program never reading the board |
