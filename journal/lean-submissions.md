@@ -110,3 +110,8 @@ They were not measured at 3,000 a second, and **nothing has run at 12,000.**
 
 Of about 52 µs, seals and verdicts have 20, and decoding and prefetching them 4. The outbox with its jobs has 10, submissions with their steps 11, outcomes and peeks 3, and heartbeats and sweeps the rest. No function has 6%.
 The floor is about 1 µs, for hashed keys and opaque bytes with no waits or checkpoints. A workflow still passes through a dozen messages of 400 to 900 bytes, of which a few fields are set.
+
+## The attempt to break it
+
+A tester who had not written this read the inputs and steps in rows, the leases' lists of grants, the archive and its filter, the borrowed commands, the reused replies, the checkpoints that are put off and the loads of `prefetch`. Nothing was found.
+Three upgrades from 0.4.0, node by node under 450 submitted workflows a second on two databases, reached level 6 with no violation and no failed workflow.

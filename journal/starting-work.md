@@ -101,3 +101,17 @@ Calls that were sent in the outage's first `timeout` keep their slots. That is 5
 
 `extra/carrier-out.toml` ran once, at 360 a second on four cores of a very crowded host. None failed, and waits were normal 21 s after the outage. But the shapes that do not use the carrier had a p99 of 6 to 7 s, **against an aim of 300 ms.**
 That was not traced. All of the bench's shapes share one name, so they may have waited behind the others when those came back.
+
+## The attempt to break it
+
+A tester who had not written this read it, and found two bugs: [Takes waited behind the Watches](bugs/takes-wait-behind-watches.md), and [a kept Watch answered for a new submission](bugs/kept-watch-answers-for-a-new-submission.md).
+Reading found no window that stays shut, no state of a window that a restart loses, and no way for a workflow that kills its workers to escape parking.
+
+These ran once each, on four cores of a very crowded host, and the checker found no violation.
+
+| run | result |
+| --- | --- |
+| a surge to 1,500 a second, two kills of the leader, two losses of every lease and a gateway's kill | none of 14,779 failed, and the longest added wait was 38 s |
+| `extra/ledger-dead.toml` at 240 a second | none of 17,817 failed. But **nothing committed for the 20 s of the outage,** not even the shapes that do not use the ledger. It was not traced. The likely cause is a joint intent in doubt, which nobody may pass (I42) |
+
+One weakness was read, and not run. A loss that is a time-out puts a suspect in a company of one. So thousands that time out together, each for a second loss, still run one at a time on each worker.
